@@ -1,0 +1,1 @@
+//! Manifests, segments, checkpoints, restore and garbage collection in the object store.

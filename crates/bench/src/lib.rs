@@ -1,0 +1,1 @@
+//! The open-loop, self-verifying seat hold workload.

@@ -1,0 +1,1 @@
+//! Membership, partitions, routing, failover and site coordinators.

@@ -1,0 +1,1 @@
+//! A cluster of local processes in simulated sites, with fault injection.

@@ -1,0 +1,1 @@
+//! A pindb node: wiring, configuration, HTTP API and forwarding.

@@ -1,0 +1,1 @@
+//! A durable local object store that speaks the S3 protocol.

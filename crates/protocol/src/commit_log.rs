@@ -1,0 +1,46 @@
+//! The interface through which the entity runtime uses its host's log.
+
+use std::time::Duration;
+
+use crate::{EntityKey, LogId, LogRecord};
+
+/// The log was sealed or closed. A record that was appended but not confirmed has an unknown outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the host's log has ended")]
+pub struct LogEnded;
+
+/// Why a record was not queued. The record has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendRefusal {
+    #[error("the commit has {commit_bytes} bytes, and the limit is {limit_bytes}")]
+    TooLarge { commit_bytes: u64, limit_bytes: u64 },
+    #[error("the archive backlog is at its limit")]
+    Backlog { retry_after: Duration },
+    #[error("fewer than three relays are reachable")]
+    NoQuorum,
+    #[error(transparent)]
+    Ended(#[from] LogEnded),
+}
+
+/// Called once, on any thread, never from within the method that received it and with no lock of the log
+/// held. It must not block.
+pub type ConfirmCallback = Box<dyn FnOnce(Result<(), LogEnded>) + Send>;
+
+/// One host log. Every method can be called from any thread, and none blocks.
+pub trait CommitLog: Send + Sync + 'static {
+    fn log_id(&self) -> LogId;
+
+    /// Reserves the record's bytes and queues it, atomically (R12). `on_confirmed` succeeds once the record
+    /// and every earlier batch are on three relays (R1). One entity's records are confirmed in order.
+    /// After a refusal, `on_confirmed` is dropped without being called.
+    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal>;
+
+    /// The bytes of `key`'s records that are queued or in flight.
+    fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64;
+
+    /// Whether the read lease is valid now, and also at the sender's Unix time if the request carried one (R6).
+    fn has_lease(&self, sender_time_ms: Option<u64>) -> bool;
+
+    /// `on_confirmed` succeeds once a quorum has acknowledged a message that was sent after this call (R6).
+    fn confirm_quorum(&self, on_confirmed: ConfirmCallback);
+}

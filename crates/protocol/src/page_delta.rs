@@ -1,0 +1,1 @@
+//! Byte-range page deltas and page checksums.

@@ -1,0 +1,91 @@
+//! The interfaces between partition ownership, the archive and the entity runtime.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+
+use crate::{CommitLog, EntityKey, EntityMetadata, Epoch, LogId, PartitionId};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    /// A later attempt may succeed.
+    #[error("the object store is unavailable: {0}")]
+    Unavailable(String),
+    /// An object is missing, or a sequence or checksum does not match.
+    #[error("archived data is damaged: {0}")]
+    Corrupt(String),
+}
+
+/// Reads the pages of a large archived database on demand.
+///
+/// A caller never asks for a page that it has changed since the restore, so an implementation may read from
+/// any later archived sequence.
+pub trait PageSource: Send + Sync + 'static {
+    /// Returns `(page_index, page)` for `page_index` (counted from 0) and for any neighbours that the same
+    /// requests yield. The future can be polled on any thread, outside of an async runtime too.
+    fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>>;
+}
+
+#[derive(Clone)]
+pub enum RestoredPages {
+    /// The whole database file, verified against the rolling checksum.
+    Complete(Bytes),
+    OnDemand(Arc<dyn PageSource>),
+}
+
+#[derive(Clone)]
+pub struct RestoredEntity {
+    pub key: EntityKey,
+    pub metadata: EntityMetadata,
+    pub pages: RestoredPages,
+}
+
+/// The archived state of one owned partition. It advances as the owner's log is archived, so a cached
+/// database may be dropped once `get_metadata` reports its sequence.
+pub trait PartitionSource: Send + Sync + 'static {
+    /// Answers from memory. `None` means that no commit of the entity is archived.
+    fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata>;
+
+    /// Visits every archived entity, deleted ones included, from memory.
+    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
+
+    /// Restores the latest archived sequence. An entity that was never written has no pages.
+    fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
+
+    /// Restores all entities with a few large reads, at the pace at which the stream is polled.
+    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>>;
+}
+
+/// A claimed partition, with the log that its claim named.
+#[derive(Clone)]
+pub struct OwnedPartition {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub log: Arc<dyn CommitLog>,
+    pub source: Arc<dyn PartitionSource>,
+}
+
+/// The recent traffic of one owned partition.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PartitionLoad {
+    pub partition: PartitionId,
+    pub calls_per_second: f64,
+    /// The busiest entities with their calls per second, in descending order.
+    pub hot_entities: Vec<(EntityKey, f64)>,
+}
+
+/// Serves the entities of the partitions that a node owns.
+pub trait PartitionHost: Send + Sync + 'static {
+    fn open_partition(&self, partition: OwnedPartition);
+
+    /// Gives up a partition for a planned move (R1). Once the future is ready, every record of the partition
+    /// is confirmed, and no further record will be appended and no read answered.
+    fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), crate::LogEnded>>;
+
+    /// Drops every partition on `log_id` with all its cached and unconfirmed state (R3).
+    fn discard_partitions(&self, log_id: LogId);
+
+    fn get_partition_loads(&self) -> Vec<PartitionLoad>;
+}

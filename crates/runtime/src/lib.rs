@@ -1,0 +1,1 @@
+//! The Entity trait, the scheduler and the output gate.

@@ -1,0 +1,1 @@
+//! SQLite VFS, page cache and page delta capture.

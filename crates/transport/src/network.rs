@@ -1,0 +1,99 @@
+//! The interface between a node's services and its peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pindb_protocol::{NodeId, NodeInstance, SiteId};
+use serde::{Deserialize, Serialize};
+
+/// The largest payload of one message.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// The receiver of a message within a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Service {
+    Relay,
+    LogWriter,
+    Recovery,
+    Probe,
+    Cluster,
+    Forwarding,
+    Administration,
+}
+
+/// Each lane has its own connection and queue, so that one never waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, seals and other small messages.
+    Control,
+    /// Appends and their acknowledgements.
+    Log,
+    /// Forwarded calls.
+    Calls,
+    /// Log tails, routing tables and other large transfers.
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerAddress {
+    pub site: SiteId,
+    /// The `host:port` of the node's peer listener.
+    pub address: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// The peer has not received the request and never will.
+    #[error("the node is unreachable")]
+    NotSent,
+    /// The peer may have received the request, or may still receive it.
+    #[error("the node did not reply")]
+    NoReply,
+}
+
+/// Sends the reply to one request, from any thread. Dropping it sends nothing.
+pub type Responder = Box<dyn FnOnce(Bytes) + Send + Sync>;
+
+pub trait MessageHandler: Send + Sync + 'static {
+    /// Runs on the async runtime, in the task that reads the connection, so it must not block.
+    /// `responder` is present if the sender used [`Network::request`].
+    fn handle_message(&self, sender: &NodeInstance, payload: Bytes, responder: Option<Responder>);
+}
+
+impl<F> MessageHandler for F
+where
+    F: Fn(&NodeInstance, Bytes, Option<Responder>) + Send + Sync + 'static,
+{
+    fn handle_message(&self, sender: &NodeInstance, payload: Bytes, responder: Option<Responder>) {
+        self(sender, payload, responder);
+    }
+}
+
+/// Messaging with the other nodes of a cluster. A node can also address itself.
+///
+/// Services must stay correct when messages are lost, duplicated or reordered. Every method can be called
+/// from any thread, never blocks and never calls a handler.
+pub trait Network: Send + Sync + 'static {
+    /// Queues a message, or drops it if the peer is unreachable or the lane's queue is full.
+    fn send(&self, recipient: &NodeId, service: Service, lane: Lane, payload: Bytes);
+
+    /// Queues a message at once. The future yields its reply.
+    fn request(
+        &self,
+        recipient: &NodeId,
+        service: Service,
+        lane: Lane,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, RequestError>>;
+
+    /// Replaces the handler of `service`. Messages for a service without a handler are dropped.
+    fn register_handler(&self, service: Service, handler: Arc<dyn MessageHandler>);
+
+    /// Records where a node listens. A network also learns the address of each node that connects to it.
+    fn set_address(&self, node_id: &NodeId, address: PeerAddress);
+
+    fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress>;
+}
