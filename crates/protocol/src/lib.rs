@@ -7,6 +7,7 @@ mod identifiers;
 pub mod page_delta;
 mod partition;
 mod partition_host;
+pub mod partition_manifest;
 mod record;
 
 pub use commit_log::*;

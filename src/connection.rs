@@ -1,0 +1,1 @@
+//! The options with which a subcommand finds a cluster.

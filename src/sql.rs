@@ -1,0 +1,8 @@
+//! `pindb sql`.
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub async fn run(_arguments: Arguments) -> anyhow::Result<()> {
+    anyhow::bail!("this subcommand is not implemented yet")
+}
