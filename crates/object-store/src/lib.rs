@@ -1,1 +1,5 @@
 //! A durable local object store that speaks the S3 protocol.
+
+mod config;
+
+pub use config::ServerConfig;
