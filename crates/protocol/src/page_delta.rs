@@ -1,1 +1,352 @@
 //! Byte-range page deltas and page checksums.
+//!
+//! Encoded deltas are either empty (no page changed), or a version byte followed by one entry per page in
+//! strictly ascending page order. Integers are little-endian.
+//!
+//! ```text
+//! entry = header: u32 (page_index << 1 | has_zero_base), checksum: u64, range_bytes: u16, range*
+//! range = gap since the end of the previous range: varint, length: varint, the new bytes
+//! ```
+//!
+//! A commit that grows a database has a zero-base entry for **every** new page, all-zero pages included. So
+//! a page's content follows from its own entries alone, whatever truncations lie between them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::PAGE_BYTES;
+
+pub type Page = [u8; PAGE_BYTES];
+
+pub static ZERO_PAGE: Page = [0; PAGE_BYTES];
+
+const FORMAT_VERSION: u8 = 1;
+const WORD_BYTES: usize = 8;
+const BLOCK_BYTES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeltaError {
+    #[error("page delta format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("malformed page deltas: {0}")]
+    Malformed(&'static str),
+    #[error("page {page_index} has checksum {actual:016x} after its delta, expected {expected:016x}")]
+    PageChecksum { page_index: u32, expected: u64, actual: u64 },
+    #[error("the database has checksum {actual:016x}, expected {expected:016x}")]
+    DatabaseChecksum { expected: u64, actual: u64 },
+}
+
+/// The checksum of a page at a position. It is 0 for an all-zero page.
+///
+/// # Panics
+/// If `page` does not have `PAGE_BYTES` bytes.
+pub fn compute_page_checksum(page_index: u32, page: &[u8]) -> u64 {
+    assert_eq!(page.len(), PAGE_BYTES);
+    if page == ZERO_PAGE {
+        return 0;
+    }
+    // Hashing twice is faster than seeding XXH3, which derives a 192-byte secret for each long input.
+    xxh3_64(&(u128::from(page_index) << 64 | u128::from(xxh3_64(page))).to_le_bytes())
+}
+
+/// The rolling checksum of a whole database file: the XOR of its page checksums.
+pub fn compute_image_checksum(image: &[u8]) -> u64 {
+    (0..)
+        .zip(image.chunks_exact(PAGE_BYTES))
+        .fold(0, |sum, (index, page)| sum ^ compute_page_checksum(index, page))
+}
+
+/// Checks that `image` consists of whole pages and has the rolling checksum `expected`.
+pub fn verify_image(image: &[u8], expected: u64) -> Result<(), DeltaError> {
+    if !image.len().is_multiple_of(PAGE_BYTES) {
+        return Err(DeltaError::Malformed("the image ends inside a page"));
+    }
+    let actual = compute_image_checksum(image);
+    if actual == expected { Ok(()) } else { Err(DeltaError::DatabaseChecksum { expected, actual }) }
+}
+
+/// The change to one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageDelta<'a> {
+    /// Counted from 0.
+    pub page_index: u32,
+    /// The checksum of the page after the change.
+    pub checksum: u64,
+    /// Whether the ranges apply to an all-zero page, so that the previous content is not needed.
+    pub has_zero_base: bool,
+    ranges: &'a [u8],
+}
+
+impl PageDelta<'_> {
+    /// Changes `page`, which must have `PAGE_BYTES` bytes, without verifying the result.
+    pub fn apply_unverified(&self, page: &mut [u8]) -> Result<(), DeltaError> {
+        assert_eq!(page.len(), PAGE_BYTES);
+        if self.has_zero_base {
+            page.fill(0);
+        }
+        self.visit_ranges(|range, bytes| page[range].copy_from_slice(bytes))
+    }
+
+    /// Changes `page`, which must have `PAGE_BYTES` bytes, and verifies the checksum of the result.
+    pub fn apply(&self, page: &mut [u8]) -> Result<(), DeltaError> {
+        self.apply_unverified(page)?;
+        let actual = compute_page_checksum(self.page_index, page);
+        if actual != self.checksum {
+            return Err(DeltaError::PageChecksum {
+                page_index: self.page_index,
+                expected: self.checksum,
+                actual,
+            });
+        }
+        Ok(())
+    }
+
+    fn visit_ranges(&self, mut visitor: impl FnMut(Range<usize>, &[u8])) -> Result<(), DeltaError> {
+        let (mut input, mut end) = (self.ranges, 0);
+        while !input.is_empty() {
+            let (range, bytes) = read_range(&mut input, end)
+                .ok_or(DeltaError::Malformed("a range is truncated or outside its page"))?;
+            end = range.end;
+            visitor(range, bytes);
+        }
+        Ok(())
+    }
+}
+
+fn read_range<'a>(input: &mut &'a [u8], previous_end: usize) -> Option<(Range<usize>, &'a [u8])> {
+    let start = previous_end + read_varint(input)?;
+    let length = read_varint(input)?;
+    let bytes = input.split_off(..length)?;
+    (start + length <= PAGE_BYTES).then_some((start..start + length, bytes))
+}
+
+/// Reads a value below 2^15: seven bits and a continuation bit, then eight more bits.
+fn read_varint(input: &mut &[u8]) -> Option<usize> {
+    let low = usize::from(*input.split_off_first()?);
+    if low < 0x80 { Some(low) } else { Some(low & 0x7f | usize::from(*input.split_off_first()?) << 7) }
+}
+
+/// Iterates over the entries of encoded deltas. The iterator ends after its first error.
+pub fn iterate_deltas(encoded: &[u8]) -> PageDeltas<'_> {
+    PageDeltas { input: encoded, previous_index: None }
+}
+
+#[derive(Clone, Debug)]
+pub struct PageDeltas<'a> {
+    input: &'a [u8],
+    previous_index: Option<u32>,
+}
+
+impl<'a> PageDeltas<'a> {
+    fn read_entry(&mut self) -> Option<PageDelta<'a>> {
+        let (header, rest) = self.input.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let (range_bytes, rest) = rest.split_first_chunk()?;
+        let (ranges, rest) = rest.split_at_checked(u16::from_le_bytes(*range_bytes).into())?;
+        self.input = rest;
+        let header = u32::from_le_bytes(*header);
+        let checksum = u64::from_le_bytes(*checksum);
+        Some(PageDelta { page_index: header >> 1, checksum, has_zero_base: header & 1 == 1, ranges })
+    }
+
+    fn read_next(&mut self) -> Result<PageDelta<'a>, DeltaError> {
+        if self.previous_index.is_none()
+            && let Some(&version) = self.input.split_off_first()
+            && version != FORMAT_VERSION
+        {
+            return Err(DeltaError::UnsupportedVersion(version));
+        }
+        let delta = self.read_entry().ok_or(DeltaError::Malformed("an entry is truncated"))?;
+        if self.previous_index.replace(delta.page_index) >= Some(delta.page_index) {
+            return Err(DeltaError::Malformed("page indexes are not ascending"));
+        }
+        Ok(delta)
+    }
+}
+
+impl<'a> Iterator for PageDeltas<'a> {
+    type Item = Result<PageDelta<'a>, DeltaError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.input.is_empty()).then(|| self.read_next().inspect_err(|_| self.input = &[]))
+    }
+}
+
+/// Encodes deltas. Pages must be added in strictly ascending order.
+#[derive(Debug, Default)]
+pub struct DeltaBuilder {
+    encoded: Vec<u8>,
+    previous_index: Option<u32>,
+}
+
+impl DeltaBuilder {
+    pub fn with_capacity(capacity_bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(capacity_bytes), previous_index: None }
+    }
+
+    /// Adds the difference between two versions of a page, and returns the checksum of `new_page`.
+    /// Without `old_page` the entry has a zero base, as every page past the previous size must.
+    pub fn add_page(&mut self, page_index: u32, old_page: Option<&Page>, new_page: &Page) -> u64 {
+        let checksum = compute_page_checksum(page_index, new_page);
+        self.add_entry(page_index, checksum, old_page.is_none(), |encoded| {
+            write_differences(encoded, old_page.unwrap_or(&ZERO_PAGE), new_page);
+        });
+        checksum
+    }
+
+    /// Copies an entry of other encoded deltas.
+    pub fn add_delta(&mut self, delta: &PageDelta<'_>) {
+        self.add_entry(delta.page_index, delta.checksum, delta.has_zero_base, |encoded| {
+            encoded.extend_from_slice(delta.ranges);
+        });
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.encoded.into()
+    }
+
+    fn add_entry(
+        &mut self,
+        page_index: u32,
+        checksum: u64,
+        has_zero_base: bool,
+        write_ranges: impl FnOnce(&mut Vec<u8>),
+    ) {
+        assert!(page_index < 1 << 31, "page_index {page_index} is too large");
+        match self.previous_index.replace(page_index) {
+            None => self.encoded.push(FORMAT_VERSION),
+            Some(previous) => assert!(previous < page_index, "page {page_index} follows page {previous}"),
+        }
+        self.encoded.extend_from_slice(&(page_index << 1 | u32::from(has_zero_base)).to_le_bytes());
+        self.encoded.extend_from_slice(&checksum.to_le_bytes());
+        self.encoded.extend_from_slice(&[0; 2]);
+        let start = self.encoded.len();
+        write_ranges(&mut self.encoded);
+        let range_bytes = u16::try_from(self.encoded.len() - start).expect("a page's ranges fit in 64 KiB");
+        self.encoded[start - 2..start].copy_from_slice(&range_bytes.to_le_bytes());
+    }
+}
+
+/// Encodes ascending, disjoint ranges of `page`.
+struct RangeWriter<'a> {
+    encoded: &'a mut Vec<u8>,
+    page: &'a Page,
+    previous_end: usize,
+}
+
+impl RangeWriter<'_> {
+    fn write_range(&mut self, range: Range<usize>) {
+        if range.is_empty() {
+            return;
+        }
+        for value in [range.start - self.previous_end, range.len()] {
+            if value < 0x80 {
+                self.encoded.push(value as u8);
+            } else {
+                self.encoded.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]);
+            }
+        }
+        self.previous_end = range.end;
+        self.encoded.extend_from_slice(&self.page[range]);
+    }
+}
+
+fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
+    /// A range header costs two bytes or more, so a gap up to this length is cheaper to include.
+    const MAX_BRIDGED_BYTES: usize = 2;
+
+    let mut writer = RangeWriter { encoded, page: new_page, previous_end: 0 };
+    let mut pending = 0..0;
+    let blocks = old_page.as_chunks::<BLOCK_BYTES>().0.iter().zip(new_page.as_chunks::<BLOCK_BYTES>().0);
+    for (block_index, (old_block, new_block)) in blocks.enumerate() {
+        let words = old_block.as_chunks::<WORD_BYTES>().0.iter().zip(new_block.as_chunks::<WORD_BYTES>().0);
+        let differences = words.map(|(old, new)| u64::from_le_bytes(*old) ^ u64::from_le_bytes(*new));
+        // Most blocks are unchanged. This test has no branch per word, so it compiles to vector instructions.
+        if differences.clone().fold(0, |bits, difference| bits | difference) == 0 {
+            continue;
+        }
+        for (word_index, difference) in differences.enumerate().filter(|(_, difference)| *difference != 0) {
+            let word_start = block_index * BLOCK_BYTES + word_index * WORD_BYTES;
+            let start = word_start + difference.trailing_zeros() as usize / 8;
+            if pending.is_empty() || start - pending.end > MAX_BRIDGED_BYTES {
+                writer.write_range(std::mem::replace(&mut pending, start..start));
+            }
+            pending.end = word_start + WORD_BYTES - difference.leading_zeros() as usize / 8;
+        }
+    }
+    writer.write_range(pending);
+}
+
+/// Resizes `image` to `page_count` pages and applies `encoded`, verifying the checksum of each changed page.
+/// `verify_image` checks the other pages. After an error the content of `image` is unspecified.
+pub fn apply_deltas(image: &mut Vec<u8>, encoded: &[u8], page_count: u32) -> Result<(), DeltaError> {
+    let image_bytes = page_count as usize * PAGE_BYTES;
+    image.truncate(image_bytes);
+    for delta in iterate_deltas(encoded) {
+        let delta = delta?;
+        let start = delta.page_index as usize * PAGE_BYTES;
+        // Growing by one page per entry bounds the allocation that a damaged `page_count` can cause.
+        if start == image.len() && start < image_bytes && delta.has_zero_base {
+            image.extend_from_slice(&ZERO_PAGE);
+        }
+        let page = image.get_mut(start..start + PAGE_BYTES);
+        delta.apply(page.ok_or(DeltaError::Malformed("a page is past the end of the database"))?)?;
+    }
+    if image.len() != image_bytes {
+        return Err(DeltaError::Malformed("a new page has no entry"));
+    }
+    Ok(())
+}
+
+/// Merges the deltas of consecutive commits, oldest first, into deltas with the same effect. The database is
+/// not needed. `page_count` is its size after the last commit; entries past that size are dropped.
+pub fn merge_deltas<'a>(
+    commits: impl IntoIterator<Item = &'a [u8]>,
+    page_count: u32,
+) -> Result<Bytes, DeltaError> {
+    let mut deltas = commits.into_iter().flat_map(iterate_deltas).collect::<Result<Vec<_>, _>>()?;
+    deltas.retain(|delta| delta.page_index < page_count);
+    // The sort is stable, so each page's entries stay in commit order.
+    deltas.sort_by_key(|delta| delta.page_index);
+    let mut builder = DeltaBuilder::default();
+    for history in deltas.chunk_by(|left, right| left.page_index == right.page_index) {
+        let first_needed = history.iter().rposition(|delta| delta.has_zero_base).unwrap_or(0);
+        merge_page_history(&mut builder, &history[first_needed..])?;
+    }
+    Ok(builder.finish())
+}
+
+fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> Result<(), DeltaError> {
+    let [first, .., last] = history else {
+        builder.add_delta(&history[0]);
+        return Ok(());
+    };
+    let (mut page, mut is_written) = (ZERO_PAGE, [false; PAGE_BYTES]);
+    for delta in history {
+        delta.visit_ranges(|range, bytes| {
+            page[range.clone()].copy_from_slice(bytes);
+            is_written[range].fill(true);
+        })?;
+    }
+    // The checksum is copied, not recomputed, so that damaged input is still detected when it is applied.
+    builder.add_entry(last.page_index, last.checksum, first.has_zero_base, |encoded| {
+        if first.has_zero_base {
+            return write_differences(encoded, &ZERO_PAGE, &page);
+        }
+        let mut writer = RangeWriter { encoded, page: &page, previous_end: 0 };
+        let mut start = 0;
+        for run in is_written.chunk_by(bool::eq) {
+            if run[0] {
+                writer.write_range(start..start + run.len());
+            }
+            start += run.len();
+        }
+    });
+    Ok(())
+}
