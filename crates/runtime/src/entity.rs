@@ -1,0 +1,156 @@
+//! The interface between application code and the runtime.
+
+use std::any::Any;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pindb_protocol::EntityKey;
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+
+use crate::{CallError, EntityError, Interrupt};
+
+/// The in-memory instance of one entity. It handles one event at a time, on any worker thread.
+///
+/// Its memory is a cache: the runtime may drop an instance whenever it has no unanswered call and no
+/// unfinished operation, and drops it after a failure that could leave it ahead of its database.
+pub trait Entity: Send {
+    /// Runs one turn. On `Ok`, the open transaction commits. On `Err` or a panic it is rolled back, the
+    /// instance is dropped, and all its unanswered calls fail. To fail a single call, use
+    /// [`Turn::roll_back`] and then [`Turn::respond`].
+    fn handle_event(&mut self, event: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError>;
+}
+
+/// Identifies an event that awaits [`Turn::respond`], in this turn or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Identifies an entity call, timer or task that a turn started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OperationId(pub u64);
+
+/// Identifies a WebSocket on this host. Sockets outlive instances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WebSocketId(pub u64);
+
+pub enum Event<'a> {
+    /// `arguments` is a valid JSON array. The response is one JSON value.
+    Call { call_id: CallId, method: &'a str, arguments: &'a str },
+    /// The alarm is due. A successful response clears it, unless the handler set another time. After an
+    /// error it is retried.
+    Alarm { call_id: CallId, retry_count: u32 },
+    /// Each operation completes exactly once, unless it was cancelled.
+    OperationCompleted { operation_id: OperationId, output: OperationOutput },
+    /// The response's value is ignored. An error in response to `Open` refuses the connection.
+    WebSocket { call_id: CallId, socket_id: WebSocketId, event: WebSocketEvent },
+}
+
+pub type TaskOutput = Box<dyn Any + Send>;
+
+pub enum OperationOutput {
+    /// The callee's JSON result.
+    EntityCall(Result<Bytes, CallError>),
+    Timer,
+    Task(TaskOutput),
+    /// The entity call or task never started, because the transaction that requested it was rolled back.
+    RolledBack,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WebSocketMessage {
+    Text(String),
+    Binary(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WebSocketEvent {
+    Open {
+        url: String,
+        headers: Vec<(String, String)>,
+    },
+    Message(WebSocketMessage),
+    /// The client closed the socket. Its state stays readable during this turn.
+    Close {
+        code: u16,
+        reason: String,
+    },
+}
+
+/// What the application keeps with a WebSocket. It lasts as long as the connection.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WebSocketState {
+    pub tags: Vec<String>,
+    pub attachment: Bytes,
+}
+
+/// An entity's access to its database and to the outside during one event.
+///
+/// A transaction begins with the first use of the database. It ends with [`Turn::respond`],
+/// [`Turn::roll_back`] or the end of the turn. Responses, entity calls, tasks and WebSocket messages leave
+/// only after every commit that they could have observed is durable.
+pub trait Turn {
+    fn get_key(&self) -> &EntityKey;
+
+    fn get_wall_time_ms(&self) -> u64;
+
+    fn get_interrupt(&self) -> &Interrupt;
+
+    /// Begins a transaction if none is open. Call it for each statement, and leave no statement unfinished.
+    fn get_connection(&mut self) -> Result<&Connection, EntityError>;
+
+    /// Commits the open transaction, whatever `result` is, and answers the call.
+    fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>);
+
+    /// Discards the open transaction with its alarm change, entity calls, tasks and WebSocket messages.
+    fn roll_back(&mut self);
+
+    /// Opens a nested transaction.
+    fn begin_savepoint(&mut self) -> Result<(), EntityError>;
+
+    /// Ends the innermost nested transaction and keeps its changes.
+    fn release_savepoint(&mut self) -> Result<(), EntityError>;
+
+    /// Ends the innermost nested transaction and discards its changes.
+    fn roll_back_savepoint(&mut self) -> Result<(), EntityError>;
+
+    /// Drops every application table. The class's migrations run again before the database's next use.
+    fn delete_all(&mut self) -> Result<(), EntityError>;
+
+    /// The alarm's Unix time. It is `None` while the alarm's handler runs, until the handler sets it.
+    fn get_alarm_time_ms(&self) -> Option<u64>;
+
+    /// Sets or deletes the alarm, as a part of the open transaction.
+    fn set_alarm_time_ms(&mut self, time_ms: Option<u64>);
+
+    /// Calls another entity. `arguments` is a JSON array.
+    fn call_entity(
+        &mut self,
+        key: EntityKey,
+        method: &str,
+        arguments: Bytes,
+    ) -> Result<OperationId, EntityError>;
+
+    fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError>;
+
+    /// Runs outside I/O, such as an HTTP request. `task` is first polled, on the async runtime, once the open
+    /// transaction is durable.
+    fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError>;
+
+    /// Suppresses the operation's completion event, and stops it if it is a timer or a task.
+    fn cancel_operation(&mut self, operation_id: OperationId);
+
+    /// While blocked, the instance receives only the completions of operations started since it blocked.
+    fn set_events_blocked(&mut self, is_blocked: bool);
+
+    /// The open WebSockets, or those that have `tag`.
+    fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId>;
+
+    /// `None` if the socket is closed.
+    fn get_web_socket_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState>;
+
+    /// Does nothing if the socket is closed.
+    fn send_web_socket_message(&mut self, socket_id: WebSocketId, message: WebSocketMessage);
+
+    fn close_web_socket(&mut self, socket_id: WebSocketId, code: u16, reason: &str);
+}

@@ -1,0 +1,127 @@
+//! Errors that application code raises and errors that callers receive.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A failure of application code. Any standard error converts into it with `?`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EntityError {
+    pub message: String,
+}
+
+impl EntityError {
+    pub fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into() }
+    }
+}
+
+impl fmt::Display for EntityError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl<E: std::error::Error> From<E> for EntityError {
+    fn from(error: E) -> Self {
+        Self::new(error.to_string())
+    }
+}
+
+/// What is known about the effect of a failed request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The request had no effect and will have none.
+    NotApplied,
+    /// The request may have taken effect, in whole or in part, or may still do so.
+    Unknown,
+}
+
+impl Outcome {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::NotApplied => "not_applied",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
+macro_rules! define_error_codes {
+    ($($(#[$attribute:meta])* $variant:ident = $name:literal, $status:literal;)*) => {
+        /// Nodes exchange a code as its index, so new codes go last.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        pub enum ErrorCode {
+            $($(#[$attribute])* #[serde(rename = $name)] $variant,)*
+        }
+
+        impl ErrorCode {
+            pub fn as_str(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+
+            pub fn get_http_status(self) -> u16 {
+                match self {
+                    $(Self::$variant => $status,)*
+                }
+            }
+        }
+    };
+}
+
+define_error_codes! {
+    BadRequest = "bad_request", 400;
+    Unauthorized = "unauthorized", 401;
+    Forbidden = "forbidden", 403;
+    NotFound = "not_found", 404;
+    UnknownClass = "unknown_class", 404;
+    UnknownMethod = "unknown_method", 404;
+    TooLarge = "too_large", 413;
+    /// Always `not_applied`, so the request can be sent to another node.
+    NotOwner = "not_owner", 421;
+    ApplicationError = "application_error", 422;
+    SqlError = "sql_error", 422;
+    MigrationFailed = "migration_failed", 422;
+    /// The entity has migrations that the running application does not have.
+    SchemaTooNew = "schema_too_new", 422;
+    /// The code passed its limit of CPU time or call depth.
+    LimitExceeded = "limit_exceeded", 422;
+    /// The idempotency key was first used with another request.
+    IdempotencyKeyReused = "idempotency_key_reused", 422;
+    /// The first request with the idempotency key committed a part of its work and never finished.
+    CallInterrupted = "call_interrupted", 422;
+    Overloaded = "overloaded", 429;
+    ArchiveBacklog = "archive_backlog", 429;
+    Internal = "internal", 500;
+    NoQuorum = "no_quorum", 503;
+    NoOwner = "no_owner", 503;
+    /// No application is loaded, or the entity's database cannot be read now.
+    Unavailable = "unavailable", 503;
+    DeadlineExceeded = "deadline_exceeded", 504;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct CallError {
+    pub code: ErrorCode,
+    pub message: String,
+    pub outcome: Outcome,
+    pub retry_after_ms: Option<u64>,
+}
+
+impl CallError {
+    pub fn not_applied(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), outcome: Outcome::NotApplied, retry_after_ms: None }
+    }
+
+    pub fn unknown(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { outcome: Outcome::Unknown, ..Self::not_applied(code, message) }
+    }
+
+    #[must_use]
+    pub fn with_retry_after_ms(self, retry_after_ms: u64) -> Self {
+        Self { retry_after_ms: Some(retry_after_ms), ..self }
+    }
+}

@@ -1,0 +1,53 @@
+//! Requests to an entity, and their responses. Nodes forward both.
+
+use bytes::Bytes;
+use pindb_protocol::{EntityKey, Sequence};
+use serde::{Deserialize, Serialize};
+
+/// Nodes exchange an operation by its index, so new operations go last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub enum Operation {
+    /// `arguments` is a JSON array, or empty for no arguments. The response is the method's result.
+    Call { method: String, arguments: Bytes },
+    /// `body` is `{"statements": [{"sql": …, "params": […]}]}`. The response is the array of results.
+    Sql { body: Bytes, read_only: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Request {
+    pub key: EntityKey,
+    pub operation: Operation,
+    pub idempotency_key: Option<String>,
+    /// The time from arrival to the deadline. `None` selects the host's default.
+    pub timeout_ms: Option<u64>,
+    /// Whether a read is confirmed with the relays even if the lease is valid.
+    pub is_quorum_read: bool,
+    /// The sender's Unix time, which guards the lease against a clock that missed a pause.
+    pub sender_time_ms: Option<u64>,
+    /// The number of entity calls between a client and this request.
+    pub call_depth: u32,
+}
+
+impl Request {
+    pub fn new(key: EntityKey, operation: Operation) -> Self {
+        Self {
+            key,
+            operation,
+            idempotency_key: None,
+            timeout_ms: None,
+            is_quorum_read: false,
+            sender_time_ms: None,
+            call_depth: 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// One JSON value, unless the operation says otherwise.
+    pub body: Bytes,
+    /// The entity's sequence after the request.
+    pub sequence: Sequence,
+}
