@@ -1,13 +1,24 @@
 //! Authenticated messaging between nodes, and the injected clock and randomness.
 
+mod certificates;
+mod delay_queue;
 mod environment;
+mod frame;
+mod handshake;
 mod network;
 mod node_context;
+mod send_queue;
+mod simulated_conditions;
 mod task_scope;
+mod tcp_network;
 
+pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
 pub use environment::{Environment, SystemEnvironment};
+pub use handshake::TlsMode;
 pub use network::{
     Lane, MAX_MESSAGE_BYTES, MessageHandler, Network, PeerAddress, RequestError, Responder, Service,
 };
 pub use node_context::NodeContext;
+pub use simulated_conditions::{NetworkFaults, SimulatedConditions};
 pub use task_scope::TaskScope;
+pub use tcp_network::{TcpNetwork, TcpNetworkOptions};

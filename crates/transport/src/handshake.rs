@@ -1,0 +1,169 @@
+//! Opens authenticated connections between nodes.
+//!
+//! Every connection starts with a mutual TLS handshake and one `Hello` in each direction. A connection that
+//! needs no encryption then continues on the bare socket, so that there is one authentication mechanism.
+
+use std::io;
+use std::net::IpAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{NodeId, NodeInstance, decode_versioned, encode_versioned};
+use rustix::net::sockopt;
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{CertificateError, ClusterAuthority, PeerAddress};
+
+/// The version of `Hello` and of the frames that follow it.
+const TRANSPORT_VERSION: u8 = 1;
+const PEER_HOST_NAME: &str = "peer.pindb.internal";
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// TCP's retransmission backoff would keep a connection silent long after a partition has healed.
+const UNACKNOWLEDGED_DATA_TIMEOUT_MS: u32 = 4_000;
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// Which connections are encrypted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TlsMode {
+    /// All but those on a loopback address.
+    #[default]
+    Auto,
+    Always,
+    Never,
+}
+
+impl TlsMode {
+    pub fn requires_encryption(self, address: IpAddr) -> bool {
+        match self {
+            Self::Auto => !address.to_canonical().is_loopback(),
+            Self::Always => true,
+            Self::Never => false,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub instance: NodeInstance,
+    pub address: PeerAddress,
+    requires_encryption: bool,
+}
+
+pub(crate) type Reader = Pin<Box<dyn AsyncRead + Send>>;
+pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
+
+pub(crate) struct Connection {
+    pub peer: Hello,
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+pub(crate) struct Handshaker {
+    instance: NodeInstance,
+    address: PeerAddress,
+    tls_mode: TlsMode,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Handshaker {
+    pub fn new(
+        instance: NodeInstance,
+        address: PeerAddress,
+        authority: &ClusterAuthority,
+        tls_mode: TlsMode,
+    ) -> Result<Self, CertificateError> {
+        let roots = authority.create_root_store()?;
+        let certificate = authority.issue_certificate(vec![PEER_HOST_NAME.into()])?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let client_config = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(certificate.chain.clone(), certificate.private_key.clone_key())?;
+        let mut server_config = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(certificate.chain, certificate.private_key)?;
+        // No TLS record may follow the `Hello`, since the connection may continue without TLS.
+        server_config.send_tls13_tickets = 0;
+        let (connector, acceptor) = (Arc::new(client_config).into(), Arc::new(server_config).into());
+        Ok(Self { instance, address, tls_mode, connector, acceptor })
+    }
+
+    pub async fn connect(&self, node_id: &NodeId, address: &str) -> io::Result<Connection> {
+        let connection = timeout(HANDSHAKE_TIMEOUT, async {
+            let socket = configure_socket(TcpStream::connect(address).await?)?;
+            let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
+            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into()).await
+        })
+        .await??;
+        let actual_id = &connection.peer.instance.node_id;
+        if actual_id != node_id {
+            return Err(io::Error::other(format!("{address} is node {actual_id}, not {node_id}")));
+        }
+        Ok(connection)
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
+        timeout(HANDSHAKE_TIMEOUT, async {
+            self.exchange_hellos(self.acceptor.accept(configure_socket(socket)?).await?.into()).await
+        })
+        .await?
+    }
+
+    /// The server writes its `Hello` last and never sends unprompted, so neither side's TLS layer can read
+    /// ahead into bytes of the bare socket.
+    async fn exchange_hellos(&self, mut stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+        let requires_encryption = self.tls_mode.requires_encryption(stream.get_ref().0.peer_addr()?.ip());
+        let hello =
+            Hello { instance: self.instance.clone(), address: self.address.clone(), requires_encryption };
+        let is_client = matches!(stream, TlsStream::Client(_));
+        if is_client {
+            write_hello(&mut stream, &hello).await?;
+        }
+        let peer = read_hello(&mut stream).await?;
+        if !is_client {
+            write_hello(&mut stream, &hello).await?;
+        }
+        if requires_encryption || peer.requires_encryption {
+            let (reader, writer) = tokio::io::split(stream);
+            return Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer) });
+        }
+        let (reader, writer) = match stream {
+            TlsStream::Client(stream) => stream.into_inner().0.into_split(),
+            TlsStream::Server(stream) => stream.into_inner().0.into_split(),
+        };
+        Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer) })
+    }
+}
+
+fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_DATA_TIMEOUT_MS)?;
+    Ok(socket)
+}
+
+async fn write_hello(stream: &mut TlsStream<TcpStream>, hello: &Hello) -> io::Result<()> {
+    let encoded = encode_versioned(TRANSPORT_VERSION, hello);
+    let length = u16::try_from(encoded.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&length.to_be_bytes()[..], &encoded].concat()).await?;
+    stream.flush().await
+}
+
+async fn read_hello(stream: &mut TlsStream<TcpStream>) -> io::Result<Hello> {
+    let mut encoded = vec![0; usize::from(stream.read_u16().await?)];
+    stream.read_exact(&mut encoded).await?;
+    decode_versioned(TRANSPORT_VERSION, &encoded)
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}

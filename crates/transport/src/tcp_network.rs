@@ -1,0 +1,329 @@
+//! [`Network`] on TCP. Each (peer, lane) pair has one outgoing connection, opened on first use and closed when
+//! idle. It carries this node's messages and requests, and the peer's replies.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use pindb_protocol::{NodeId, NodeInstance};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tokio_util::codec::FramedRead;
+
+use crate::frame::{Frame, FrameDecoder, FrameKind, SERVICES};
+use crate::handshake::{Connection, Handshaker};
+use crate::send_queue::SendQueue;
+use crate::{
+    CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder,
+    Service, SimulatedConditions, TaskScope, TlsMode,
+};
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+pub struct TcpNetworkOptions<'a> {
+    pub instance: NodeInstance,
+    /// The address under which other nodes reach `listener`.
+    pub address: PeerAddress,
+    pub listener: TcpListener,
+    pub authority: &'a ClusterAuthority,
+    pub tls_mode: TlsMode,
+    pub conditions: Option<Arc<SimulatedConditions>>,
+    pub tasks: TaskScope,
+}
+
+pub struct TcpNetwork {
+    this: Weak<Self>,
+    node_id: NodeId,
+    handshaker: Handshaker,
+    conditions: Option<Arc<SimulatedConditions>>,
+    tasks: TaskScope,
+    peers: RwLock<HashMap<NodeId, Peer>>,
+    handlers: RwLock<[Option<Arc<dyn MessageHandler>>; SERVICES.len()]>,
+    next_request_id: AtomicU64,
+}
+
+struct Peer {
+    address: PeerAddress,
+    /// Indexed by lane.
+    links: [Option<Arc<Link>>; 4],
+    earliest_connect_time: Instant,
+}
+
+/// The sending side of one connection.
+struct Link {
+    node_id: NodeId,
+    address: PeerAddress,
+    conditions: Option<Arc<SimulatedConditions>>,
+    queue: SendQueue,
+    pending_requests: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, RequestError>>>>,
+    was_used: AtomicBool,
+}
+
+impl Link {
+    fn send_frame(self: Arc<Self>, frame: Frame) {
+        match &self.conditions {
+            None => self.queue_frame(frame),
+            Some(conditions) => {
+                let link = self.clone();
+                conditions
+                    .schedule_transmit(&self.node_id, &self.address.site, move || link.queue_frame(frame));
+            }
+        }
+    }
+
+    fn queue_frame(&self, frame: Frame) {
+        self.was_used.store(true, Ordering::Relaxed);
+        let kind = frame.kind;
+        if !self.queue.push_frame(frame)
+            && let FrameKind::Request { request_id, .. } = kind
+        {
+            self.complete_request(request_id, Err(RequestError::NotSent));
+        }
+    }
+
+    fn complete_request(&self, request_id: u64, result: Result<Bytes, RequestError>) {
+        let sender = self.pending_requests.lock().remove(&request_id);
+        if let Some(sender) = sender {
+            let _ = sender.send(result);
+        }
+    }
+
+    async fn wait_until_idle(&self) {
+        while self.was_used.swap(false, Ordering::Relaxed) || !self.pending_requests.lock().is_empty() {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+        }
+    }
+}
+
+/// Closes a link when its task ends or is cancelled.
+struct LinkGuard {
+    link: Arc<Link>,
+    request_error: RequestError,
+}
+
+impl Drop for LinkGuard {
+    fn drop(&mut self) {
+        self.link.queue.close();
+        for (_, sender) in self.link.pending_requests.lock().drain() {
+            let _ = sender.send(Err(self.request_error));
+        }
+    }
+}
+
+/// Unregisters a request when its future is dropped.
+struct RequestGuard {
+    link: Arc<Link>,
+    request_id: u64,
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.link.pending_requests.lock().remove(&self.request_id);
+    }
+}
+
+impl TcpNetwork {
+    pub fn start(options: TcpNetworkOptions<'_>) -> Result<Arc<Self>, CertificateError> {
+        let TcpNetworkOptions { instance, address, listener, authority, tls_mode, conditions, tasks } =
+            options;
+        let handshaker = Handshaker::new(instance.clone(), address.clone(), authority, tls_mode)?;
+        let own_entry = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
+        let network = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            peers: RwLock::new([(instance.node_id.clone(), own_entry)].into()),
+            node_id: instance.node_id,
+            handshaker,
+            conditions,
+            tasks,
+            handlers: RwLock::default(),
+            next_request_id: AtomicU64::new(1),
+        });
+        network.tasks.spawn(network.clone().accept_connections(listener));
+        Ok(network)
+    }
+
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => drop(self.tasks.spawn(self.clone().run_incoming_link(socket))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer connection");
+                    tokio::time::sleep(RECONNECT_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn run_incoming_link(self: Arc<Self>, socket: TcpStream) {
+        let connection = match Box::pin(self.handshaker.accept(socket)).await {
+            Ok(connection) => connection,
+            Err(error) => {
+                metrics::counter!("pindb_peer_handshake_failures_total").increment(1);
+                return tracing::debug!(%error, "refused a peer connection");
+            }
+        };
+        let (node_id, address) = (&connection.peer.instance.node_id, &connection.peer.address);
+        self.set_address(node_id, address.clone());
+        let guard =
+            LinkGuard { link: self.create_link(node_id, address), request_error: RequestError::NoReply };
+        self.exchange_frames(&guard.link, connection, std::future::pending()).await;
+    }
+
+    async fn run_outgoing_link(self: Arc<Self>, mut guard: LinkGuard, lane: Lane, connect_time: Instant) {
+        let link = guard.link.clone();
+        if connect_time > Instant::now() {
+            tokio::time::sleep_until(connect_time).await;
+        }
+        match Box::pin(self.handshaker.connect(&link.node_id, &link.address.address)).await {
+            Ok(connection) => {
+                guard.request_error = RequestError::NoReply;
+                self.exchange_frames(&link, connection, link.wait_until_idle()).await;
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(
+                peer = %link.node_id, %error,
+                "the peer handshake failed; both nodes need the same security.cluster_secret and compatible versions"
+            ),
+            Err(error) => tracing::debug!(peer = %link.node_id, %error, "cannot connect"),
+        }
+        if let Some(peer) = self.peers.write().get_mut(&link.node_id) {
+            peer.links[lane as usize].take_if(|current| Arc::ptr_eq(current, &link));
+            if guard.request_error == RequestError::NotSent {
+                peer.earliest_connect_time = Instant::now() + RECONNECT_INTERVAL;
+            }
+        }
+    }
+
+    async fn exchange_frames(
+        &self,
+        link: &Arc<Link>,
+        connection: Connection,
+        stop: impl Future<Output = ()>,
+    ) {
+        let mut frames = FramedRead::with_capacity(connection.reader, FrameDecoder, READ_BUFFER_BYTES);
+        let receive_frames = async {
+            while let Some(Ok(frame)) = frames.next().await {
+                self.dispatch_frame(link, &connection.peer.instance, frame);
+            }
+        };
+        let connection_count = metrics::gauge!("pindb_peer_connections");
+        connection_count.increment(1);
+        tokio::select! {
+            biased;
+            () = receive_frames => {}
+            () = link.queue.write_until_failure(connection.writer) => {}
+            () = stop => {}
+        }
+        connection_count.decrement(1);
+    }
+
+    fn dispatch_frame(&self, link: &Arc<Link>, sender: &NodeInstance, frame: Frame) {
+        if link.conditions.as_ref().is_some_and(|conditions| conditions.is_blocked(&sender.node_id)) {
+            return;
+        }
+        let (service, responder) = match frame.kind {
+            FrameKind::Reply { request_id } => return link.complete_request(request_id, Ok(frame.payload)),
+            FrameKind::Message { service } => (service, None),
+            FrameKind::Request { service, request_id } => {
+                let link = link.clone();
+                let kind = FrameKind::Reply { request_id };
+                (
+                    service,
+                    Some(Box::new(move |payload| link.send_frame(Frame { kind, payload })) as Responder),
+                )
+            }
+        };
+        let handler = self.handlers.read()[service as usize].clone();
+        if let Some(handler) = handler {
+            handler.handle_message(sender, frame.payload, responder);
+        }
+    }
+
+    fn create_link(&self, node_id: &NodeId, address: &PeerAddress) -> Arc<Link> {
+        Arc::new(Link {
+            node_id: node_id.clone(),
+            address: address.clone(),
+            conditions: self.conditions.clone().filter(|_| *node_id != self.node_id),
+            queue: SendQueue::default(),
+            pending_requests: Mutex::default(),
+            was_used: AtomicBool::new(true),
+        })
+    }
+
+    /// Returns `None` if the node's address is unknown.
+    fn get_outgoing_link(&self, node_id: &NodeId, lane: Lane) -> Option<Arc<Link>> {
+        if let Some(link) = &self.peers.read().get(node_id)?.links[lane as usize] {
+            return Some(link.clone());
+        }
+        let mut peers = self.peers.write();
+        let peer = peers.get_mut(node_id)?;
+        if peer.links[lane as usize].is_none() {
+            let link = self.create_link(node_id, &peer.address);
+            let guard = LinkGuard { link: link.clone(), request_error: RequestError::NotSent };
+            self.tasks.spawn(self.this.upgrade()?.run_outgoing_link(guard, lane, peer.earliest_connect_time));
+            peer.links[lane as usize] = Some(link);
+        }
+        peer.links[lane as usize].clone()
+    }
+}
+
+impl Network for TcpNetwork {
+    fn send(&self, recipient: &NodeId, service: Service, lane: Lane, payload: Bytes) {
+        if let Some(link) = self.get_outgoing_link(recipient, lane) {
+            link.send_frame(Frame { kind: FrameKind::Message { service }, payload });
+        }
+    }
+
+    fn request(
+        &self,
+        recipient: &NodeId,
+        service: Service,
+        lane: Lane,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, RequestError>> {
+        let Some(link) = self.get_outgoing_link(recipient, lane) else {
+            return Box::pin(std::future::ready(Err(RequestError::NotSent)));
+        };
+        let deadline = Instant::now() + timeout;
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        link.pending_requests.lock().insert(request_id, sender);
+        let guard = RequestGuard { link: link.clone(), request_id };
+        link.send_frame(Frame { kind: FrameKind::Request { service, request_id }, payload });
+        Box::pin(async move {
+            let _guard = guard;
+            match tokio::time::timeout_at(deadline, receiver).await {
+                Ok(Ok(result)) => result,
+                Ok(Err(_)) | Err(_) => Err(RequestError::NoReply),
+            }
+        })
+    }
+
+    fn register_handler(&self, service: Service, handler: Arc<dyn MessageHandler>) {
+        self.handlers.write()[service as usize] = Some(handler);
+    }
+
+    fn set_address(&self, node_id: &NodeId, address: PeerAddress) {
+        let mut peers = self.peers.write();
+        if *node_id == self.node_id || peers.get(node_id).is_some_and(|peer| peer.address == address) {
+            return;
+        }
+        let peer = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
+        if let Some(previous) = peers.insert(node_id.clone(), peer) {
+            previous.links.iter().flatten().for_each(|link| link.queue.close());
+        }
+    }
+
+    fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {
+        self.peers.read().get(node_id).map(|peer| peer.address.clone())
+    }
+}

@@ -1,0 +1,137 @@
+//! `TcpNetwork` on loopback sockets.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pindb_protocol::{BootId, NodeInstance};
+use pindb_transport::*;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct TestNode {
+    network: Arc<TcpNetwork>,
+    address: PeerAddress,
+    tasks: TaskScope,
+}
+
+async fn start_node(
+    id: &str,
+    secret: &str,
+    tls_mode: TlsMode,
+    conditions: Option<Arc<SimulatedConditions>>,
+) -> TestNode {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = PeerAddress { site: id.into(), address: listener.local_addr().unwrap().to_string() };
+    let tasks = TaskScope::new();
+    let network = TcpNetwork::start(TcpNetworkOptions {
+        instance: NodeInstance { node_id: id.into(), boot_id: BootId(1) },
+        address: address.clone(),
+        listener,
+        authority: &ClusterAuthority::from_secret(secret).unwrap(),
+        tls_mode,
+        conditions,
+        tasks: tasks.clone(),
+    })
+    .unwrap();
+    let echo = |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| responder.unwrap()(payload);
+    network.register_handler(Service::Probe, Arc::new(echo));
+    TestNode { network, address, tasks }
+}
+
+async fn start_pair(tls_mode: TlsMode, conditions: Option<Arc<SimulatedConditions>>) -> (TestNode, TestNode) {
+    let client = start_node("client", "secret", tls_mode, conditions).await;
+    let server = start_node("server", "secret", TlsMode::Auto, None).await;
+    client.network.set_address(&"server".into(), server.address.clone());
+    (client, server)
+}
+
+async fn request_echo(
+    sender: &TestNode,
+    recipient: &str,
+    payload: Bytes,
+    timeout: Duration,
+) -> Result<Bytes, RequestError> {
+    sender.network.request(&recipient.into(), Service::Probe, Lane::Bulk, payload, timeout).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn echoes_payloads_of_any_size_with_and_without_encryption() {
+    for tls_mode in [TlsMode::Auto, TlsMode::Always] {
+        let (client, server) = start_pair(tls_mode, None).await;
+        for size in [0, 1, 100_000, 20 << 20] {
+            let payload: Bytes = (0..size).map(|index| (index % 251) as u8).collect();
+            assert!(request_echo(&client, "server", payload.clone(), TIMEOUT).await.unwrap() == payload);
+        }
+        // The server has learned the client's address from the handshake.
+        assert_eq!(request_echo(&server, "client", "back".into(), TIMEOUT).await.unwrap(), "back");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_the_order_of_each_sending_thread() {
+    const THREAD_COUNT: u32 = 4;
+    const MESSAGE_COUNT: u32 = 5_000;
+    for tls_mode in [TlsMode::Auto, TlsMode::Always] {
+        let (client, server) = start_pair(tls_mode, None).await;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let collect =
+            move |_: &NodeInstance, payload: Bytes, _: Option<Responder>| sender.send(payload).unwrap();
+        server.network.register_handler(Service::Relay, Arc::new(collect));
+        for thread_index in 0..THREAD_COUNT {
+            let network = client.network.clone();
+            std::thread::spawn(move || {
+                for index in 0..MESSAGE_COUNT {
+                    let payload = [&[thread_index as u8][..], &index.to_be_bytes(), &[0; 4000]].concat();
+                    network.send(&"server".into(), Service::Relay, Lane::Log, payload.into());
+                }
+            });
+        }
+        let mut expected_indexes = [0u32; THREAD_COUNT as usize];
+        for _ in 0..THREAD_COUNT * MESSAGE_COUNT {
+            let payload = tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap().unwrap();
+            let expected_index = &mut expected_indexes[usize::from(payload[0])];
+            assert_eq!(payload[1..5], expected_index.to_be_bytes());
+            *expected_index += 1;
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_node_with_another_secret_or_id() {
+    let (client, server) = start_pair(TlsMode::Auto, None).await;
+    let outsider = start_node("outsider", "another secret", TlsMode::Never, None).await;
+    outsider.network.set_address(&"server".into(), server.address.clone());
+    assert_eq!(request_echo(&outsider, "server", "x".into(), TIMEOUT).await, Err(RequestError::NotSent));
+    client.network.set_address(&"other".into(), server.address.clone());
+    assert_eq!(request_echo(&client, "other", "x".into(), TIMEOUT).await, Err(RequestError::NotSent));
+}
+
+#[tokio::test]
+async fn distinguishes_unsent_requests_from_unanswered_ones() {
+    let (client, server) = start_pair(TlsMode::Auto, None).await;
+    assert_eq!(request_echo(&client, "unknown", "x".into(), TIMEOUT).await, Err(RequestError::NotSent));
+    let tasks = server.tasks.clone();
+    let stop_server = move |_: &NodeInstance, _: Bytes, _: Option<Responder>| tasks.cancel();
+    server.network.register_handler(Service::Probe, Arc::new(stop_server));
+    assert_eq!(request_echo(&client, "server", "x".into(), TIMEOUT).await, Err(RequestError::NoReply));
+    assert_eq!(request_echo(&client, "server", "x".into(), TIMEOUT).await, Err(RequestError::NotSent));
+}
+
+#[tokio::test]
+async fn simulates_latency_and_isolation() {
+    let round_trip = Duration::from_millis(40);
+    let conditions = Arc::new(SimulatedConditions::new([("server".into(), round_trip)].into()).unwrap());
+    let (client, server) = start_pair(TlsMode::Auto, Some(conditions.clone())).await;
+    let start_time = Instant::now();
+    request_echo(&client, "server", "x".into(), TIMEOUT).await.unwrap();
+    assert!(start_time.elapsed() >= round_trip / 2);
+
+    conditions.set_faults(NetworkFaults { is_isolated: true, ..Default::default() });
+    assert_eq!(request_echo(&client, "server", "x".into(), 5 * round_trip).await, Err(RequestError::NoReply));
+    assert_eq!(request_echo(&server, "client", "x".into(), 5 * round_trip).await, Err(RequestError::NoReply));
+    conditions.set_faults(NetworkFaults::default());
+    request_echo(&client, "server", "x".into(), TIMEOUT).await.unwrap();
+}
