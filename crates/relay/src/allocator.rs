@@ -1,0 +1,147 @@
+//! Keeps spare files ready for the flusher, and is the only writer of the catalog.
+
+use std::io;
+use std::sync::Arc;
+
+use pindb_protocol::BootId;
+use pindb_transport::Environment;
+
+use crate::catalog::{Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name};
+use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};
+use crate::{Disk, DiskLimits, DiskLog};
+
+/// Unreferenced files beyond this much spare space are removed instead of recycled.
+const MAX_SPARE_BYTES: u64 = 256 << 20;
+/// Zeros are synced in pieces this small so that they do not delay the flusher's fdatasync.
+const PREWRITE_CHUNK_BYTES: usize = 256 << 10;
+
+pub(crate) struct Allocator {
+    pub disk: Arc<dyn Disk>,
+    pub environment: Arc<dyn Environment>,
+    pub limits: DiskLimits,
+    pub catalog_store: CatalogStore,
+    pub boot_ids: Vec<BootId>,
+}
+
+impl Allocator {
+    /// Records this run and the replayed files, then removes the data files that the catalog does not list.
+    pub async fn record_boot(&self, log: &DiskLog) -> io::Result<()> {
+        self.publish_files(log, Vec::new()).await?;
+        let listed_names: Vec<_> =
+            log.state.lock().iterate_files().map(|file| format_file_name(file.description.number)).collect();
+        for name in self.disk.list_files()? {
+            if name.starts_with(DATA_FILE_PREFIX) && !listed_names.contains(&name) {
+                self.disk.remove_file(&name)?;
+            }
+        }
+        self.measure_free_space(log)
+    }
+
+    pub async fn run(&self, log: &DiskLog) -> io::Result<()> {
+        loop {
+            self.recycle_files(log).await?;
+            self.measure_free_space(log)?;
+            if !self.add_file(log).await? {
+                log.allocator_signal.notified().await;
+            }
+        }
+    }
+
+    fn measure_free_space(&self, log: &DiskLog) -> io::Result<()> {
+        let free_bytes = self.disk.get_free_bytes()?;
+        log.state.lock().update_growth_bytes(self.limits, free_bytes);
+        Ok(())
+    }
+
+    async fn recycle_files(&self, log: &DiskLog) -> io::Result<()> {
+        let (mut recycled_files, mut surplus_files) = (Vec::new(), Vec::new());
+        {
+            let state = &mut *log.state.lock();
+            let mut spare_bytes = state.get_writable_bytes();
+            let is_unreferenced =
+                |file: &mut DataFile| !state.locations.is_file_referenced(file.description.number);
+            for file in state.full_files.extract_if(.., is_unreferenced) {
+                if spare_bytes < MAX_SPARE_BYTES {
+                    spare_bytes += file.description.size_bytes as u64;
+                    recycled_files.push(file);
+                } else {
+                    state.allocated_bytes -= file.description.size_bytes as u64;
+                    surplus_files.push(file);
+                }
+            }
+        }
+        if recycled_files.is_empty() && surplus_files.is_empty() {
+            return Ok(());
+        }
+        self.publish_files(log, recycled_files).await?;
+        surplus_files
+            .iter()
+            .try_for_each(|file| self.disk.remove_file(&format_file_name(file.description.number)))
+    }
+
+    /// Creates a file if the spare space is low and the limits allow one. Returns whether it did.
+    /// Sizes grow with the total, so that an idle relay takes one MiB and a busy one has few files.
+    async fn add_file(&self, log: &DiskLog) -> io::Result<bool> {
+        let (number, size_bytes) = {
+            let state = log.state.lock();
+            let preferred_bytes = (state.allocated_bytes / 8)
+                .min(self.limits.max_disk_bytes / 32)
+                .clamp(MIN_FILE_BYTES, MAX_FILE_BYTES);
+            if state.growth_bytes == 0
+                || state.get_writable_bytes() >= state.queued_bytes + preferred_bytes * 3 / 4
+            {
+                return Ok(false);
+            }
+            let is_unused =
+                |number: &u16| state.iterate_files().all(|file| file.description.number != *number);
+            let number = (0..u16::MAX).find(is_unused).expect("the file count is bounded");
+            (number, (preferred_bytes - preferred_bytes % MIN_FILE_BYTES).min(state.growth_bytes))
+        };
+        let handle = match self.disk.create_file(&format_file_name(number), size_bytes) {
+            Ok(handle) => handle,
+            // No batch depends on this file. The disk may be full, or the process out of file descriptors.
+            Err(error) => {
+                tracing::warn!(%error, size_bytes, "cannot create a relay data file");
+                log.state.lock().growth_bytes = 0;
+                return Ok(false);
+            }
+        };
+        // The first write to a reserved block changes file system metadata, which fdatasync must then commit.
+        // Writing zeros moves that cost here, for as long as the flusher has other space to use.
+        let zeros = vec![0; PREWRITE_CHUNK_BYTES];
+        for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES) {
+            let is_urgent = {
+                let state = log.state.lock();
+                state.get_used_bytes() > 0 && state.get_writable_bytes() < state.queued_bytes + size_bytes / 4
+            };
+            if is_urgent {
+                break;
+            }
+            handle.write_at(offset, &zeros)?;
+            handle.sync_data().await?;
+        }
+        {
+            let mut state = log.state.lock();
+            state.allocated_bytes += size_bytes;
+            state.growth_bytes -= size_bytes;
+        }
+        let description =
+            FileDescription { number, size_bytes: size_bytes as usize, salt: 0, end_offset: None };
+        self.publish_files(log, vec![DataFile { description, handle }]).await?;
+        Ok(true)
+    }
+
+    /// Gives `spare_files` new salts, writes the catalog, and only then lets the flusher use them.
+    async fn publish_files(&self, log: &DiskLog, mut spare_files: Vec<DataFile>) -> io::Result<()> {
+        for file in &mut spare_files {
+            file.description.salt = self.environment.generate_random();
+            file.description.end_offset = None;
+        }
+        let files =
+            log.state.lock().iterate_files().chain(&spare_files).map(|file| file.description).collect();
+        self.catalog_store.write_catalog(&Catalog { boot_ids: self.boot_ids.clone(), files }).await?;
+        log.state.lock().writable_files.extend(spare_files);
+        log.flusher_signal.notify_one();
+        Ok(())
+    }
+}

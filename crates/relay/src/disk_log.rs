@@ -1,0 +1,208 @@
+//! The disk log's public interface.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pindb_protocol::{BatchIndex, BootId, LogId};
+use pindb_transport::{Environment, TaskScope};
+use tokio::sync::{Notify, oneshot};
+
+use crate::allocator::Allocator;
+use crate::catalog::{CATALOG_BYTES, CatalogStore, MAX_BOOT_COUNT};
+use crate::flusher::run_flusher;
+use crate::frame::{ENTRY_HEADER_BYTES, FRAME_HEADER_BYTES, decode_entry};
+use crate::replay::replay_files;
+use crate::state::{MIN_FILE_BYTES, State};
+use crate::{Disk, DiskContents, DiskLimits};
+
+/// The largest payload of one batch: what fits in the smallest file.
+pub const MAX_PAYLOAD_BYTES: usize = MIN_FILE_BYTES as usize - FRAME_HEADER_BYTES - ENTRY_HEADER_BYTES;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredBatch {
+    pub log_id: LogId,
+    pub index: BatchIndex,
+    pub payload: Bytes,
+}
+
+impl StoredBatch {
+    pub(crate) fn get_entry_bytes(&self) -> usize {
+        ENTRY_HEADER_BYTES + self.payload.len()
+    }
+}
+
+/// Called by the disk log's workers, with none of its locks held.
+pub trait DiskLogListener: Send + Sync + 'static {
+    /// `batches` are durable and readable. They are reported in the order in which they were appended.
+    fn handle_synced(&self, batches: &[StoredBatch]);
+
+    /// A write or an fdatasync failed. The disk log accepts no further batch.
+    fn handle_failure(&self, error: io::Error);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// The size of all files.
+    pub allocated_bytes: u64,
+    /// The bytes that are queued, or written and not yet reusable.
+    pub used_bytes: u64,
+    pub batch_count: usize,
+}
+
+/// Every method can be called from any thread. Only `read_batches` blocks.
+pub struct DiskLog {
+    pub(crate) state: Mutex<State>,
+    pub(crate) flusher_signal: Notify,
+    pub(crate) allocator_signal: Notify,
+    pub(crate) tick_count: AtomicU64,
+    allocator: Allocator,
+    tasks: TaskScope,
+}
+
+impl DiskLog {
+    /// Replays what `disk` holds and durably records `boot_id` on it.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        limits: DiskLimits,
+        boot_id: BootId,
+        environment: Arc<dyn Environment>,
+        tasks: TaskScope,
+    ) -> io::Result<(Arc<Self>, DiskContents)> {
+        let (worker_disk, worker_tasks) = (disk.clone(), tasks.clone());
+        let open_log = async move {
+            let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
+            let (state, contents) = replay_files(&*disk, catalog.unwrap_or_default())?;
+            let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
+            let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
+            let log = Arc::new(Self {
+                state: Mutex::new(state),
+                flusher_signal: Notify::new(),
+                allocator_signal: Notify::new(),
+                tick_count: AtomicU64::new(0),
+                allocator: Allocator { disk, environment, limits, catalog_store, boot_ids },
+                tasks,
+            });
+            log.allocator.record_boot(&log).await?;
+            Ok((log, contents))
+        };
+        let (sender, receiver) = oneshot::channel();
+        worker_disk.spawn_worker(
+            "relay-replay",
+            &worker_tasks,
+            Box::pin(async { drop(sender.send(open_log.await)) }),
+        )?;
+        receiver.await.map_err(|_| io::Error::other("the relay was stopped while it read its disk"))?
+    }
+
+    /// Starts to write. Call it once.
+    pub fn start_workers(self: &Arc<Self>, listener: Arc<dyn DiskLogListener>) -> io::Result<()> {
+        let (log, flusher_listener) = (self.clone(), listener.clone());
+        let flusher = async move {
+            log.report_failure(run_flusher(&log, &*flusher_listener).await, &*flusher_listener)
+        };
+        self.allocator.disk.spawn_worker("relay-flusher", &self.tasks, Box::pin(flusher))?;
+        let log = self.clone();
+        let allocator = async move { log.report_failure(log.allocator.run(&log).await, &*listener) };
+        self.allocator.disk.spawn_worker("relay-allocator", &self.tasks, Box::pin(allocator))
+    }
+
+    fn report_failure(&self, result: io::Result<()>, listener: &dyn DiskLogListener) {
+        if let Err(error) = result {
+            self.state.lock().has_failed = true;
+            listener.handle_failure(error);
+        }
+    }
+
+    /// Queues `batch`, or returns false if there is no space for it on the disk or in the queue.
+    #[must_use]
+    pub fn try_append(&self, batch: StoredBatch) -> bool {
+        let is_queued = batch.payload.len() <= MAX_PAYLOAD_BYTES && self.state.lock().try_enqueue(batch);
+        if is_queued {
+            self.flusher_signal.notify_one();
+        }
+        is_queued
+    }
+
+    /// Drops the batches up to `through_index`. They may reappear after a restart.
+    pub fn trim_log(&self, log_id: LogId, through_index: BatchIndex) {
+        self.state.lock().trim_log(log_id, through_index);
+        self.allocator_signal.notify_one();
+    }
+
+    /// Reads consecutive synced batches from the start of `indexes`. It stops at the first one that is missing,
+    /// or once it has `max_bytes`. A checksum mismatch is an error of the kind `InvalidData`.
+    pub fn read_batches(
+        &self,
+        log_id: LogId,
+        indexes: RangeInclusive<BatchIndex>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<StoredBatch>> {
+        let mut locations = Vec::new();
+        let files: BTreeMap<_, _> = {
+            let state = self.state.lock();
+            let mut byte_count = 0;
+            for (index, location) in state.locations.iterate_consecutive(log_id, *indexes.start()) {
+                if byte_count >= max_bytes || index > *indexes.end() {
+                    break;
+                }
+                byte_count += location.byte_count as usize;
+                locations.push((index, location));
+            }
+            state.iterate_files().map(|file| (file.description.number, file.clone())).collect()
+        };
+        let mut batches = Vec::with_capacity(locations.len());
+        for run in locations.chunk_by(|(_, previous), (_, next)| previous.is_shortly_before(next)) {
+            let (first, last) = (run[0].1, run[run.len() - 1].1);
+            let file = &files[&first.file_number];
+            let data = file
+                .handle
+                .read_at(first.offset.into(), (last.offset + last.byte_count - first.offset) as usize)?;
+            for &(index, location) in run {
+                let encoded =
+                    &data[(location.offset - first.offset) as usize..][..location.byte_count as usize];
+                if decode_entry(file.description.salt, location.offset as usize, encoded).is_some() {
+                    batches.push(StoredBatch {
+                        log_id,
+                        index,
+                        payload: Bytes::copy_from_slice(&encoded[ENTRY_HEADER_BYTES..]),
+                    });
+                } else if self.state.lock().locations.iterate_consecutive(log_id, index).next()
+                    == Some((index, location))
+                {
+                    let message = format!("batch {index} of log {log_id} does not match its checksum");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                } else {
+                    // The batch was trimmed, and its file recycled, during the read.
+                    return Ok(batches);
+                }
+            }
+        }
+        Ok(batches)
+    }
+
+    /// The bytes that can still be appended, given the limits and the file system's free space (R12).
+    pub fn get_credit_bytes(&self) -> u64 {
+        self.state.lock().get_credit_bytes()
+    }
+
+    pub fn get_usage(&self) -> DiskUsage {
+        let state = self.state.lock();
+        DiskUsage {
+            allocated_bytes: state.allocated_bytes + CATALOG_BYTES,
+            used_bytes: state.get_used_bytes(),
+            batch_count: state.locations.get_batch_count(),
+        }
+    }
+
+    /// Measures the free space again and finishes an idle file's last frame. Call it a few times a second.
+    pub fn handle_tick(&self) {
+        self.tick_count.fetch_add(1, Ordering::Relaxed);
+        self.flusher_signal.notify_one();
+        self.allocator_signal.notify_one();
+    }
+}

@@ -1,0 +1,42 @@
+//! Writes queued batches, one frame and one fdatasync at a time.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use crate::frame::encode_frame;
+use crate::{DiskLog, DiskLogListener};
+
+/// Returns only with the error of a failed write or fdatasync, which must not be retried (R2).
+pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -> io::Result<()> {
+    let sync_counter = metrics::counter!("pindb_relay_syncs_total");
+    let byte_counter = metrics::counter!("pindb_relay_written_bytes_total");
+    let mut buffer = Vec::new();
+    // Damage to the very last frame looks like a torn write. An empty frame after a whole tick without
+    // batches confines that doubt to a crash under load.
+    let mut empty_frame_tick = None;
+    loop {
+        let tick = log.tick_count.load(Ordering::Relaxed);
+        let frame = {
+            let mut state = log.state.lock();
+            let is_due = state.queued_bytes > 0 || empty_frame_tick.is_some_and(|due_tick| tick >= due_tick);
+            let file_count = state.writable_files.len();
+            let frame = if is_due && !state.has_failed { state.begin_frame() } else { None };
+            if state.writable_files.len() < file_count {
+                log.allocator_signal.notify_one();
+            }
+            frame
+        };
+        let Some(frame) = frame else {
+            log.flusher_signal.notified().await;
+            continue;
+        };
+        let entries = encode_frame(frame.position, &frame.batches, &mut buffer);
+        frame.file.handle.write_at(frame.position.offset as u64, &buffer)?;
+        frame.file.handle.sync_data().await?;
+        log.state.lock().finish_frame(frame.file.description.number, entries);
+        listener.handle_synced(&frame.batches);
+        empty_frame_tick = (!frame.batches.is_empty()).then_some(tick + 2);
+        sync_counter.increment(1);
+        byte_counter.increment(buffer.len() as u64);
+    }
+}

@@ -1,0 +1,156 @@
+//! The format of data files. Its version is the catalog's.
+//!
+//! A file is a run of frames, each padded to whole sectors. A frame is one write and one fdatasync.
+//!
+//! ```text
+//! frame = checksum: u64, body_bytes: u32, previous_file_end_offset: u32, entry*
+//! entry = checksum: u64, log_id: u64, index: u64, payload_bytes: u32, payload
+//! ```
+//!
+//! Integers are little-endian. Each checksum covers the rest of its header or entry and is seeded with the
+//! file's salt and its own offset. A file gets a new random salt whenever it is recycled, and no offset is
+//! written twice under one salt, so old bytes, misplaced writes and payloads never parse.
+
+use bytes::{Buf, BufMut};
+use pindb_protocol::{BatchIndex, LogId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{SECTOR_BYTES, StoredBatch};
+
+const CHECKSUM_BYTES: usize = 8;
+pub(crate) const FRAME_HEADER_BYTES: usize = 16;
+pub(crate) const ENTRY_HEADER_BYTES: usize = 28;
+
+/// Where one batch is within a file. `offset` and `byte_count` include the entry's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub log_id: LogId,
+    pub index: BatchIndex,
+    pub offset: usize,
+    pub byte_count: usize,
+}
+
+fn compute_checksum(salt: u64, offset: usize, record: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let seed = xxh3_64_with_seed(&(offset as u64).to_le_bytes(), salt);
+    xxh3_64_with_seed(&record[CHECKSUM_BYTES..], seed).to_le_bytes()
+}
+
+/// Fills the first bytes of `record` with the checksum of the rest.
+pub(crate) fn write_checksum(salt: u64, offset: usize, record: &mut [u8]) {
+    let checksum = compute_checksum(salt, offset, record);
+    record[..CHECKSUM_BYTES].copy_from_slice(&checksum);
+}
+
+pub(crate) fn has_valid_checksum(salt: u64, offset: usize, record: &[u8]) -> bool {
+    record.starts_with(&compute_checksum(salt, offset, record))
+}
+
+/// Where a frame is written.
+#[derive(Clone, Copy)]
+pub(crate) struct FramePosition {
+    pub salt: u64,
+    pub offset: usize,
+    /// The end of the last frame in the file that was written before this one.
+    pub previous_file_end_offset: usize,
+}
+
+/// Replaces the contents of `frame` with a frame of `batches`.
+pub(crate) fn encode_frame(
+    position: FramePosition,
+    batches: &[StoredBatch],
+    frame: &mut Vec<u8>,
+) -> Vec<Entry> {
+    frame.clear();
+    frame.put_bytes(0, CHECKSUM_BYTES);
+    frame.put_u32_le(batches.iter().map(StoredBatch::get_entry_bytes).sum::<usize>() as u32);
+    frame.put_u32_le(position.previous_file_end_offset as u32);
+    write_checksum(position.salt, position.offset, frame);
+    let mut entries = Vec::with_capacity(batches.len());
+    for batch in batches {
+        let start = frame.len();
+        let offset = position.offset + start;
+        frame.put_bytes(0, CHECKSUM_BYTES);
+        frame.put_u64_le(batch.log_id.0);
+        frame.put_u64_le(batch.index.0);
+        frame.put_u32_le(batch.payload.len() as u32);
+        frame.put_slice(&batch.payload);
+        write_checksum(position.salt, offset, &mut frame[start..]);
+        entries.push(Entry {
+            log_id: batch.log_id,
+            index: batch.index,
+            offset,
+            byte_count: frame.len() - start,
+        });
+    }
+    frame.resize(frame.len().next_multiple_of(SECTOR_BYTES), 0);
+    entries
+}
+
+/// Decodes the entry at the start of `data`, which was read from `offset`.
+pub(crate) fn decode_entry(salt: u64, offset: usize, data: &[u8]) -> Option<Entry> {
+    let mut fields = data.get(CHECKSUM_BYTES..ENTRY_HEADER_BYTES)?;
+    let (log_id, index) = (LogId(fields.get_u64_le()), BatchIndex(fields.get_u64_le()));
+    let byte_count = ENTRY_HEADER_BYTES + fields.get_u32_le() as usize;
+    has_valid_checksum(salt, offset, data.get(..byte_count)?).then_some(Entry {
+        log_id,
+        index,
+        offset,
+        byte_count,
+    })
+}
+
+struct FrameHeader {
+    body_bytes: usize,
+    previous_file_end_offset: usize,
+}
+
+fn decode_frame_header(salt: u64, offset: usize, file: &[u8]) -> Option<FrameHeader> {
+    let header = file.get(offset..offset + FRAME_HEADER_BYTES)?;
+    let mut fields = &header[CHECKSUM_BYTES..];
+    has_valid_checksum(salt, offset, header).then(|| FrameHeader {
+        body_bytes: fields.get_u32_le() as usize,
+        previous_file_end_offset: fields.get_u32_le() as usize,
+    })
+}
+
+/// Returns the entries and the end offset of the frame at `offset`, if all of it is intact.
+fn decode_frame(salt: u64, offset: usize, file: &[u8]) -> Option<(Vec<Entry>, usize)> {
+    let mut entry_offset = offset + FRAME_HEADER_BYTES;
+    let body_end_offset = entry_offset + decode_frame_header(salt, offset, file)?.body_bytes;
+    let mut entries = Vec::new();
+    while entry_offset < body_end_offset {
+        let entry = decode_entry(salt, entry_offset, file.get(entry_offset..body_end_offset)?)?;
+        entry_offset += entry.byte_count;
+        entries.push(entry);
+    }
+    Some((entries, body_end_offset.next_multiple_of(SECTOR_BYTES)))
+}
+
+/// The intact frames at the start of a data file.
+#[derive(Debug, Default)]
+pub struct ScannedFile {
+    pub entries: Vec<Entry>,
+    pub end_offset: usize,
+    /// A frame starts beyond the damaged one at `end_offset`. A frame is written only after the one before it
+    /// is synced, so the damage is corruption and not a torn write.
+    pub has_later_frame: bool,
+    /// Present if any frame header is intact.
+    pub previous_file_end_offset: Option<usize>,
+}
+
+/// Decodes the contents of a data file. It accepts any input.
+pub fn scan_file(salt: u64, file: &[u8]) -> ScannedFile {
+    let mut scanned = ScannedFile::default();
+    while let Some((entries, end_offset)) = decode_frame(salt, scanned.end_offset, file) {
+        scanned.entries.extend(entries);
+        scanned.end_offset = end_offset;
+    }
+    let find_header = |start_offset: usize| {
+        (start_offset..file.len())
+            .step_by(SECTOR_BYTES)
+            .find_map(|offset| decode_frame_header(salt, offset, file))
+    };
+    scanned.has_later_frame = find_header(scanned.end_offset + SECTOR_BYTES).is_some();
+    scanned.previous_file_end_offset = find_header(0).map(|header| header.previous_file_end_offset);
+    scanned
+}

@@ -1,0 +1,70 @@
+//! Rebuilds the disk log's state at start-up, and tells corruption from a torn last write.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+
+use pindb_protocol::{BatchIndex, BootId, LogId};
+
+use crate::catalog::{Catalog, FileDescription, format_file_name, read_whole_file};
+use crate::state::{DataFile, State};
+use crate::{Disk, scan_file};
+
+/// What earlier runs left on a disk. All of it is synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DiskContents {
+    /// The earlier runs whose batches are intact. A corrupt disk has none, which makes it *lost* (R7).
+    pub boot_ids: Vec<BootId>,
+    /// The stored batches of each log, possibly with some that were trimmed. A corrupt disk keeps those that
+    /// were written before the damaged frame.
+    pub logs: BTreeMap<LogId, RangeInclusive<BatchIndex>>,
+}
+
+/// Reads the files of `catalog`. All of them are full in the returned state, so that this run never writes
+/// behind a torn frame.
+pub(crate) fn replay_files(disk: &dyn Disk, catalog: Catalog) -> io::Result<(State, DiskContents)> {
+    let mut state = State::default();
+    let mut corruption = None;
+    // The end of the previous file, if the catalog did not confirm it.
+    let mut unconfirmed_end_offset = None;
+    for description in catalog.files {
+        let name = format_file_name(description.number);
+        let Some((handle, data)) = read_whole_file(disk, &name, description.size_bytes)? else {
+            corruption.get_or_insert(format!("{name} is missing or truncated"));
+            continue;
+        };
+        let scanned = scan_file(description.salt, &data);
+        if let (Some(found), Some(expected)) = (unconfirmed_end_offset, scanned.previous_file_end_offset)
+            && found != expected
+        {
+            corruption
+                .get_or_insert(format!("the file before {name} ends at offset {found}, not {expected}"));
+        }
+        if corruption.is_some() {
+            continue;
+        }
+        let is_intact = match description.end_offset {
+            Some(expected) => scanned.end_offset == expected,
+            None => !scanned.has_later_frame,
+        };
+        if !is_intact {
+            corruption = Some(format!("{name} is damaged at offset {}", scanned.end_offset));
+        }
+        unconfirmed_end_offset = description.end_offset.is_none().then_some(scanned.end_offset);
+        scanned.entries.into_iter().for_each(|entry| state.locations.insert_entry(description.number, entry));
+        state.allocated_bytes += description.size_bytes as u64;
+        let description = FileDescription { end_offset: Some(scanned.end_offset), ..description };
+        state.full_files.push(DataFile { description, handle });
+    }
+
+    let mut contents = DiskContents { boot_ids: catalog.boot_ids, logs: state.locations.get_last_ranges() };
+    for (&log_id, range) in &contents.logs {
+        state.trim_log(log_id, BatchIndex(range.start().0.saturating_sub(1)));
+    }
+    if let Some(cause) = corruption {
+        tracing::error!(cause, "the relay's disk is corrupt; recovery counts its earlier runs as lost");
+        metrics::counter!("pindb_relay_corruptions_total").increment(1);
+        contents.boot_ids.clear();
+    }
+    Ok((state, contents))
+}
