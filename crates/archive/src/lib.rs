@@ -1,1 +1,11 @@
 //! Manifests, segments, checkpoints, restore and garbage collection in the object store.
+
+mod archive;
+mod config;
+mod error;
+mod store;
+
+pub use archive::Archive;
+pub use config::ArchiveConfig;
+pub use error::{ArchiveError, UpdateError};
+pub use store::connection::{ObjectStoreConfig, connect_object_store};

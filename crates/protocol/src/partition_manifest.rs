@@ -1,1 +1,317 @@
-//! The partition manifest and its changes.
+//! The partition manifest, the only authority on ownership, and its changes (R9, R10).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchIndex, Epoch, LogId, NodeId, PartitionId};
+
+/// About this many restore points cover the retention window.
+const RESTORE_POINTS_PER_WINDOW: u64 = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartitionManifest {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub ownership: Ownership,
+    /// One range for each epoch that `checkpoint` or a restore point replays, in ascending order of epoch.
+    pub log_ranges: Vec<LogRange>,
+    pub checkpoint: Checkpoint,
+    /// Earlier checkpoints that point-in-time restores start from, oldest first.
+    pub restore_points: Vec<RestorePoint>,
+    /// The number of layers of kind `Checkpoint` ever recorded.
+    pub checkpoint_count: u64,
+    /// The number of layers of kind `Compaction` ever recorded.
+    pub compaction_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ownership {
+    /// Never claimed, or given up by its owner.
+    Released,
+    Owned {
+        node_id: NodeId,
+        log_id: LogId,
+    },
+    /// A permanent tombstone that holds the first manifests of the children.
+    Split {
+        children: Vec<PartitionManifest>,
+    },
+}
+
+/// The part of a log that can hold the records of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogRange {
+    /// The partition that the records name. After a split it is an ancestor.
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub log_id: LogId,
+    pub first_batch: BatchIndex,
+    /// `None` while the epoch's owner can still append.
+    pub last_batch: Option<BatchIndex>,
+}
+
+/// A position in the history of a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub epoch: Epoch,
+    pub batch: BatchIndex,
+}
+
+/// The partition's state is `layers`, followed by the records from `replay_start` on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Oldest first. The first layer holds snapshots, and the others hold merged deltas.
+    pub layers: Vec<LayerReference>,
+    pub replay_start: LogPosition,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RestorePoint {
+    /// Unix time at which `checkpoint` was current.
+    pub time_ms: u64,
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LayerKind {
+    Checkpoint,
+    Compaction,
+}
+
+/// The unique name of a layer. It carries the manifest state that recording the layer depends on (R11).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LayerId {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub kind: LayerKind,
+    /// The manifest's count of layers of `kind`, once this layer is recorded.
+    pub number: u64,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LayerReference {
+    pub id: LayerId,
+    /// The number of objects. The last one ends with the index.
+    pub part_count: u32,
+    pub index_offset: u64,
+    pub index_bytes: u64,
+    pub stored_bytes: u64,
+}
+
+/// Every change is idempotent: applied to a manifest that already shows it, it returns that manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum PartitionChange {
+    /// Takes the partition at `previous_epoch + 1`.
+    Claim {
+        previous_epoch: Epoch,
+        /// The end index of the previous owner's log, which must be closed. `None` if it released the partition.
+        previous_log_end: Option<BatchIndex>,
+        node_id: NodeId,
+        log_id: LogId,
+        /// A lower bound on the batches that will hold records of the new epoch.
+        first_batch: BatchIndex,
+    },
+    /// Gives the partition up. Every record of `epoch` is in a recorded segment, at or before `last_batch`.
+    Release { epoch: Epoch, last_batch: BatchIndex },
+    /// Releases the partition, if that is not done yet, and replaces it with released children at
+    /// `epoch + 1`. `split_hashes` holds the first hash of each child but the first, in ascending order.
+    Split { epoch: Epoch, last_batch: BatchIndex, split_hashes: Vec<u64> },
+    /// Adds a layer that holds every commit that ends before `replay_start`, or none if there is no such commit.
+    Checkpoint { epoch: Epoch, layer: Option<LayerReference>, replay_start: LogPosition },
+    /// Replaces consecutive layers with one layer that has the same effect.
+    Compact { replaced: Vec<LayerId>, layer: LayerReference },
+    /// Adds a restore point if one is due, and drops those that the retention window does not need.
+    RotateRestorePoints { epoch: Epoch, time_ms: u64, retention_ms: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum PartitionRejection {
+    #[error("the partition is at epoch {actual}, expected epoch {expected}")]
+    EpochMismatch { expected: Epoch, actual: Epoch },
+    #[error("the partition was split")]
+    Split,
+    #[error("the partition is owned on log {0}, which is not known to be closed")]
+    StillOwned(LogId),
+    #[error("the split hashes are not ascending positions inside the partition")]
+    InvalidSplit,
+    #[error("the layer was built for an earlier checkpoint")]
+    StaleLayer,
+}
+
+impl PartitionManifest {
+    /// An empty, released partition at epoch 0.
+    pub fn new(partition: PartitionId) -> Self {
+        Self {
+            partition,
+            epoch: Epoch(0),
+            ownership: Ownership::Released,
+            log_ranges: Vec::new(),
+            checkpoint: Checkpoint::default(),
+            restore_points: vec![RestorePoint::default()],
+            checkpoint_count: 0,
+            compaction_count: 0,
+        }
+    }
+
+    /// The log ranges from `start` on.
+    pub fn get_ranges_from(&self, start: LogPosition) -> impl Iterator<Item = LogRange> + '_ {
+        self.log_ranges.iter().filter(move |range| range.epoch >= start.epoch).map(move |range| {
+            let lower_bound = if range.epoch == start.epoch { start.batch } else { BatchIndex(0) };
+            LogRange { first_batch: range.first_batch.max(lower_bound), ..*range }
+        })
+    }
+
+    /// The log ranges to replay over the layers of the current checkpoint.
+    pub fn get_replay_ranges(&self) -> impl Iterator<Item = LogRange> + '_ {
+        self.get_ranges_from(self.checkpoint.replay_start)
+    }
+
+    /// The name for the next layer of `kind`.
+    pub fn create_layer_id(&self, kind: LayerKind, nonce: u64) -> LayerId {
+        let count = match kind {
+            LayerKind::Checkpoint => self.checkpoint_count,
+            LayerKind::Compaction => self.compaction_count,
+        };
+        LayerId { partition: self.partition, epoch: self.epoch, kind, number: count + 1, nonce }
+    }
+
+    fn check_epoch(&self, expected: Epoch) -> Result<(), PartitionRejection> {
+        match self.ownership {
+            Ownership::Split { .. } => Err(PartitionRejection::Split),
+            _ if self.epoch != expected => {
+                Err(PartitionRejection::EpochMismatch { expected, actual: self.epoch })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn release(&mut self, last_batch: BatchIndex) {
+        self.ownership = Ownership::Released;
+        if let Some(range) = self.log_ranges.last_mut() {
+            range.last_batch.get_or_insert(last_batch);
+        }
+    }
+
+    fn count_layer(&mut self, id: LayerId) -> Result<(), PartitionRejection> {
+        self.check_epoch(id.epoch)?;
+        if id != self.create_layer_id(id.kind, id.nonce) {
+            return Err(PartitionRejection::StaleLayer);
+        }
+        match id.kind {
+            LayerKind::Checkpoint => self.checkpoint_count += 1,
+            LayerKind::Compaction => self.compaction_count += 1,
+        }
+        Ok(())
+    }
+
+    fn split(
+        mut self,
+        epoch: Epoch,
+        last_batch: BatchIndex,
+        split_hashes: &[u64],
+    ) -> Result<Self, PartitionRejection> {
+        let parent = self.partition;
+        let first_hashes = [&[parent.first_hash], split_hashes].concat();
+        if let Ownership::Split { children } = &self.ownership
+            && self.epoch == epoch
+            && children.iter().map(|child| &child.partition.first_hash).eq(&first_hashes)
+        {
+            return Ok(self);
+        }
+        self.check_epoch(epoch)?;
+        if !first_hashes.is_sorted_by(|left, right| left < right)
+            || split_hashes.last().is_none_or(|&hash| hash > parent.last_hash)
+        {
+            return Err(PartitionRejection::InvalidSplit);
+        }
+        self.release(last_batch);
+        let last_hashes = split_hashes.iter().map(|hash| hash - 1).chain([parent.last_hash]);
+        let children = first_hashes.iter().zip(last_hashes).map(|(&first_hash, last_hash)| Self {
+            partition: PartitionId { first_hash, last_hash, ..parent },
+            epoch: epoch.next(),
+            ..self.clone()
+        });
+        Ok(Self { epoch, ownership: Ownership::Split { children: children.collect() }, ..Self::new(parent) })
+    }
+
+    fn rotate_restore_points(&mut self, time_ms: u64, retention_ms: u64) {
+        let is_due = self.restore_points.last().is_none_or(|newest| {
+            newest.checkpoint != self.checkpoint
+                && newest.time_ms.saturating_add(retention_ms / RESTORE_POINTS_PER_WINDOW) <= time_ms
+        });
+        if is_due {
+            self.restore_points.push(RestorePoint { time_ms, checkpoint: self.checkpoint.clone() });
+        }
+        // A restore to the start of the window needs the newest point that precedes it.
+        let window_start_ms = time_ms.saturating_sub(retention_ms);
+        let first_needed = self.restore_points.iter().rposition(|point| point.time_ms <= window_start_ms);
+        self.restore_points.drain(..first_needed.unwrap_or(0));
+        let first_epoch = self.restore_points[0].checkpoint.replay_start.epoch;
+        self.log_ranges.retain(|range| range.epoch >= first_epoch);
+    }
+}
+
+impl PartitionChange {
+    pub fn apply(&self, current: &PartitionManifest) -> Result<PartitionManifest, PartitionRejection> {
+        let mut manifest = current.clone();
+        match self {
+            &Self::Claim { previous_epoch, previous_log_end, ref node_id, log_id, first_batch } => {
+                let epoch = previous_epoch.next();
+                let ownership = Ownership::Owned { node_id: node_id.clone(), log_id };
+                if manifest.epoch == epoch && manifest.ownership == ownership {
+                    return Ok(manifest);
+                }
+                manifest.check_epoch(previous_epoch)?;
+                if let Ownership::Owned { log_id, .. } = manifest.ownership {
+                    manifest.release(previous_log_end.ok_or(PartitionRejection::StillOwned(log_id))?);
+                }
+                let partition = manifest.partition;
+                manifest.log_ranges.push(LogRange {
+                    partition,
+                    epoch,
+                    log_id,
+                    first_batch,
+                    last_batch: None,
+                });
+                manifest.epoch = epoch;
+                manifest.ownership = ownership;
+            }
+            &Self::Release { epoch, last_batch } => {
+                manifest.check_epoch(epoch)?;
+                manifest.release(last_batch);
+            }
+            Self::Split { epoch, last_batch, split_hashes } => {
+                return manifest.split(*epoch, *last_batch, split_hashes);
+            }
+            Self::Checkpoint { layer: Some(layer), .. } | Self::Compact { layer, .. }
+                if manifest.checkpoint.layers.contains(layer) =>
+            {
+                manifest.check_epoch(layer.id.epoch)?;
+            }
+            &Self::Checkpoint { epoch, layer, replay_start } => {
+                manifest.check_epoch(epoch)?;
+                if let Some(layer) = layer {
+                    manifest.count_layer(layer.id)?;
+                    manifest.checkpoint.layers.push(layer);
+                }
+                manifest.checkpoint.replay_start = manifest.checkpoint.replay_start.max(replay_start);
+            }
+            Self::Compact { replaced, layer } => {
+                manifest.count_layer(layer.id)?;
+                let layers = &mut manifest.checkpoint.layers;
+                let ids: Vec<LayerId> = layers.iter().map(|layer| layer.id).collect();
+                let start = (0..ids.len())
+                    .find(|&start| !replaced.is_empty() && ids[start..].starts_with(replaced))
+                    .ok_or(PartitionRejection::StaleLayer)?;
+                layers.splice(start..start + replaced.len(), [*layer]);
+            }
+            &Self::RotateRestorePoints { epoch, time_ms, retention_ms } => {
+                manifest.check_epoch(epoch)?;
+                manifest.rotate_restore_points(time_ms, retention_ms);
+            }
+        }
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,36 @@
+//! The `archive` section of a node's configuration.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// How far back an entity can be restored.
+    pub retention_seconds: u64,
+    /// The mean time between garbage collections of one partition. 0 turns them off.
+    pub garbage_collection_interval_seconds: u64,
+    /// A partition is checkpointed when a restore would replay about this many uncompressed log bytes.
+    pub checkpoint_replay_kib: u64,
+    /// A partition is checkpointed when a restore would read about this many segments.
+    pub checkpoint_segment_count: u64,
+    /// A partition is checkpointed when its oldest record outside a layer is about this old.
+    pub checkpoint_age_seconds: u64,
+    /// This many consecutive segments of a log are merged into one. A value below 2 turns merging off.
+    pub merge_segment_count: usize,
+    /// The memory for compressed data that restores share. It is freed when they end.
+    pub read_cache_mib: u64,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self {
+            retention_seconds: 24 * 3600,
+            garbage_collection_interval_seconds: 5400,
+            checkpoint_replay_kib: 12 * 1024,
+            checkpoint_segment_count: 24,
+            checkpoint_age_seconds: 1800,
+            merge_segment_count: 6,
+            read_cache_mib: 128,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The errors of the archive.
+
+use pindb_protocol::page_delta::DeltaError;
+use pindb_protocol::{DecodeError, RestoreError};
+
+pub(crate) type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    /// A later attempt may succeed. The outcome of a write is unknown.
+    #[error("the object store is unavailable: {0}")]
+    Unavailable(String),
+    #[error("object {0} does not exist")]
+    NotFound(String),
+    #[error("archived data cannot be read: {0}")]
+    Corrupt(String),
+    /// The configuration, the object store or an argument is unsuitable.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Why a manifest was not updated.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpdateError<R> {
+    /// The change does not apply to the current manifest.
+    #[error("{0}")]
+    Rejected(R),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+}
+
+impl From<object_store::Error> for ArchiveError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => Self::NotFound(path),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for ArchiveError {
+    fn from(error: DecodeError) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}
+
+impl From<DeltaError> for ArchiveError {
+    fn from(error: DeltaError) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}
+
+impl From<ArchiveError> for RestoreError {
+    fn from(error: ArchiveError) -> Self {
+        match error {
+            ArchiveError::Unavailable(message) => Self::Unavailable(message),
+            ArchiveError::Corrupt(message) => Self::Corrupt(message),
+            error => Self::Corrupt(error.to_string()),
+        }
+    }
+}

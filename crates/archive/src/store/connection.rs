@@ -1,0 +1,94 @@
+//! The S3 client and the `object_store` section of a node's configuration.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{ArchiveError, Result};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ObjectStoreConfig {
+    /// The URL of an S3-compatible service, such as `https://s3.us-east-1.amazonaws.com`.
+    pub endpoint: String,
+    /// The name of an existing bucket.
+    pub bucket: String,
+    /// The key prefix of every object of the cluster.
+    pub prefix: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// The access key. Credentials are never taken from an instance metadata service.
+    pub access_key_id: String,
+    /// The secret of the access key.
+    pub secret_access_key: String,
+}
+
+impl Default for ObjectStoreConfig {
+    fn default() -> Self {
+        Self {
+            endpoint: String::new(),
+            bucket: String::new(),
+            prefix: String::new(),
+            region: "us-east-1".into(),
+            access_key_id: String::new(),
+            secret_access_key: String::new(),
+        }
+    }
+}
+
+impl fmt::Debug for ObjectStoreConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ObjectStoreConfig")
+            .field("endpoint", &self.endpoint)
+            .field("bucket", &self.bucket)
+            .field("prefix", &self.prefix)
+            .field("region", &self.region)
+            .finish_non_exhaustive()
+    }
+}
+
+impl ObjectStoreConfig {
+    /// The configured client, for a caller that adjusts it before `connect_with`.
+    pub fn create_builder(&self) -> Result<AmazonS3Builder> {
+        for (key, value) in [
+            ("endpoint", &self.endpoint),
+            ("bucket", &self.bucket),
+            ("access_key_id", &self.access_key_id),
+            ("secret_access_key", &self.secret_access_key),
+        ] {
+            if value.is_empty() {
+                return Err(ArchiveError::Invalid(format!("object_store.{key} is not set")));
+            }
+        }
+        let client_options = ClientOptions::new()
+            .with_allow_http(true)
+            .with_connect_timeout(Duration::from_secs(3))
+            .with_timeout_disabled();
+        Ok(AmazonS3Builder::new()
+            .with_client_options(client_options)
+            // The archive applies its own timeouts and retries, since a conditional put needs a read in between.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_endpoint(&self.endpoint)
+            .with_bucket_name(&self.bucket)
+            .with_region(&self.region)
+            .with_access_key_id(&self.access_key_id)
+            .with_secret_access_key(&self.secret_access_key))
+    }
+
+    /// Builds the client and confines it to `prefix`.
+    pub fn connect_with(&self, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
+        let client = builder.build().map_err(|error| ArchiveError::Invalid(error.to_string()))?;
+        Ok(Arc::new(PrefixStore::new(client, self.prefix.as_str())))
+    }
+}
+
+/// Creates a client. It sends no request.
+pub fn connect_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    config.connect_with(config.create_builder()?)
+}

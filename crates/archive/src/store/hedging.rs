@@ -1,0 +1,93 @@
+//! Timeouts, retries and duplicates of slow requests.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_RETRIES: u32 = 5;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+
+/// A running estimate of the median latency. It rises under overload, which makes duplicates rarer.
+pub(crate) struct LatencyEstimate {
+    median_us: AtomicU64,
+}
+
+impl Default for LatencyEstimate {
+    fn default() -> Self {
+        Self { median_us: AtomicU64::new(40_000) }
+    }
+}
+
+impl LatencyEstimate {
+    pub fn record_sample(&self, latency: Duration) {
+        let median_us = self.median_us.load(Ordering::Relaxed);
+        let step_us = median_us / 16;
+        let is_above = latency.as_micros() > median_us.into();
+        self.median_us
+            .store(if is_above { median_us + step_us + 1 } else { median_us - step_us }, Ordering::Relaxed);
+    }
+
+    pub fn get_hedge_delay(&self, median_multiple: u64) -> Duration {
+        Duration::from_micros(self.median_us.load(Ordering::Relaxed) * median_multiple).max(MIN_HEDGE_DELAY)
+    }
+}
+
+/// Starts another `attempt` after each `delay` without a response, and returns the first response.
+pub(crate) async fn hedge_request<F: Future>(delay: Duration, attempt: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(attempt());
+        let can_hedge = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
+        tokio::select! {
+            biased;
+            Some(response) = attempts.next() => return response,
+            () = tokio::time::sleep(delay), if can_hedge => {
+                metrics::counter!("pindb_object_store_hedged_requests_total").increment(1);
+            }
+        }
+    }
+}
+
+/// Fails `request` after 10 s, plus 2 s for each MiB of `transfer_bytes`.
+pub(crate) async fn apply_timeout<T>(
+    transfer_bytes: u64,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T> {
+    let timeout = Duration::from_secs(10 + (transfer_bytes >> 19));
+    match tokio::time::timeout(timeout, request).await {
+        Ok(response) => Ok(response?),
+        Err(_) => Err(ArchiveError::Unavailable(format!("no response within {timeout:?}"))),
+    }
+}
+
+impl Archive {
+    /// Repeats `attempt` for about a second while it fails with `Unavailable`.
+    pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut failure_count = 0;
+        loop {
+            let result = attempt().await;
+            let Err(ArchiveError::Unavailable(error)) = &result else { return result };
+            metrics::counter!("pindb_object_store_errors_total").increment(1);
+            tracing::debug!(error, failure_count, "an object store request failed");
+            if failure_count == MAX_RETRIES {
+                return result;
+            }
+            self.wait_for_backoff(failure_count).await;
+            failure_count += 1;
+        }
+    }
+
+    pub(crate) async fn wait_for_backoff(&self, failure_count: u32) {
+        tokio::time::sleep(Duration::from_millis(20 << failure_count.min(5)).mul_f64(self.generate_jitter()))
+            .await;
+    }
+}

@@ -1,0 +1,249 @@
+//! Manifests: JSON objects that change only by conditional put and are never deleted (R11).
+//!
+//! A failed put may have been applied, or may still be applied later, and a 412 may answer a duplicate of a
+//! put that succeeded. So after any failure the writer reads the manifest back. While the version is
+//! unchanged the outcome is unknown, and it sends the same put again. Once the version has changed, no copy
+//! of the put can apply any more, and the nonce of the next version tells whose put won.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use object_store::path::Path;
+use object_store::{PutMode, PutPayload, UpdateVersion};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+
+const FORMAT_VERSION: u32 = 1;
+const NONCE_COUNT: usize = 32;
+const MAX_CACHED_MANIFESTS: usize = 256;
+const CACHE_LIFETIME: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Envelope {
+    format_version: u32,
+    version: u64,
+    /// The nonces of the puts that wrote `version`, `version - 1` and so on.
+    nonces: Vec<u64>,
+    /// CRC-32C of the text of `body`.
+    checksum: u32,
+    body: Box<RawValue>,
+}
+
+#[derive(Clone)]
+struct StoredManifest {
+    envelope: Envelope,
+    precondition: UpdateVersion,
+}
+
+/// Recently seen manifests, which save an update its first read. Only a successful put confirms one.
+#[derive(Default)]
+pub(crate) struct ManifestCache(Mutex<BTreeMap<Path, (Duration, StoredManifest)>>);
+
+/// A manifest body with its version, which rises by one with each change.
+#[derive(Clone, Debug)]
+pub(crate) struct Versioned<T> {
+    #[expect(dead_code)]
+    pub version: u64,
+    pub body: T,
+}
+
+enum PutOutcome {
+    Applied,
+    Superseded(StoredManifest),
+}
+
+impl StoredManifest {
+    fn parse_body<T: DeserializeOwned>(&self, path: &Path) -> Result<Versioned<T>> {
+        let body = parse_json(path, self.envelope.body.get().as_bytes())?;
+        Ok(Versioned { version: self.envelope.version, body })
+    }
+}
+
+fn parse_json<T: DeserializeOwned>(path: &Path, text: &[u8]) -> Result<T> {
+    serde_json::from_slice(text).map_err(|error| ArchiveError::Corrupt(format!("manifest {path}: {error}")))
+}
+
+fn parse_envelope(path: &Path, text: &[u8]) -> Result<Envelope> {
+    #[derive(Deserialize)]
+    struct Header {
+        format_version: u32,
+    }
+    let Header { format_version } = parse_json(path, text)?;
+    if format_version != FORMAT_VERSION {
+        return Err(ArchiveError::Corrupt(format!(
+            "manifest {path} has format version {format_version}; this build reads version {FORMAT_VERSION}"
+        )));
+    }
+    let envelope: Envelope = parse_json(path, text)?;
+    if crc32c::crc32c(envelope.body.get().as_bytes()) != envelope.checksum {
+        return Err(ArchiveError::Corrupt(format!("manifest {path} does not match its checksum")));
+    }
+    Ok(envelope)
+}
+
+fn serialize_body(body: &impl Serialize) -> Result<Box<RawValue>> {
+    serde_json::value::to_raw_value(body).map_err(|error| ArchiveError::Invalid(error.to_string()))
+}
+
+impl Archive {
+    /// Reads the current version from the object store, never from a cache.
+    pub async fn read_manifest<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        Ok(self.read_versioned(path).await?.map(|manifest| manifest.body))
+    }
+
+    /// Creates the manifest unless it exists. Returns `body` if this call created it, else the current body.
+    /// It retries until it knows which.
+    pub async fn create_manifest<T: Serialize + DeserializeOwned>(&self, path: &str, body: T) -> Result<T> {
+        Ok(self.create_versioned(path, body).await?.body)
+    }
+
+    /// Replaces the body with `change(body)` atomically, and returns the new body. `change` runs again after
+    /// each conflict; a result equal to its argument is not written.
+    ///
+    /// Once a put is sent, this retries until its outcome is known, however long the object store is down.
+    /// If the future is dropped, or fails with `Unavailable`, the change may still take effect.
+    pub async fn update_manifest<T: Serialize + DeserializeOwned, R>(
+        &self,
+        path: &str,
+        change: impl FnMut(&T) -> Result<T, R>,
+    ) -> Result<T, UpdateError<R>> {
+        Ok(self.update_versioned(path, change).await?.body)
+    }
+
+    pub(crate) async fn read_versioned<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<Option<Versioned<T>>> {
+        let path = Path::from(path);
+        let stored = self.retry_request(|| self.fetch_manifest(&path)).await?;
+        stored.map(|stored| stored.parse_body(&path)).transpose()
+    }
+
+    pub(crate) async fn create_versioned<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        body: T,
+    ) -> Result<Versioned<T>> {
+        let path = Path::from(path);
+        match self.put_manifest(&path, None, serialize_body(&body)?).await? {
+            PutOutcome::Applied => Ok(Versioned { version: 1, body }),
+            PutOutcome::Superseded(current) => current.parse_body(&path),
+        }
+    }
+
+    pub(crate) async fn update_versioned<T: Serialize + DeserializeOwned, R>(
+        &self,
+        path: &str,
+        mut change: impl FnMut(&T) -> Result<T, R>,
+    ) -> Result<Versioned<T>, UpdateError<R>> {
+        let path = Path::from(path);
+        let mut known = self.get_cached_manifest(&path);
+        let mut is_cached = known.is_some();
+        loop {
+            let base = match known.take() {
+                Some(stored) => stored,
+                None => {
+                    let stored = self.retry_request(|| self.fetch_manifest(&path)).await?;
+                    stored.ok_or_else(|| ArchiveError::NotFound(path.to_string()))?
+                }
+            };
+            let may_be_stale = std::mem::take(&mut is_cached);
+            let version = base.envelope.version;
+            let body = match change(&base.parse_body(&path)?.body) {
+                Ok(body) => body,
+                Err(_) if may_be_stale => continue,
+                Err(rejection) => return Err(UpdateError::Rejected(rejection)),
+            };
+            let text = serialize_body(&body)?;
+            if text.get() == base.envelope.body.get() {
+                if may_be_stale {
+                    continue;
+                }
+                return Ok(Versioned { version, body });
+            }
+            match self.put_manifest(&path, Some(&base), text).await? {
+                PutOutcome::Applied => return Ok(Versioned { version: version + 1, body }),
+                PutOutcome::Superseded(current) => known = Some(current),
+            }
+        }
+    }
+
+    async fn put_manifest(
+        &self,
+        path: &Path,
+        base: Option<&StoredManifest>,
+        body: Box<RawValue>,
+    ) -> Result<PutOutcome> {
+        let nonce = self.generate_random();
+        let earlier_nonces = base.iter().flat_map(|base| base.envelope.nonces.iter().copied());
+        let envelope = Envelope {
+            format_version: FORMAT_VERSION,
+            version: base.map_or(1, |base| base.envelope.version.saturating_add(1)),
+            nonces: std::iter::once(nonce).chain(earlier_nonces).take(NONCE_COUNT).collect(),
+            checksum: crc32c::crc32c(body.get().as_bytes()),
+            body,
+        };
+        let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
+        let mode = base.map_or(PutMode::Create, |base| PutMode::Update(base.precondition.clone()));
+        let mut failure_count = 0_u32;
+        loop {
+            let error = match self.send_put(path, &payload, mode.clone()).await {
+                Ok(precondition) => {
+                    self.cache_manifest(path, StoredManifest { envelope, precondition });
+                    return Ok(PutOutcome::Applied);
+                }
+                Err(error) => error,
+            };
+            match self.fetch_manifest(path).await {
+                Ok(Some(current)) if current.envelope.version >= envelope.version => {
+                    let later_count = (current.envelope.version - envelope.version) as usize;
+                    return match current.envelope.nonces.get(later_count) {
+                        Some(&winner) if winner == nonce => Ok(PutOutcome::Applied),
+                        None if base.is_some() => Err(ArchiveError::Unavailable(format!(
+                            "manifest {path} changed {later_count} times during a put, whose outcome is unknown"
+                        ))),
+                        _ => Ok(PutOutcome::Superseded(current)),
+                    };
+                }
+                Ok(None) if base.is_some() => return Err(ArchiveError::NotFound(path.to_string())),
+                Ok(_) | Err(ArchiveError::Unavailable(_)) => {}
+                Err(error) => return Err(error),
+            }
+            metrics::counter!("pindb_object_store_errors_total").increment(1);
+            if failure_count >= 4 && failure_count.is_power_of_two() {
+                tracing::warn!(%path, %error, failure_count, "a manifest put keeps failing");
+            }
+            self.wait_for_backoff(failure_count).await;
+            failure_count = failure_count.saturating_add(1);
+        }
+    }
+
+    async fn fetch_manifest(&self, path: &Path) -> Result<Option<StoredManifest>> {
+        let (text, precondition) = match self.send_get(path, None).await {
+            Err(ArchiveError::NotFound(_)) => return Ok(None),
+            response => response?,
+        };
+        let stored = StoredManifest { envelope: parse_envelope(path, &text)?, precondition };
+        self.cache_manifest(path, stored.clone());
+        Ok(Some(stored))
+    }
+
+    fn get_cached_manifest(&self, path: &Path) -> Option<StoredManifest> {
+        let (expiry_time, stored) = self.shared.manifests.0.lock().remove(path)?;
+        (self.get_monotonic_time() < expiry_time).then_some(stored)
+    }
+
+    fn cache_manifest(&self, path: &Path, stored: StoredManifest) {
+        let now = self.get_monotonic_time();
+        let mut manifests = self.shared.manifests.0.lock();
+        manifests.retain(|_, (expiry_time, _)| now < *expiry_time);
+        if manifests.len() < MAX_CACHED_MANIFESTS || manifests.contains_key(path) {
+            manifests.insert(path.clone(), (now + CACHE_LIFETIME, stored));
+        }
+    }
+}

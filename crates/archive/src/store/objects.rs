@@ -1,0 +1,135 @@
+//! Reads, writes, listings and deletions of immutable objects.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+
+use super::hedging::{apply_timeout, hedge_request};
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+
+/// A duplicate of a larger upload would compete with the original for bandwidth.
+const MAX_HEDGED_PUT_BYTES: u64 = 8 << 20;
+
+impl Archive {
+    /// Stores an immutable object. `path` must be unique to this content.
+    pub async fn put_object(&self, path: &str, content: impl Into<PutPayload>) -> Result<()> {
+        let (path, payload) = (Path::from(path), content.into());
+        self.retry_request(|| self.send_put(&path, &payload, PutMode::Overwrite)).await.map(drop)
+    }
+
+    pub async fn get_object(&self, path: &str) -> Result<Bytes> {
+        let path = Path::from(path);
+        Ok(self.retry_request(|| self.send_get(&path, None)).await?.0)
+    }
+
+    pub async fn get_object_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let path = Path::from(path);
+        let (content, _) = self.retry_request(|| self.send_get(&path, Some(range.clone()))).await?;
+        if content.len() as u64 != range.end - range.start {
+            return Err(ArchiveError::Corrupt(format!(
+                "range {range:?} of {path} has {} bytes",
+                content.len()
+            )));
+        }
+        Ok(content)
+    }
+
+    /// Deletes an object, if it exists. R11 says when that is allowed.
+    pub async fn delete_object(&self, path: &str) -> Result<()> {
+        let path = Path::from(path);
+        count_request("delete", 0);
+        match self.retry_request(|| apply_timeout(0, self.shared.store.delete(&path))).await {
+            Err(ArchiveError::NotFound(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// The paths of all objects below `directory`, in ascending order.
+    pub async fn list_paths(&self, directory: &str) -> Result<Vec<String>> {
+        let objects = self.list_objects(directory, None).await?;
+        Ok(objects.into_iter().map(|object| object.location.into()).collect())
+    }
+
+    /// Lists the objects below `directory`, or only those strictly between the two paths of `bounds`.
+    /// On a store that does not list in ascending order, a listing with `bounds` can be incomplete.
+    pub(crate) async fn list_objects(
+        &self,
+        directory: &str,
+        bounds: Option<Range<String>>,
+    ) -> Result<Vec<ObjectMeta>> {
+        let directory = Path::from(directory);
+        self.retry_request(|| async {
+            count_request("list", 0);
+            let mut listing = match &bounds {
+                Some(bounds) => {
+                    self.shared.store.list_with_offset(Some(&directory), &bounds.start.as_str().into())
+                }
+                None => self.shared.store.list(Some(&directory)),
+            }
+            .fuse();
+            let mut objects = Vec::new();
+            while let Some(object) = apply_timeout(0, listing.try_next()).await?
+                && bounds.as_ref().is_none_or(|bounds| object.location.as_ref() < bounds.end.as_str())
+            {
+                objects.push(object);
+            }
+            objects.sort_by(|left, right| left.location.cmp(&right.location));
+            Ok(objects)
+        })
+        .await
+    }
+
+    /// One read. Only the wait for the response's headers is hedged, so no body is transferred twice.
+    pub(super) async fn send_get(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> Result<(Bytes, UpdateVersion)> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let start_time = self.get_monotonic_time();
+        let delay = self.shared.get_latency.get_hedge_delay(2);
+        let request = hedge_request(delay, || self.shared.store.get_opts(path, options.clone()));
+        let response = apply_timeout(0, request).await?;
+        self.shared.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
+        let version =
+            UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };
+        let content_bytes = response.range.end.saturating_sub(response.range.start);
+        count_request("get", content_bytes);
+        Ok((apply_timeout(content_bytes, response.bytes()).await?, version))
+    }
+
+    /// One write. After an error its outcome is unknown.
+    pub(super) async fn send_put(
+        &self,
+        path: &Path,
+        payload: &PutPayload,
+        mode: PutMode,
+    ) -> Result<UpdateVersion> {
+        let content_bytes = payload.content_length() as u64;
+        count_request("put", content_bytes);
+        let attempt = || self.shared.store.put_opts(path, payload.clone(), mode.clone().into());
+        if content_bytes > MAX_HEDGED_PUT_BYTES {
+            return Ok(apply_timeout(content_bytes, attempt()).await?.into());
+        }
+        // The time that the transfer takes at 50 MB/s.
+        let transfer_time = Duration::from_micros(content_bytes / 50);
+        let start_time = self.get_monotonic_time() + transfer_time;
+        let delay = self.shared.put_latency.get_hedge_delay(3) + transfer_time;
+        let response = apply_timeout(content_bytes, hedge_request(delay, attempt)).await?;
+        self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
+        Ok(response.into())
+    }
+}
+
+fn count_request(method: &'static str, content_bytes: u64) {
+    metrics::counter!("pindb_object_store_requests_total", "method" => method).increment(1);
+    metrics::counter!("pindb_object_store_bytes_total", "method" => method).increment(content_bytes);
+}

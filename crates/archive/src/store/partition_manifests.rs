@@ -1,0 +1,44 @@
+//! Reads and changes of partition manifests.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::PartitionId;
+use pindb_protocol::partition_manifest::{PartitionChange, PartitionManifest, PartitionRejection};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+
+const DIRECTORY: &str = "partitions";
+const CONCURRENT_READS: usize = 64;
+
+fn format_path(partition: PartitionId) -> String {
+    format!("{DIRECTORY}/{partition}")
+}
+
+impl Archive {
+    pub async fn read_partition_manifest(&self, partition: PartitionId) -> Result<Option<PartitionManifest>> {
+        self.read_manifest(&format_path(partition)).await
+    }
+
+    /// Creates the manifest unless it exists. Returns `manifest` if this call created it, else the current one.
+    pub async fn create_partition_manifest(&self, manifest: PartitionManifest) -> Result<PartitionManifest> {
+        self.create_manifest(&format_path(manifest.partition), manifest).await
+    }
+
+    /// Applies `change` as `update_manifest` does.
+    pub async fn change_partition_manifest(
+        &self,
+        partition: PartitionId,
+        change: PartitionChange,
+    ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
+        self.update_manifest(&format_path(partition), |manifest| change.apply(manifest)).await
+    }
+
+    /// Reads every partition manifest, tombstones included, with one request for each.
+    pub async fn list_partition_manifests(&self) -> Result<Vec<PartitionManifest>> {
+        stream::iter(self.list_paths(DIRECTORY).await?)
+            .map(|path| async move { self.read_manifest(&path).await?.ok_or(ArchiveError::NotFound(path)) })
+            .buffered(CONCURRENT_READS)
+            .try_collect()
+            .await
+    }
+}
