@@ -21,6 +21,11 @@ pub struct ServerConfig {
     pub secret_access_key: String,
     /// The bearer token of `/_faults`. Without it the server has no fault endpoint.
     pub fault_token: Option<String>,
+    /// The `host:port` of every server that shares the bucket, in the same order on each. Every server
+    /// accepts every request. The count cannot change once objects are stored. Empty for one server.
+    pub shards: Vec<String>,
+    /// This server's index in `shards`.
+    pub shard_index: usize,
 }
 
 impl Default for ServerConfig {
@@ -32,6 +37,8 @@ impl Default for ServerConfig {
             access_key_id: String::new(),
             secret_access_key: String::new(),
             fault_token: None,
+            shards: Vec::new(),
+            shard_index: 0,
         }
     }
 }
