@@ -118,14 +118,12 @@ impl DiskLog {
         }
     }
 
-    /// Queues `batch`, or returns false if there is no space for it on the disk or in the queue.
-    #[must_use]
-    pub fn try_append(&self, batch: StoredBatch) -> bool {
-        let is_queued = batch.payload.len() <= MAX_PAYLOAD_BYTES && self.state.lock().try_enqueue(batch);
-        if is_queued {
-            self.flusher_signal.notify_one();
-        }
-        is_queued
+    /// Queues `batch`. Beyond the credit it waits in memory until a trim frees space, so the caller must bound
+    /// its unsynced bytes.
+    pub fn append_batch(&self, batch: StoredBatch) {
+        assert!(batch.payload.len() <= MAX_PAYLOAD_BYTES, "a batch has {} bytes", batch.payload.len());
+        self.state.lock().enqueue_batch(batch);
+        self.flusher_signal.notify_one();
     }
 
     /// Drops the batches up to `through_index`. They may reappear after a restart.

@@ -14,8 +14,7 @@ pub(crate) const MIN_FILE_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_FILE_BYTES: u64 = 32 << 20;
 /// Bounds the time that one fdatasync takes.
 const MAX_FRAME_BYTES: usize = MIN_FILE_BYTES as usize;
-/// Bounds the memory that waits for a slow disk.
-const MAX_QUEUED_BYTES: u64 = 64 << 20;
+
 /// Bounds the index, which takes about 40 bytes for each batch.
 const MAX_BATCH_COUNT: usize = 2 << 20;
 /// The credit that each unused slot of the index is worth.
@@ -107,17 +106,12 @@ impl State {
         unused_bytes.min(unused_slot_count as u64 * CREDIT_BYTES_PER_BATCH)
     }
 
-    pub fn try_enqueue(&mut self, batch: StoredBatch) -> bool {
-        let entry_bytes = batch.get_entry_bytes() as u64;
-        let has_space = entry_bytes <= self.get_credit_bytes().min(MAX_QUEUED_BYTES - self.queued_bytes);
-        if has_space {
-            self.queued_bytes += entry_bytes;
-            let log = self.unsynced_logs.entry(batch.log_id).or_default();
-            log.batch_count += 1;
-            log.last_index = log.last_index.max(batch.index);
-            self.queue.push_back(batch);
-        }
-        has_space
+    pub fn enqueue_batch(&mut self, batch: StoredBatch) {
+        self.queued_bytes += batch.get_entry_bytes() as u64;
+        let log = self.unsynced_logs.entry(batch.log_id).or_default();
+        log.batch_count += 1;
+        log.last_index = log.last_index.max(batch.index);
+        self.queue.push_back(batch);
     }
 
     pub fn trim_log(&mut self, log_id: LogId, through_index: BatchIndex) {

@@ -1,0 +1,275 @@
+//! The disk log under restarts, power losses, corruption and full disks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{BatchIndex, BootId, LogId};
+use pindb_relay::{
+    Disk, DiskContents, DiskLimits, DiskLog, DiskLogListener, LocalDisk, MAX_PAYLOAD_BYTES, MemoryDisk,
+    StoredBatch,
+};
+use pindb_transport::{SystemEnvironment, TaskScope};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+
+const MIB: u64 = 1 << 20;
+const LIMITS: DiskLimits = DiskLimits { max_disk_bytes: 8 * MIB, min_free_bytes: MIB };
+const LOG_ID: LogId = LogId(7);
+
+struct Listener(mpsc::UnboundedSender<io::Result<StoredBatch>>);
+
+impl DiskLogListener for Listener {
+    fn handle_synced(&self, batches: &[StoredBatch]) {
+        batches.iter().for_each(|batch| drop(self.0.send(Ok(batch.clone()))));
+    }
+
+    fn handle_failure(&self, error: io::Error) {
+        drop(self.0.send(Err(error)));
+    }
+}
+
+/// One run of a relay. Dropping it is a crash.
+struct Run {
+    log: Arc<DiskLog>,
+    contents: DiskContents,
+    completions: mpsc::UnboundedReceiver<io::Result<StoredBatch>>,
+    tasks: TaskScope,
+}
+
+impl Run {
+    async fn start(disk: Arc<dyn Disk>, boot_id: u64) -> Self {
+        let (tasks, environment) = (TaskScope::new(), Arc::new(SystemEnvironment::default()));
+        let (log, contents) =
+            DiskLog::open(disk, LIMITS, BootId(boot_id), environment, tasks.clone()).await.unwrap();
+        let (sender, completions) = mpsc::unbounded_channel();
+        log.start_workers(Arc::new(Listener(sender))).unwrap();
+        Self { log, contents, completions, tasks }
+    }
+
+    async fn store_batch(&mut self, batch: StoredBatch) {
+        self.log.append_batch(batch.clone());
+        assert_eq!(self.completions.recv().await.unwrap().unwrap(), batch);
+    }
+
+    fn read_log(&self, log_id: LogId, first_index: u64) -> Vec<StoredBatch> {
+        self.log.read_batches(log_id, BatchIndex(first_index)..=BatchIndex(u64::MAX), usize::MAX).unwrap()
+    }
+
+    /// Needs paused time.
+    async fn wait_until_idle(&self) {
+        for _ in 0..3 {
+            self.log.handle_tick();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.tasks.cancel();
+    }
+}
+
+fn create_batch(log_id: LogId, index: u64, byte_count: usize) -> StoredBatch {
+    let mut payload = format!("{log_id}/{index};").into_bytes().repeat(byte_count / 16 + 1);
+    payload.truncate(byte_count);
+    StoredBatch { log_id, index: BatchIndex(index), payload: payload.into() }
+}
+
+#[tokio::test]
+async fn real_files_survive_a_restart_and_detect_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node/relay");
+    let disk = LocalDisk::open(&path).unwrap();
+    assert!(LocalDisk::open(&path).is_err(), "the directory must be locked");
+    let sizes = [100, 0, MAX_PAYLOAD_BYTES, 5000, 700_000, 700_000, 1];
+    let batches: Vec<_> = (1..).zip(sizes).map(|(index, size)| create_batch(LOG_ID, index, size)).collect();
+    let mut run = Run::start(disk.clone(), 1).await;
+    for batch in &batches {
+        run.store_batch(batch.clone()).await;
+    }
+    run.tasks.cancel();
+    assert!(run.completions.recv().await.is_none());
+
+    let mut run = Run::start(disk.clone(), 2).await;
+    assert_eq!(run.contents.boot_ids, [BootId(1)]);
+    assert_eq!(run.contents.logs, [(LOG_ID, BatchIndex(1)..=BatchIndex(7))].into());
+    assert_eq!(run.read_log(LOG_ID, 1), batches);
+    assert_eq!(run.log.read_batches(LOG_ID, BatchIndex(4)..=BatchIndex(7), 6000).unwrap(), batches[3..5]);
+
+    std::fs::File::options()
+        .write(true)
+        .open(path.join("data-0000"))
+        .unwrap()
+        .write_all_at(b"!", 60)
+        .unwrap();
+    let error = run.log.read_batches(LOG_ID, BatchIndex(1)..=BatchIndex(1), 1).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    run.tasks.cancel();
+    assert!(run.completions.recv().await.is_none());
+    assert_eq!(Run::start(disk, 3).await.contents, DiskContents::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn synced_batches_survive_a_power_loss_at_any_step() {
+    for seed in 0..60 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = MemoryDisk::new(64 * MIB);
+        disk.set_sync_delay(Duration::from_millis(2));
+        // For each log, the trimmed count, the synced count and all appended batches.
+        let mut logs: BTreeMap<LogId, (usize, usize, Vec<StoredBatch>)> = BTreeMap::new();
+        for boot_id in 0..8 {
+            let mut run = Run::start(disk.clone(), boot_id).await;
+            assert_eq!(run.contents.boot_ids, (0..boot_id).map(BootId).collect::<Vec<_>>(), "seed {seed}");
+            for (&log_id, (trimmed_count, synced_count, batches)) in &mut logs {
+                let stored = run.read_log(log_id, *trimmed_count as u64 + 1);
+                assert!(*trimmed_count + stored.len() >= *synced_count, "seed {seed} lost a batch");
+                *synced_count = *trimmed_count + stored.len();
+                batches.truncate(*synced_count);
+                assert!(stored == batches[*trimmed_count..], "seed {seed} changed a batch");
+                let last_index = run.contents.logs.get(&log_id).map_or(0, |range| range.end().0 as usize);
+                assert_eq!(last_index.max(*trimmed_count), *synced_count, "seed {seed}");
+            }
+            for _ in 0..random.random_range(0..150) {
+                let log_id = LogId(random.random_range(0..3));
+                let (trimmed_count, synced_count, batches) = logs.entry(log_id).or_default();
+                let size_limit = if random.random_bool(0.2) { 300_000 } else { 2000 };
+                let batch =
+                    create_batch(log_id, batches.len() as u64 + 1, random.random_range(0..size_limit));
+                if run.log.get_credit_bytes() > batch.payload.len() as u64 {
+                    run.log.append_batch(batch.clone());
+                    batches.push(batch);
+                }
+                if random.random_bool(0.1) {
+                    *trimmed_count = random.random_range(*trimmed_count..=*synced_count);
+                    run.log.trim_log(log_id, BatchIndex(*trimmed_count as u64));
+                    run.log.handle_tick();
+                }
+                tokio::time::sleep(Duration::from_millis(random.random_range(0..3))).await;
+                while let Ok(batch) = run.completions.try_recv() {
+                    logs.get_mut(&batch.unwrap().log_id).unwrap().1 += 1;
+                }
+                assert!(disk.get_used_bytes() <= LIMITS.max_disk_bytes);
+            }
+            drop(run);
+            disk.lose_power(|| random.random());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_disk_keeps_every_batch_or_forgets_its_boot_ids() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    // Zero payloads take no sectors, so the damage falls near the headers and the ends of files.
+    let batches: Vec<_> = (1..=12)
+        .map(|index| StoredBatch {
+            log_id: LOG_ID,
+            index: BatchIndex(index),
+            payload: vec![0; 200_000].into(),
+        })
+        .collect();
+    for batch in &batches {
+        run.store_batch(batch.clone()).await;
+    }
+    run.wait_until_idle().await;
+    let mut lost_count = 0;
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = disk.copy_disk();
+        disk.corrupt_random_byte(|| random.random());
+        let run = Run::start(disk, 2).await;
+        if run.contents.boot_ids.is_empty() {
+            lost_count += 1;
+        } else {
+            assert!(run.read_log(LOG_ID, 1) == batches, "seed {seed} took corruption for a torn write");
+        }
+    }
+    assert!((1..300).contains(&lost_count), "{lost_count} disks were lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_data_file_is_corruption_and_a_missing_catalog_copy_is_not() {
+    let disk = MemoryDisk::new(64 * MIB);
+    Run::start(disk.clone(), 1).await.store_batch(create_batch(LOG_ID, 1, 10)).await;
+    for (name, expected_boot_count) in [("data-0000", 0), ("catalog-a", 1), ("catalog-b", 1)] {
+        let disk = disk.copy_disk();
+        disk.remove_file(name).unwrap();
+        assert_eq!(Run::start(disk, 2).await.contents.boot_ids.len(), expected_boot_count, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsynced_data_found_at_start_up_is_synced() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let run = Run::start(disk.clone(), 1).await;
+    run.wait_until_idle().await;
+    disk.set_sync_delay(Duration::from_secs(3600));
+    let batch = create_batch(LOG_ID, 1, 5000);
+    run.log.append_batch(batch.clone());
+    run.wait_until_idle().await;
+    assert_eq!(run.read_log(LOG_ID, 1), []);
+    drop(run);
+    drop(Run::start(disk.clone(), 2).await);
+    disk.lose_power(|| 0);
+    assert_eq!(Run::start(disk, 3).await.read_log(LOG_ID, 1), [batch]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recycled_files_do_not_yield_their_old_batches() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    for index in 1..=500 {
+        run.store_batch(create_batch(LogId(index), 1, 60_000)).await;
+        run.log.trim_log(LogId(index - 1), BatchIndex(u64::MAX));
+        run.wait_until_idle().await;
+    }
+    assert!(disk.get_used_bytes() < 4 * MIB);
+    drop(run);
+    let run = Run::start(disk, 2).await;
+    assert_eq!(run.contents.boot_ids, [BootId(1)]);
+    assert!(run.contents.logs.contains_key(&LogId(500)));
+    assert!(run.contents.logs.keys().all(|log_id| log_id.0 > 480), "{:?}", run.contents);
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_follows_the_real_free_space() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.wait_until_idle().await;
+    let initial_credit_bytes = run.log.get_credit_bytes();
+    disk.set_capacity_bytes(5 * MIB);
+    run.wait_until_idle().await;
+    assert!(run.log.get_credit_bytes() <= 3 * MIB && initial_credit_bytes > 5 * MIB);
+    let mut index = 0;
+    while run.log.get_credit_bytes() > 10_000 {
+        index += 1;
+        run.store_batch(create_batch(LOG_ID, index, 9000)).await;
+    }
+    assert!(disk.get_free_bytes().unwrap() >= LIMITS.min_free_bytes);
+
+    disk.set_capacity_bytes(0);
+    run.log.trim_log(LOG_ID, BatchIndex(index));
+    run.wait_until_idle().await;
+    assert!(run.log.get_credit_bytes() > MIB, "recycling must need no free space");
+    run.store_batch(create_batch(LOG_ID, index + 1, 500_000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_stops_the_log() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.wait_until_idle().await;
+    disk.set_sync_failing(true);
+    run.log.append_batch(create_batch(LOG_ID, 1, 10));
+    assert!(run.completions.recv().await.unwrap().is_err());
+    disk.set_sync_failing(false);
+    run.log.append_batch(create_batch(LOG_ID, 2, 10));
+    run.wait_until_idle().await;
+    assert!(run.completions.try_recv().is_err());
+    assert_eq!(run.read_log(LOG_ID, 1), []);
+}
