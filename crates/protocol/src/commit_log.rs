@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{EntityKey, LogId, LogRecord};
 
 /// The log was sealed or closed. A record that was appended but not confirmed has an unknown outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 #[error("the host's log has ended")]
 pub struct LogEnded;
 

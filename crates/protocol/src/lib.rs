@@ -14,7 +14,10 @@ mod partition_host;
 pub mod partition_manifest;
 mod record;
 mod record_assembler;
+mod recovery;
+mod relay;
 mod segment_reference;
+mod writer;
 
 pub use batch::*;
 pub use commit_log::*;
@@ -28,4 +31,7 @@ pub use partition::*;
 pub use partition_host::*;
 pub use record::*;
 pub use record_assembler::*;
+pub use recovery::*;
+pub use relay::*;
 pub use segment_reference::*;
+pub use writer::*;

@@ -72,7 +72,7 @@ pub enum LogChange {
     SetEnsemble(Ensemble),
     /// Records consecutive segments (R10). Those whose batches are already archived are skipped.
     AddSegments(Vec<SegmentReference>),
-    /// Replaces the run of segments that holds exactly the batches of this merged segment.
+    /// Replaces the run of segments that holds exactly the batches of this merged segment, in an open log.
     ReplaceSegments(SegmentReference),
     /// Removes the segments that end at or before `through_index`.
     PruneSegments { through_index: BatchIndex },
@@ -100,7 +100,7 @@ impl LogChange {
         let mut changed = manifest.clone();
         let ensemble_changed = LogRejection::EnsembleChanged { generation: manifest.ensemble.generation };
         match (self, manifest.end_index) {
-            (Self::SetEnsemble(_) | Self::AddSegments(_), Some(end_index)) => {
+            (Self::SetEnsemble(_) | Self::AddSegments(_) | Self::ReplaceSegments(_), Some(end_index)) => {
                 return Err(LogRejection::Closed { end_index });
             }
             (Self::SetEnsemble(ensemble), None) => {
@@ -110,7 +110,7 @@ impl LogChange {
                 changed.ensemble = ensemble.clone();
             }
             (Self::AddSegments(segments), None) => changed.append_segments(segments)?,
-            (Self::ReplaceSegments(merged), _) => {
+            (Self::ReplaceSegments(merged), None) => {
                 let first =
                     manifest.segments.iter().position(|segment| segment.first_batch == merged.first_batch);
                 let last =

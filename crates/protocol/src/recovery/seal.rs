@@ -1,0 +1,86 @@
+//! When seal replies suffice, and what they show (R7).
+//!
+//! Three members acknowledged each commit and granted each lease. Any `members - 2` of the recorded processes
+//! include one of the three, and a running process knows what it acknowledged. A restarted one does not, because its
+//! disk may be an old copy. So without enough running members, every member must reply: then one of the three has
+//! an intact disk unless more than two disks were lost.
+
+use std::time::Duration;
+
+use crate::{BatchIndex, Ensemble, LogId, MemberStatus, NodeId, WRITE_QUORUM};
+
+/// One member's seal reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SealedMember {
+    pub status: MemberStatus,
+    pub last_index: BatchIndex,
+    /// When the member's last lease ends, on the recovery's clock.
+    pub lease_end: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SealOutcome {
+    /// No later batch was or will be confirmed.
+    pub end_index: BatchIndex,
+    /// The writer holds no lease from this time on.
+    pub lease_end: Duration,
+}
+
+/// Why a recovery cannot go on yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum RecoveryBlocked {
+    #[error(
+        "the recovery of log {log_id} waits for the relays {}, which may hold acknowledged writes; start them, or run \
+         `pindb node remove` for each one that is gone for good",
+        join_nodes(unreachable_nodes)
+    )]
+    Unreachable { log_id: LogId, unreachable_nodes: Vec<NodeId> },
+    #[error(
+        "the relays {} have lost their copies of log {log_id}, so acknowledged writes may be missing; restore one of \
+         their disks, or run `pindb log recover {log_id} --accept-loss`",
+        join_nodes(lost_nodes)
+    )]
+    PossibleLoss { log_id: LogId, lost_nodes: Vec<NodeId> },
+}
+
+fn join_nodes(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::as_str).collect::<Vec<_>>().join(", ")
+}
+
+/// Evaluates `replies`, which are in the order of `ensemble.members`.
+pub fn evaluate_seal(
+    log_id: LogId,
+    ensemble: &Ensemble,
+    replies: &[Option<SealedMember>],
+    accepts_loss: bool,
+) -> Result<SealOutcome, RecoveryBlocked> {
+    assert_eq!(replies.len(), ensemble.members.len());
+    let received = || replies.iter().flatten();
+    let end_index = received().map(|reply| reply.last_index).max().unwrap_or_default();
+
+    // A lease needs one of any `members - 2` members, so those whose leases end first bound it.
+    let running = received().filter(|reply| reply.status == MemberStatus::Running);
+    let mut lease_ends: Vec<_> = running.map(|reply| reply.lease_end).collect();
+    lease_ends.sort_unstable();
+    if let Some(&lease_end) = lease_ends.get(ensemble.get_seal_quorum() - 1) {
+        return Ok(SealOutcome { end_index, lease_end });
+    }
+
+    let find_nodes = |status: Option<MemberStatus>| -> Vec<NodeId> {
+        let members = ensemble.members.iter().zip(replies);
+        let matching = members.filter(|(_, reply)| reply.map(|reply| reply.status) == status);
+        matching.map(|(member, _)| member.node_id.clone()).collect()
+    };
+    let unreachable_nodes = find_nodes(None);
+    if !unreachable_nodes.is_empty() {
+        return Err(RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
+    }
+    let lost_nodes = find_nodes(Some(MemberStatus::Lost));
+    if lost_nodes.len() >= WRITE_QUORUM && !accepts_loss {
+        return Err(RecoveryBlocked::PossibleLoss { log_id, lost_nodes });
+    }
+    Ok(SealOutcome {
+        end_index,
+        lease_end: received().map(|reply| reply.lease_end).max().unwrap_or_default(),
+    })
+}

@@ -1,0 +1,222 @@
+//! One relay's part in detecting that a log's writer has failed.
+//!
+//! Nothing here affects safety: a recovery is correct whenever it runs. The rules only keep a healthy writer from
+//! being sealed, and several relays from doing the same work.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{RelayAction, RelayCoreConfig};
+use crate::{LogDescription, LogId, LogManifest, NodeId, RelayMessage};
+
+/// How often a relay checks its logs and repeats its votes.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A member whose last vote is older than this is dead or has heard from the writer again.
+const VOTE_LIFETIME: Duration = Duration::from_millis(350);
+/// Suspicion begins after this percentage of a lease period, so that successors can prepare.
+const SUSPICION_PERCENT: u32 = 60;
+/// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
+const REQUIRED_READ_COUNT: u32 = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Vote {
+    node_id: NodeId,
+    receive_time: Duration,
+    silence: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Suspicion {
+    next_vote_time: Duration,
+    /// Whether a manifest read has confirmed the membership. Without the object store, a seal would only turn an
+    /// outage that may end by itself into one that cannot.
+    has_read_manifest: bool,
+    /// Since when a recovery has been justified.
+    justified_time: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct FailureDetector {
+    pub description: Option<LogDescription>,
+    pub is_sealed: bool,
+    heard_time: Duration,
+    /// While the writer cannot reach the object store: how many reads in a row this relay has completed.
+    successful_read_count: Option<u32>,
+    votes: Vec<Vote>,
+    suspicion: Option<Suspicion>,
+    is_recovering: bool,
+    /// `None` while a read is pending.
+    manifest_read_time: Option<Duration>,
+}
+
+impl FailureDetector {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            description: None,
+            is_sealed: false,
+            heard_time: now,
+            successful_read_count: None,
+            votes: Vec::new(),
+            suspicion: None,
+            is_recovering: false,
+            manifest_read_time: Some(now),
+        }
+    }
+
+    pub fn handle_writer_message(&mut self, now: Duration) {
+        self.heard_time = now;
+    }
+
+    pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
+        self.successful_read_count = is_unreachable.then(|| self.successful_read_count.unwrap_or(0));
+    }
+
+    /// Discounts time in which this process did not run: the writer's messages may be waiting in a socket.
+    pub fn handle_own_pause(&mut self, now: Duration, pause: Duration) {
+        self.heard_time = now.min(self.heard_time + pause);
+    }
+
+    fn get_lease_period(&self) -> Duration {
+        self.description
+            .as_ref()
+            .map_or(VOTE_LIFETIME, |description| Duration::from_millis(description.lease_period_ms))
+    }
+
+    fn get_suspicion_delay(&self) -> Duration {
+        self.get_lease_period() * SUSPICION_PERCENT / 100
+    }
+
+    fn get_silence(&self, now: Duration) -> Duration {
+        if self.successful_read_count >= Some(REQUIRED_READ_COUNT) {
+            return self.get_lease_period();
+        }
+        now.saturating_sub(self.heard_time)
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.get_silence(now) >= self.get_suspicion_delay()
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        now: Duration,
+        node_id: &NodeId,
+        description: LogDescription,
+        silence: Duration,
+    ) {
+        self.description.get_or_insert(description);
+        self.votes.retain(|vote| vote.node_id != *node_id);
+        self.votes.push(Vote { node_id: node_id.clone(), receive_time: now, silence });
+    }
+
+    pub fn handle_manifest(
+        &mut self,
+        now: Duration,
+        manifest: Option<&LogManifest>,
+        config: &RelayCoreConfig,
+    ) {
+        let is_urgent =
+            manifest.is_none() && self.suspicion.as_ref().is_some_and(|state| !state.has_read_manifest);
+        let interval =
+            if is_urgent { VOTE_LIFETIME } else { Duration::from_millis(config.manifest_poll_interval_ms) };
+        self.manifest_read_time = Some(now + interval);
+        if let Some(count) = &mut self.successful_read_count {
+            *count = if manifest.is_some() { *count + 1 } else { 0 };
+        }
+        if let Some(manifest) = manifest {
+            // A live writer sees the changed generation in the next acknowledgement, and corrects it if need be.
+            self.description = Some(LogDescription {
+                writer: manifest.writer.clone(),
+                ensemble: manifest.ensemble.clone(),
+                lease_period_ms: manifest.lease_period_ms,
+            });
+            if let Some(suspicion) = &mut self.suspicion {
+                suspicion.has_read_manifest = true;
+            }
+        }
+    }
+
+    /// A recovery that this relay started has ended without closing the log.
+    pub fn handle_recovery_failure(&mut self, now: Duration, config: &RelayCoreConfig) {
+        self.is_recovering = false;
+        if let Some(suspicion) = &mut self.suspicion {
+            suspicion.justified_time = Some(now + Duration::from_millis(config.recovery_takeover_ms));
+        }
+    }
+
+    /// Emits the actions that are due, and returns when to check again.
+    pub fn check(
+        &mut self,
+        now: Duration,
+        log_id: LogId,
+        own_node: &NodeId,
+        config: &RelayCoreConfig,
+        actions: &mut VecDeque<RelayAction>,
+    ) -> Duration {
+        self.votes.retain(|vote| now < vote.receive_time + VOTE_LIFETIME);
+        let is_silent = self.is_silent(now);
+        let own_index =
+            self.description.as_ref().and_then(|description| description.ensemble.find_node(own_node));
+        match own_index {
+            Some(own_index) if is_silent => self.pursue_suspicion(now, log_id, own_index, config, actions),
+            _ => self.suspicion = None,
+        }
+        if (is_silent || self.successful_read_count.is_some())
+            && self.manifest_read_time.take_if(|time| *time <= now).is_some()
+        {
+            actions.push_back(RelayAction::ReadManifest { log_id });
+        }
+        match &self.suspicion {
+            Some(suspicion) => suspicion.next_vote_time,
+            None if is_silent => now + CHECK_INTERVAL,
+            None => self.heard_time + self.get_suspicion_delay(),
+        }
+    }
+
+    fn pursue_suspicion(
+        &mut self,
+        now: Duration,
+        log_id: LogId,
+        own_index: usize,
+        config: &RelayCoreConfig,
+        actions: &mut VecDeque<RelayAction>,
+    ) {
+        let (silence, lease_period) = (self.get_silence(now), self.get_lease_period());
+        let Some(description) = &self.description else { return };
+        let ensemble = &description.ensemble;
+        let suspicion = self.suspicion.get_or_insert_with(|| {
+            actions.push_back(RelayAction::Suspected { log_id, writer: description.writer.clone() });
+            self.manifest_read_time = self.manifest_read_time.map(|_| now);
+            Suspicion { next_vote_time: now, has_read_manifest: false, justified_time: None }
+        });
+
+        // Votes before the lease period has passed do not count. They show which members are alive.
+        if suspicion.next_vote_time <= now {
+            let remaining = lease_period.checked_sub(silence).filter(|remaining| !remaining.is_zero());
+            suspicion.next_vote_time =
+                now + remaining.map_or(CHECK_INTERVAL, |time| time.min(CHECK_INTERVAL));
+            let mut recipients: Vec<_> =
+                ensemble.members.iter().map(|member| member.node_id.clone()).collect();
+            recipients.remove(own_index);
+            let message = RelayMessage::Suspect { log_id, description: description.clone(), silence };
+            actions.push_back(RelayAction::Send { recipients, message });
+        }
+
+        let voters =
+            || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote.silence)));
+        let vote_count = 1 + voters().filter(|(_, silence)| *silence >= lease_period).count();
+        if !self.is_sealed && (silence < lease_period || vote_count < ensemble.get_seal_quorum()) {
+            suspicion.justified_time = None;
+            return;
+        }
+        // Every live member before this one gets a turn first, and so does the recovery that sealed this relay.
+        let turn =
+            voters().filter(|(index, _)| *index < own_index).count() as u64 + u64::from(self.is_sealed);
+        let start_time = *suspicion.justified_time.get_or_insert(now)
+            + Duration::from_millis(turn * config.recovery_takeover_ms);
+        if start_time <= now && suspicion.has_read_manifest && !self.is_recovering {
+            self.is_recovering = true;
+            actions.push_back(RelayAction::Recover { log_id });
+        }
+    }
+}

@@ -1,0 +1,453 @@
+//! The relay role, as a state machine without I/O. It holds watermarks; the batches are in the caller's disk log.
+
+mod failure_detector;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::failure_detector::{CHECK_INTERVAL, FailureDetector};
+use crate::{
+    Batch, BatchIndex, BootId, Generation, LogId, LogManifest, MemberStatus, NodeId, NodeInstance,
+    RelayMessage, RelayProgress, RelayResponse, SealReply, WriterMessage,
+};
+
+/// An upper bound on what the disk log adds to a batch's payload.
+pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayCoreConfig {
+    /// The bound on batches that wait for the disk. Further appends are dropped, and sent again later.
+    pub max_unsynced_mib: u64,
+    /// How often the relay reads the manifest of a log whose writer is silent.
+    pub manifest_poll_interval_ms: u64,
+    /// How long a member waits for each earlier member's recovery before it starts its own.
+    pub recovery_takeover_ms: u64,
+}
+
+impl Default for RelayCoreConfig {
+    fn default() -> Self {
+        Self { max_unsynced_mib: 128, manifest_poll_interval_ms: 2000, recovery_takeover_ms: 1500 }
+    }
+}
+
+/// What a relay found on its disk at start-up. All of it, and the current boot id, must have been synced since.
+/// A corrupt disk counts as empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DiskContents {
+    /// The earlier runs that the disk records.
+    pub boot_ids: Vec<BootId>,
+    /// The last batch of each log.
+    pub logs: Vec<(LogId, BatchIndex)>,
+}
+
+/// What a [`RelayCore`] asks its caller to do.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RelayAction {
+    /// Write the batch after those of all earlier `Store` actions, sync it, then call `handle_synced`.
+    Store {
+        log_id: LogId,
+        batch: Batch,
+    },
+    /// The batches up to `archived_index` may be deleted.
+    Trim {
+        log_id: LogId,
+        archived_index: BatchIndex,
+    },
+    /// All batches of the log that were stored so far may be deleted.
+    DropLog {
+        log_id: LogId,
+    },
+    Reply {
+        writer: NodeId,
+        message: WriterMessage,
+    },
+    Send {
+        recipients: Vec<NodeId>,
+        message: RelayMessage,
+    },
+    /// Try to read the log's manifest, then call `handle_manifest`.
+    ReadManifest {
+        log_id: LogId,
+    },
+    /// Run a recovery, then call `handle_recovery_ended`.
+    Recover {
+        log_id: LogId,
+    },
+    /// The writer is silent, and a failover may follow.
+    Suspected {
+        log_id: LogId,
+        writer: NodeInstance,
+    },
+    Closed {
+        log_id: LogId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct RelayLog {
+    /// Known from the first message that was accepted.
+    writer: Option<NodeId>,
+    archived_index: BatchIndex,
+    /// Every batch up to this index is synced or archived.
+    durable_index: BatchIndex,
+    /// Every batch up to this index is on its way to the disk, synced or archived.
+    received_index: BatchIndex,
+    unsynced_bytes: u64,
+    /// No lease on the log was granted after this time.
+    lease_time: Duration,
+    detector: FailureDetector,
+}
+
+impl RelayLog {
+    fn advance_durable_index(&mut self, index: BatchIndex) {
+        self.durable_index = self.durable_index.max(index);
+        self.received_index = self.received_index.max(index);
+    }
+}
+
+/// Kept until the process ends, also when the log's data is gone (R7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Seal {
+    last_index: BatchIndex,
+    lease_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct PendingStore {
+    log_id: LogId,
+    index: BatchIndex,
+    bytes: u64,
+}
+
+/// Stores the tails of many logs, grants their leases, and detects their writers' failures.
+///
+/// After each input, the caller drains `poll_action`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RelayCore {
+    config: RelayCoreConfig,
+    instance: NodeInstance,
+    earlier_boot_ids: Vec<BootId>,
+    logs: BTreeMap<LogId, RelayLog>,
+    seals: BTreeMap<LogId, Seal>,
+    /// No lease on a log outside `logs` was granted after this time, by this process or an earlier one.
+    forgotten_lease_time: Duration,
+    pending_stores: VecDeque<PendingStore>,
+    unsynced_bytes: u64,
+    free_bytes: u64,
+    /// The number of logs that share the free space.
+    active_log_count: u64,
+    has_disk_failed: bool,
+    check_time: Duration,
+    actions: VecDeque<RelayAction>,
+}
+
+impl RelayCore {
+    /// Every earlier process that used the disk must have ended before `now`.
+    pub fn new(config: RelayCoreConfig, instance: NodeInstance, disk: DiskContents, now: Duration) -> Self {
+        let mut relay = Self {
+            config,
+            instance,
+            earlier_boot_ids: disk.boot_ids,
+            logs: BTreeMap::new(),
+            seals: BTreeMap::new(),
+            forgotten_lease_time: now,
+            pending_stores: VecDeque::new(),
+            unsynced_bytes: 0,
+            free_bytes: 0,
+            active_log_count: 0,
+            has_disk_failed: false,
+            check_time: now,
+            actions: VecDeque::new(),
+        };
+        for (log_id, last_index) in disk.logs {
+            relay.open_log(now, log_id).advance_durable_index(last_index);
+        }
+        relay
+    }
+
+    fn open_log(&mut self, now: Duration, log_id: LogId) -> &mut RelayLog {
+        self.logs.entry(log_id).or_insert_with(|| {
+            self.active_log_count += 1;
+            RelayLog {
+                writer: None,
+                archived_index: BatchIndex(0),
+                durable_index: BatchIndex(0),
+                received_index: BatchIndex(0),
+                unsynced_bytes: 0,
+                lease_time: self.forgotten_lease_time,
+                detector: FailureDetector::new(now),
+            }
+        })
+    }
+
+    /// The number of logs whose writers are sending to this relay.
+    pub fn get_active_log_count(&self) -> u64 {
+        self.active_log_count
+    }
+
+    /// Sets the room on the disk, from which batches that are not yet synced have not been subtracted.
+    pub fn set_free_bytes(&mut self, free_bytes: u64) {
+        self.free_bytes = free_bytes;
+    }
+
+    /// Stops acknowledging for good, after a failed write or sync or a corrupt read (R2).
+    pub fn handle_disk_failure(&mut self) {
+        self.has_disk_failed = true;
+    }
+
+    pub fn handle_message(&mut self, now: Duration, sender: &NodeInstance, message: RelayMessage) {
+        match message {
+            RelayMessage::Append { log_id, boot_ids, archived_index, batches } => {
+                if self.admit_writer(now, sender, log_id, &boot_ids, archived_index) {
+                    self.append_batches(sender, log_id, batches);
+                }
+            }
+            RelayMessage::Heartbeat {
+                log_id,
+                boot_ids,
+                archived_index,
+                round,
+                description,
+                is_object_store_unreachable,
+            } => {
+                if self.admit_writer(now, sender, log_id, &boot_ids, archived_index) {
+                    let log = self.open_log(now, log_id);
+                    log.lease_time = log.lease_time.max(now);
+                    let detector = &mut log.detector;
+                    detector.set_object_store_unreachable(is_object_store_unreachable);
+                    detector.description = description.or(detector.description.take());
+                    let generation = detector
+                        .description
+                        .as_ref()
+                        .map_or(Generation(0), |description| description.ensemble.generation);
+                    let progress = self.get_progress(&self.logs[&log_id]);
+                    self.reply(
+                        &sender.node_id,
+                        log_id,
+                        RelayResponse::LeaseGranted { round, generation, progress },
+                    );
+                }
+            }
+            RelayMessage::Suspect { log_id, description, silence } => {
+                // A log that has only its seal left is closed, or has gone on without this relay.
+                if self.logs.contains_key(&log_id) || !self.seals.contains_key(&log_id) {
+                    self.open_log(now, log_id).detector.handle_vote(
+                        now,
+                        &sender.node_id,
+                        description,
+                        silence,
+                    );
+                    self.check_logs(now);
+                }
+            }
+            RelayMessage::Closed { log_id } => self.close_log(now, log_id),
+            RelayMessage::Dismissed { log_id, description } => {
+                if let Some(log) = self.logs.get_mut(&log_id) {
+                    log.detector.description = Some(description);
+                }
+            }
+        }
+    }
+
+    /// Applies R4 and R7 to a writer's message. Returns whether it is accepted, and answers it if not.
+    fn admit_writer(
+        &mut self,
+        now: Duration,
+        writer: &NodeInstance,
+        log_id: LogId,
+        boot_ids: &[BootId],
+        archived_index: BatchIndex,
+    ) -> bool {
+        if self.seals.contains_key(&log_id) {
+            self.reply(&writer.node_id, log_id, RelayResponse::Sealed);
+            return false;
+        }
+        let log = self.open_log(now, log_id);
+        log.detector.handle_writer_message(now);
+        log.writer.get_or_insert_with(|| writer.node_id.clone());
+        self.trim_log(log_id, archived_index);
+        let is_member = boot_ids.contains(&self.instance.boot_id) && !self.has_disk_failed;
+        if !is_member {
+            self.reply(&writer.node_id, log_id, RelayResponse::NotMember);
+        }
+        is_member
+    }
+
+    fn append_batches(&mut self, writer: &NodeInstance, log_id: LogId, batches: Vec<Batch>) {
+        let log = self.logs.get_mut(&log_id).expect("an admitted log is open");
+        if batches.last().is_some_and(|last| last.index <= log.durable_index) {
+            let progress = self.get_progress(&self.logs[&log_id]);
+            return self.reply(&writer.node_id, log_id, RelayResponse::Appended(progress));
+        }
+        let max_unsynced_bytes = self.free_bytes.min(self.config.max_unsynced_mib << 20);
+        for batch in batches {
+            // A duplicate that is not synced yet is acknowledged by the sync of its first copy.
+            if batch.index <= log.received_index {
+                continue;
+            }
+            if batch.index != log.received_index.next() {
+                let gap = RelayResponse::Gap { received_index: log.received_index };
+                return self.reply(&writer.node_id, log_id, gap);
+            }
+            let bytes = batch.payload.len() as u64 + STORED_BATCH_OVERHEAD_BYTES;
+            if self.unsynced_bytes + bytes > max_unsynced_bytes {
+                return;
+            }
+            log.received_index = batch.index;
+            log.unsynced_bytes += bytes;
+            self.unsynced_bytes += bytes;
+            self.pending_stores.push_back(PendingStore { log_id, index: batch.index, bytes });
+            self.actions.push_back(RelayAction::Store { log_id, batch });
+        }
+    }
+
+    /// Reports that the oldest `store_count` pending [`RelayAction::Store`] actions are synced.
+    pub fn handle_synced(&mut self, store_count: usize) {
+        let mut advanced_logs = Vec::new();
+        for store in self.pending_stores.drain(..store_count) {
+            self.unsynced_bytes -= store.bytes;
+            if let Some(log) = self.logs.get_mut(&store.log_id) {
+                log.unsynced_bytes = log.unsynced_bytes.saturating_sub(store.bytes);
+                log.advance_durable_index(store.index);
+                if !advanced_logs.contains(&store.log_id) {
+                    advanced_logs.push(store.log_id);
+                }
+            }
+        }
+        for log_id in advanced_logs {
+            let log = &self.logs[&log_id];
+            // A sync that ends after the seal is not acknowledged, since the seal reply did not include it.
+            if let Some(writer) = log.writer.clone()
+                && !self.seals.contains_key(&log_id)
+                && !self.has_disk_failed
+            {
+                self.reply(&writer, log_id, RelayResponse::Appended(self.get_progress(log)));
+            }
+        }
+    }
+
+    /// The logs' credits add up to the free space, so many logs cannot fill the disk together (R12).
+    fn get_progress(&self, log: &RelayLog) -> RelayProgress {
+        let share_bytes = self.free_bytes.saturating_sub(self.unsynced_bytes) / self.active_log_count.max(1);
+        RelayProgress { durable_index: log.durable_index, credit_bytes: log.unsynced_bytes + share_bytes }
+    }
+
+    fn reply(&mut self, writer: &NodeId, log_id: LogId, response: RelayResponse) {
+        self.actions.push_back(RelayAction::Reply {
+            writer: writer.clone(),
+            message: WriterMessage { log_id, response },
+        });
+    }
+
+    /// Seals the log at its synced index, without waiting for the disk (R7). Returns `None` if `member` is on
+    /// another node.
+    pub fn seal(&mut self, now: Duration, log_id: LogId, member: &NodeInstance) -> Option<SealReply> {
+        if member.node_id != self.instance.node_id {
+            return None;
+        }
+        let seal = self.insert_seal(now, log_id);
+        let (status, last_index) = if self.has_disk_failed {
+            (MemberStatus::Lost, BatchIndex(0))
+        } else if member.boot_id == self.instance.boot_id {
+            (MemberStatus::Running, seal.last_index)
+        } else if self.earlier_boot_ids.contains(&member.boot_id) {
+            (MemberStatus::Restarted, seal.last_index)
+        } else {
+            (MemberStatus::Lost, seal.last_index)
+        };
+        Some(SealReply { status, last_index, time_since_lease: now.saturating_sub(seal.lease_time) })
+    }
+
+    fn insert_seal(&mut self, now: Duration, log_id: LogId) -> Seal {
+        if let Some(seal) = self.seals.get(&log_id) {
+            return *seal;
+        }
+        let log = self.open_log(now, log_id);
+        log.detector.is_sealed = true;
+        let seal = Seal { last_index: log.durable_index, lease_time: log.lease_time };
+        self.seals.insert(log_id, seal);
+        seal
+    }
+
+    /// Completes a [`RelayAction::ReadManifest`]. `manifest` is `None` if the read failed.
+    pub fn handle_manifest(&mut self, now: Duration, log_id: LogId, manifest: Option<&LogManifest>) {
+        let Some(log) = self.logs.get_mut(&log_id) else { return };
+        log.detector.handle_manifest(now, manifest, &self.config);
+        let Some(manifest) = manifest else { return };
+        if manifest.is_closed() {
+            self.close_log(now, log_id);
+        } else if log.received_index <= manifest.archived_index
+            && log.detector.is_silent(now)
+            && manifest.ensemble.find_node(&self.instance.node_id).is_none()
+        {
+            self.forget_log(log_id);
+        } else {
+            self.trim_log(log_id, manifest.archived_index);
+            self.check_logs(now);
+        }
+    }
+
+    /// Completes a [`RelayAction::Recover`]. `manifest` is `None` if the recovery gave up.
+    pub fn handle_recovery_ended(&mut self, now: Duration, log_id: LogId, manifest: Option<&LogManifest>) {
+        if manifest.is_some_and(LogManifest::is_closed) {
+            self.close_log(now, log_id);
+        } else if let Some(log) = self.logs.get_mut(&log_id) {
+            log.detector.handle_recovery_failure(now, &self.config);
+        }
+    }
+
+    fn trim_log(&mut self, log_id: LogId, archived_index: BatchIndex) {
+        if let Some(log) = self.logs.get_mut(&log_id).filter(|log| log.archived_index < archived_index) {
+            log.archived_index = archived_index;
+            log.advance_durable_index(archived_index);
+            self.actions.push_back(RelayAction::Trim { log_id, archived_index });
+        }
+    }
+
+    fn close_log(&mut self, now: Duration, log_id: LogId) {
+        self.insert_seal(now, log_id);
+        if self.logs.contains_key(&log_id) {
+            self.forget_log(log_id);
+            self.actions.push_back(RelayAction::Closed { log_id });
+        }
+    }
+
+    fn forget_log(&mut self, log_id: LogId) {
+        if let Some(log) = self.logs.remove(&log_id) {
+            self.forgotten_lease_time = self.forgotten_lease_time.max(log.lease_time);
+            self.actions.push_back(RelayAction::DropLog { log_id });
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<RelayAction> {
+        self.actions.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        Some(self.check_time)
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if self.check_time <= now {
+            self.check_logs(now);
+        }
+    }
+
+    fn check_logs(&mut self, now: Duration) {
+        let lateness = now.saturating_sub(self.check_time);
+        self.check_time = now + CHECK_INTERVAL;
+        self.active_log_count = 0;
+        for (&log_id, log) in &mut self.logs {
+            if lateness > CHECK_INTERVAL {
+                log.detector.handle_own_pause(now, lateness + CHECK_INTERVAL);
+            }
+            let check_time =
+                log.detector.check(now, log_id, &self.instance.node_id, &self.config, &mut self.actions);
+            self.check_time = self.check_time.min(check_time);
+            self.active_log_count += u64::from(!log.detector.is_silent(now));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Backpressure (R12).
+//!
+//! An entity may hold at most twice as many unarchived bytes as remain free. As the free space shrinks, the
+//! entities that hold most are refused first, and the space that they cannot take is the light writers' reserve.
+
+use std::time::Duration;
+
+use super::member::Member;
+use super::{LogWriter, State};
+use crate::{AppendRefusal, LogEnded, LogRecord};
+
+const MAX_SHARE_OF_FREE_SPACE: u64 = 2;
+/// A full relay outside the quorum reduces the credit to this fraction of the quorum's credit, and not to zero.
+const FULL_RELAY_CREDIT_DIVISOR: u64 = 8;
+const BACKLOG_RETRY_AFTER: Duration = Duration::from_secs(1);
+
+impl<T> LogWriter<T> {
+    /// Reserves `record`'s bytes and queues it. `token` is completed once the record and every earlier batch are on
+    /// a quorum (R1), or when the log ends.
+    pub fn try_append(&mut self, now: Duration, record: LogRecord, token: T) -> Result<(), AppendRefusal> {
+        if self.state != State::Open {
+            return Err(LogEnded.into());
+        }
+        let commit_bytes = self.queue.compute_record_bytes(&record);
+        // A commit of more than half the bound would leave no reserve.
+        let limit_bytes = (self.config.max_commit_mib << 20).min((self.config.max_unarchived_mib << 20) / 2);
+        if commit_bytes > limit_bytes {
+            return Err(AppendRefusal::TooLarge { commit_bytes, limit_bytes });
+        }
+        if !self.membership.get_quorum_value(Member::is_responsive) {
+            return Err(AppendRefusal::NoQuorum);
+        }
+        let remaining_bytes = self.get_free_bytes(now).saturating_sub(commit_bytes);
+        if self.queue.get_unarchived_bytes(&record.key) + commit_bytes
+            > MAX_SHARE_OF_FREE_SPACE * remaining_bytes
+        {
+            self.archiver.has_refused_commit = true;
+            return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
+        }
+        self.queue.push_record(record, token);
+        Ok(())
+    }
+
+    pub(super) fn get_unarchived_bytes(&self) -> u64 {
+        let tail_bytes =
+            self.tail.count_bytes(self.tail.get_archived_index(), self.tail.get_last_index()).total;
+        tail_bytes + self.queue.get_queued_bytes()
+    }
+
+    pub(super) fn get_archive_lag(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.tail.get_creation_time(self.tail.get_archived_index().next()).unwrap_or(now))
+    }
+
+    /// The least of what the byte bound, the time bound and the relays' credit leave.
+    pub(super) fn get_free_bytes(&self, now: Duration) -> u64 {
+        let max_bytes = self.config.max_unarchived_mib << 20;
+        let free_by_size = max_bytes.saturating_sub(self.get_unarchived_bytes());
+
+        // The space shrinks with age, so that the time bound also refuses the heaviest writers first.
+        let age_fraction =
+            self.get_archive_lag(now).as_secs_f64() / self.config.max_unarchived_seconds as f64;
+        let free_by_age = (max_bytes as f64 * (1.0 - age_fraction).max(0.0)) as u64;
+
+        let reserved_offset =
+            self.tail.get_end_offsets(self.tail.get_last_index()).total + self.queue.get_queued_bytes();
+        let get_credit = |member: &Member| member.credit_end_offset.saturating_sub(reserved_offset);
+        let quorum_credit = self
+            .membership
+            .get_quorum_value(|member| if member.is_responsive() { get_credit(member) } else { 0 });
+        let healthy =
+            self.membership.members.iter().filter(|member| member.is_recorded && member.is_healthy());
+        let lowest_credit = healthy.map(get_credit).fold(quorum_credit, u64::min);
+        free_by_size.min(free_by_age).min(lowest_credit.max(quorum_credit / FULL_RELAY_CREDIT_DIVISOR))
+    }
+}

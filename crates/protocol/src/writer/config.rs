@@ -1,0 +1,107 @@
+//! The log writer's settings.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogWriterConfig {
+    /// How long a heartbeat's acknowledgement permits local reads, and how long relays wait before a failover.
+    pub lease_period_ms: u64,
+    /// How much earlier than the relays the writer ends its lease, to allow for clock drift.
+    pub lease_margin_ms: u64,
+    /// The time between heartbeats.
+    pub heartbeat_interval_ms: u64,
+    /// A relay that answers no heartbeat for this long is replaced.
+    pub relay_timeout_ms: u64,
+    /// A relay that syncs nothing for this long, or lags by five times as long, is replaced.
+    pub relay_stall_timeout_ms: u64,
+    /// How often the writer looks for better relays.
+    pub relay_selection_interval_ms: u64,
+    /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
+    pub batch_interval_us: u64,
+    /// The size at which a batch takes no further entity's records.
+    pub max_batch_kib: u64,
+    /// The round robin quantum. Larger commits are sent as fragments of this size.
+    pub fragment_kib: u64,
+    /// The bound on unconfirmed batches. Each relay may be sent twice as much before it acknowledges.
+    pub max_in_flight_kib: u64,
+    /// The part of `max_in_flight_kib` that fragments of large commits may use.
+    pub max_fragments_in_flight_kib: u64,
+    /// The largest commit.
+    pub max_commit_mib: u64,
+    /// The bound on unarchived data, queued commits included. The writer holds this data in memory.
+    pub max_unarchived_mib: u64,
+    /// The age of the oldest unarchived batch at which every write is refused.
+    pub max_unarchived_seconds: u64,
+    /// A segment is uploaded when it reaches this size.
+    pub segment_kib: u64,
+    /// A segment is uploaded when its first batch reaches this age.
+    pub segment_interval_ms: u64,
+    /// The bound on segments that are being uploaded or recorded.
+    pub max_concurrent_uploads: usize,
+}
+
+impl Default for LogWriterConfig {
+    fn default() -> Self {
+        Self {
+            lease_period_ms: 750,
+            lease_margin_ms: 75,
+            heartbeat_interval_ms: 100,
+            relay_timeout_ms: 800,
+            relay_stall_timeout_ms: 2000,
+            relay_selection_interval_ms: 2000,
+            batch_interval_us: 500,
+            max_batch_kib: 256,
+            fragment_kib: 32,
+            max_in_flight_kib: 8192,
+            max_fragments_in_flight_kib: 768,
+            max_commit_mib: 128,
+            max_unarchived_mib: 256,
+            max_unarchived_seconds: 1800,
+            segment_kib: 16 * 1024,
+            segment_interval_ms: 10_000,
+            max_concurrent_uploads: 4,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid log configuration: {0}")]
+pub struct InvalidLogConfig(&'static str);
+
+impl LogWriterConfig {
+    pub fn validate(&self) -> Result<(), InvalidLogConfig> {
+        let lease_ms = self.lease_period_ms.saturating_sub(self.lease_margin_ms);
+        let requirements = [
+            (self.heartbeat_interval_ms > 0, "heartbeat_interval_ms must be positive"),
+            (
+                lease_ms > self.heartbeat_interval_ms,
+                "lease_period_ms must exceed lease_margin_ms plus heartbeat_interval_ms",
+            ),
+            (
+                self.relay_timeout_ms.min(self.relay_stall_timeout_ms) / 2 >= self.heartbeat_interval_ms,
+                "relay_timeout_ms and relay_stall_timeout_ms must be at least twice heartbeat_interval_ms",
+            ),
+            (self.fragment_kib > 0, "fragment_kib must be positive"),
+            (
+                (self.fragment_kib..=16 * 1024).contains(&self.max_batch_kib),
+                "max_batch_kib must be between fragment_kib and 16384",
+            ),
+            (
+                (1..=self.max_in_flight_kib).contains(&self.max_fragments_in_flight_kib),
+                "max_fragments_in_flight_kib must be between 1 and max_in_flight_kib",
+            ),
+            (
+                self.max_unarchived_mib > 0 && self.max_commit_mib > 0,
+                "max_unarchived_mib and max_commit_mib must be positive",
+            ),
+            (self.max_unarchived_seconds > 0, "max_unarchived_seconds must be positive"),
+            (self.segment_kib > 0, "segment_kib must be positive"),
+            (self.max_concurrent_uploads > 0, "max_concurrent_uploads must be positive"),
+        ];
+        requirements
+            .iter()
+            .find(|(is_met, _)| !is_met)
+            .map_or(Ok(()), |(_, text)| Err(InvalidLogConfig(text)))
+    }
+}

@@ -1,0 +1,253 @@
+//! Deficit round robin over entities, and each entity's share of the unarchived bytes.
+
+use std::collections::{HashMap, VecDeque};
+
+use crate::{BatchBuilder, BatchIndex, EntityKey, LogRecord};
+
+/// An upper bound on the size of an entry's header without its key.
+const ENTRY_HEADER_BYTES: usize = 128;
+/// Limits the delay that large commits add to the small records of the same batch.
+const MAX_FRAGMENTS_PER_BATCH: usize = 2;
+
+/// Exists while its entity has unarchived bytes.
+#[derive(Clone, Debug)]
+struct Account<T> {
+    key: EntityKey,
+    records: VecDeque<(LogRecord, T)>,
+    /// How many bytes of the first record's deltas are already in batches.
+    sent_bytes: usize,
+    deficit_bytes: u64,
+    unconfirmed_bytes: u64,
+    unarchived_bytes: u64,
+}
+
+/// The bytes that one account has in one batch.
+#[derive(Clone, Copy, Debug)]
+struct Charge {
+    batch_index: BatchIndex,
+    account_index: usize,
+    bytes: u64,
+}
+
+/// A number of bytes, and the part of it that belongs to fragments of large commits.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ByteCounts {
+    pub total: u64,
+    pub fragments: u64,
+}
+
+/// Holds each record's token `T` from `push_record` until the record is confirmed.
+#[derive(Clone, Debug)]
+pub(super) struct FairQueue<T> {
+    fragment_bytes: usize,
+    /// Never iterated, so its random order cannot affect a replay.
+    account_indexes: HashMap<EntityKey, usize>,
+    accounts: Vec<Account<T>>,
+    free_account_indexes: Vec<usize>,
+    /// Allocations of emptied record queues, for reuse.
+    spare_queues: Vec<VecDeque<(LogRecord, T)>>,
+    /// The accounts whose first record fits in one entry.
+    small_round: VecDeque<usize>,
+    /// The accounts whose first record is sent as fragments.
+    large_round: VecDeque<usize>,
+    queued_bytes: u64,
+    unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
+    confirmed_charges: VecDeque<Charge>,
+}
+
+impl<T> FairQueue<T> {
+    const MAX_SPARE_QUEUES: usize = 64;
+
+    pub fn new(fragment_bytes: usize) -> Self {
+        Self {
+            fragment_bytes,
+            account_indexes: HashMap::new(),
+            accounts: Vec::new(),
+            free_account_indexes: Vec::new(),
+            spare_queues: Vec::new(),
+            small_round: VecDeque::new(),
+            large_round: VecDeque::new(),
+            queued_bytes: 0,
+            unconfirmed_charges: VecDeque::new(),
+            confirmed_charges: VecDeque::new(),
+        }
+    }
+
+    /// An upper bound on the payload bytes of all of `record`'s entries. The writer counts in this unit.
+    pub fn compute_record_bytes(&self, record: &LogRecord) -> u64 {
+        let entry_count = record.deltas.len().div_ceil(self.fragment_bytes).max(1);
+        record.deltas.len() as u64 + entry_count as u64 * compute_entry_bytes(&record.key, 0)
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes
+    }
+
+    pub fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
+        self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unconfirmed_bytes)
+    }
+
+    pub fn get_unarchived_bytes(&self, key: &EntityKey) -> u64 {
+        self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unarchived_bytes)
+    }
+
+    pub fn push_record(&mut self, record: LogRecord, token: T) {
+        let bytes = self.compute_record_bytes(&record);
+        let account_index = self.open_account(&record.key);
+        let account = &mut self.accounts[account_index];
+        account.unconfirmed_bytes += bytes;
+        account.unarchived_bytes += bytes;
+        self.queued_bytes += bytes;
+        let was_idle = account.records.is_empty();
+        if was_idle {
+            account.records = self.spare_queues.pop().unwrap_or_default();
+        }
+        account.records.push_back((record, token));
+        if was_idle {
+            self.schedule_account(account_index);
+        }
+    }
+
+    fn open_account(&mut self, key: &EntityKey) -> usize {
+        if let Some(&index) = self.account_indexes.get(key) {
+            return index;
+        }
+        let account = Account {
+            key: key.clone(),
+            records: VecDeque::new(),
+            sent_bytes: 0,
+            deficit_bytes: 0,
+            unconfirmed_bytes: 0,
+            unarchived_bytes: 0,
+        };
+        let index = self.free_account_indexes.pop().unwrap_or(self.accounts.len());
+        match self.accounts.get_mut(index) {
+            Some(free_account) => *free_account = account,
+            None => self.accounts.push(account),
+        }
+        self.account_indexes.insert(key.clone(), index);
+        index
+    }
+
+    fn schedule_account(&mut self, account_index: usize) {
+        let account = &mut self.accounts[account_index];
+        match account.records.front() {
+            Some((record, _)) if record.deltas.len() <= self.fragment_bytes => {
+                return self.small_round.push_back(account_index);
+            }
+            Some(_) => self.large_round.push_back(account_index),
+            None => {
+                self.spare_queues.push(std::mem::take(&mut account.records));
+                self.spare_queues.truncate(Self::MAX_SPARE_QUEUES);
+            }
+        }
+        account.deficit_bytes = 0;
+    }
+
+    /// Whether `fill_batch` would add an entry.
+    pub fn can_fill_batch(&self, budget: ByteCounts) -> bool {
+        budget.total > 0
+            && (!self.small_round.is_empty() || budget.fragments > 0 && !self.large_round.is_empty())
+    }
+
+    /// Adds entries until `budget` is reached or passed, and returns their size.
+    pub fn fill_batch(
+        &mut self,
+        builder: &mut BatchBuilder,
+        batch_index: BatchIndex,
+        budget: ByteCounts,
+    ) -> ByteCounts {
+        let mut added = ByteCounts::default();
+        while added.total < budget.total
+            && let Some(account_index) = self.small_round.pop_front()
+        {
+            let mut deficit_bytes = self.accounts[account_index].deficit_bytes + self.fragment_bytes as u64;
+            while let Some((record, _)) = self.accounts[account_index].records.front()
+                && record.deltas.len() <= self.fragment_bytes
+                && compute_entry_bytes(&record.key, record.deltas.len()) <= deficit_bytes
+            {
+                let bytes = self.add_entry(builder, batch_index, account_index);
+                deficit_bytes -= bytes;
+                added.total += bytes;
+            }
+            self.accounts[account_index].deficit_bytes = deficit_bytes;
+            self.schedule_account(account_index);
+        }
+        // Fragments are exempt from `budget.total`, so that small records cannot starve a large commit.
+        for _ in 0..MAX_FRAGMENTS_PER_BATCH {
+            if added.fragments < budget.fragments
+                && let Some(account_index) = self.large_round.pop_front()
+            {
+                added.fragments += self.add_entry(builder, batch_index, account_index);
+                self.schedule_account(account_index);
+            }
+        }
+        added.total += added.fragments;
+        self.queued_bytes -= added.total;
+        added
+    }
+
+    fn add_entry(
+        &mut self,
+        builder: &mut BatchBuilder,
+        batch_index: BatchIndex,
+        account_index: usize,
+    ) -> u64 {
+        let account = &mut self.accounts[account_index];
+        let (record, _) = account.records.front().expect("a scheduled account has a record");
+        let range = account.sent_bytes..record.deltas.len().min(account.sent_bytes + self.fragment_bytes);
+        let is_last = range.end == record.deltas.len();
+        let bytes = compute_entry_bytes(&record.key, range.len());
+        account.sent_bytes = if is_last { 0 } else { range.end };
+        builder.push_fragment(record, range);
+        let token = account.records.pop_front_if(|_| is_last).map(|(_, token)| token);
+        self.unconfirmed_charges.push_back((Charge { batch_index, account_index, bytes }, token));
+        bytes
+    }
+
+    /// Returns the token of the next record whose last entry is at or before `commit_index`.
+    pub fn pop_confirmed(&mut self, commit_index: BatchIndex) -> Option<T> {
+        loop {
+            let (charge, token) =
+                self.unconfirmed_charges.pop_front_if(|(charge, _)| charge.batch_index <= commit_index)?;
+            self.accounts[charge.account_index].unconfirmed_bytes -= charge.bytes;
+            match self.confirmed_charges.back_mut() {
+                Some(last)
+                    if (last.batch_index, last.account_index)
+                        == (charge.batch_index, charge.account_index) =>
+                {
+                    last.bytes += charge.bytes;
+                }
+                _ => self.confirmed_charges.push_back(charge),
+            }
+            if token.is_some() {
+                return token;
+            }
+        }
+    }
+
+    pub fn release_archived(&mut self, archived_index: BatchIndex) {
+        while let Some(charge) =
+            self.confirmed_charges.pop_front_if(|charge| charge.batch_index <= archived_index)
+        {
+            let account = &mut self.accounts[charge.account_index];
+            account.unarchived_bytes -= charge.bytes;
+            if account.unarchived_bytes == 0 {
+                self.account_indexes.remove(&account.key);
+                self.free_account_indexes.push(charge.account_index);
+            }
+        }
+    }
+
+    /// Empties the queue, and returns the tokens of all unconfirmed records, each entity's in order.
+    pub fn drain_tokens(&mut self) -> impl Iterator<Item = T> + use<T> {
+        let Self { unconfirmed_charges, accounts, .. } =
+            std::mem::replace(self, Self::new(self.fragment_bytes));
+        let queued = accounts.into_iter().flat_map(|account| account.records).map(|(_, token)| token);
+        unconfirmed_charges.into_iter().filter_map(|(_, token)| token).chain(queued)
+    }
+}
+
+fn compute_entry_bytes(key: &EntityKey, data_bytes: usize) -> u64 {
+    (ENTRY_HEADER_BYTES + key.class().len() + key.name().len() + data_bytes) as u64
+}

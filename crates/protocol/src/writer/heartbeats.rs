@@ -1,0 +1,101 @@
+//! Heartbeats, leases and quorum rounds (R6).
+
+use std::time::Duration;
+
+use super::{LogWriter, State, WriterAction};
+use crate::{Ensemble, HeartbeatRound, LogDescription, RelayMessage};
+
+impl<T> LogWriter<T> {
+    /// Reads may be answered locally while the time is less than the result. The result can decrease in
+    /// `poll_action`, so a copy of it must be updated before the polled action is executed.
+    pub fn get_lease_end(&self) -> Duration {
+        let round = self.get_confirmed_round();
+        if round.number == 0 || self.state >= State::Closing {
+            return Duration::ZERO;
+        }
+        round.send_time + Duration::from_millis(self.config.lease_period_ms - self.config.lease_margin_ms)
+    }
+
+    /// Completes `token` once a quorum has acknowledged a heartbeat that is sent after this call.
+    pub fn request_quorum(&mut self, token: T) {
+        if self.state >= State::Closing {
+            return self.fail_tokens([token]);
+        }
+        self.quorum_waiters.push_back((self.round.number + 1, token));
+    }
+
+    fn get_confirmed_round(&self) -> HeartbeatRound {
+        self.membership.get_quorum_value(|member| member.granted_round)
+    }
+
+    pub(super) fn complete_quorum_waiters(&mut self) {
+        if self.quorum_waiters.is_empty() {
+            return;
+        }
+        let confirmed_number = self.get_confirmed_round().number;
+        while let Some((_, token)) =
+            self.quorum_waiters.pop_front_if(|(number, _)| *number <= confirmed_number)
+        {
+            self.actions.push_back(WriterAction::Complete { token, result: Ok(()) });
+        }
+    }
+
+    /// When an extra heartbeat is due for waiting reads. Rounds are paced like batches.
+    pub(super) fn get_quorum_round_time(&self) -> Option<Duration> {
+        self.quorum_waiters.back().filter(|(number, _)| *number > self.round.number)?;
+        let is_idle = self.get_confirmed_round() == self.round;
+        Some(
+            self.round.send_time
+                + Duration::from_micros(if is_idle { 0 } else { self.config.batch_interval_us }),
+        )
+    }
+
+    pub(super) fn send_due_heartbeat(&mut self, now: Duration) {
+        if self.next_heartbeat_time <= now {
+            self.next_heartbeat_time = now + Duration::from_millis(self.config.heartbeat_interval_ms);
+            for member in &mut self.membership.members {
+                member.handle_heartbeat_interval(self.tail.get_last_index(), &self.config);
+            }
+            self.send_heartbeat(now);
+            self.request_due_selection(now);
+        } else if self.get_quorum_round_time().is_some_and(|time| time <= now) {
+            self.send_heartbeat(now);
+        }
+    }
+
+    pub(super) fn send_heartbeat(&mut self, now: Duration) {
+        self.round =
+            HeartbeatRound { number: self.round.number + 1, send_time: now.max(self.round.send_time) };
+        let mut informed = Vec::with_capacity(self.membership.members.len());
+        for member in &self.membership.members {
+            let ensemble = self.membership.get_ensemble_of(member);
+            let node_id = member.instance.node_id.clone();
+            if member.known_generation == ensemble.generation {
+                informed.push(node_id);
+            } else {
+                let message = self.build_heartbeat(Some(self.describe_log(ensemble)));
+                self.actions.push_back(WriterAction::Send { recipients: vec![node_id], message });
+            }
+        }
+        self.send(informed, self.build_heartbeat(None));
+    }
+
+    fn build_heartbeat(&self, description: Option<LogDescription>) -> RelayMessage {
+        RelayMessage::Heartbeat {
+            log_id: self.log_id,
+            boot_ids: self.membership.boot_ids.clone(),
+            archived_index: self.tail.get_archived_index(),
+            round: self.round,
+            description,
+            is_object_store_unreachable: self.is_object_store_unreachable,
+        }
+    }
+
+    pub(super) fn describe_log(&self, ensemble: &Ensemble) -> LogDescription {
+        LogDescription {
+            writer: self.instance.clone(),
+            ensemble: ensemble.clone(),
+            lease_period_ms: self.config.lease_period_ms,
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! What the writer knows about one relay: its send cursor, its lease and its health.
+
+use std::time::Duration;
+
+use super::LogWriterConfig;
+use super::tail::Tail;
+use crate::{BatchIndex, Generation, HeartbeatRound, NodeInstance, RelayProgress};
+
+/// A member may lag by this many stall timeouts.
+const MAX_LAG_FACTOR: u64 = 5;
+
+/// Timeouts are counted in heartbeats and not read from the clock, so that a writer which was paused does not
+/// take its own pause for its relays' silence.
+#[derive(Clone, Debug)]
+pub(super) struct Member {
+    pub instance: NodeInstance,
+    pub is_recorded: bool,
+    pub is_candidate: bool,
+    /// The last batch that was sent. It moves back for a retransmission.
+    pub sent_index: BatchIndex,
+    /// Every batch up to this index is synced on the relay or archived.
+    pub durable_index: BatchIndex,
+    /// The log size up to which the relay has room.
+    pub credit_end_offset: u64,
+    pub granted_round: HeartbeatRound,
+    /// The generation that the relay's failure detector uses.
+    pub known_generation: Generation,
+    pub next_catch_up_time: Duration,
+    /// The gap that was last answered. One lost append causes a report for each append behind it.
+    answered_gap: Option<BatchIndex>,
+    /// The time left until the member counts as unresponsive.
+    response_timeout_ms: u64,
+    stalled_heartbeat_count: u64,
+    /// The log's last index `lag_heartbeat_count` heartbeats ago.
+    lag_index: BatchIndex,
+    lag_heartbeat_count: u64,
+    is_slow: bool,
+}
+
+impl Member {
+    pub fn new(instance: NodeInstance, archived_index: BatchIndex, config: &LogWriterConfig) -> Self {
+        Self {
+            instance,
+            is_recorded: false,
+            is_candidate: false,
+            sent_index: archived_index,
+            durable_index: archived_index,
+            credit_end_offset: u64::MAX,
+            granted_round: HeartbeatRound::default(),
+            known_generation: Generation(0),
+            next_catch_up_time: Duration::ZERO,
+            answered_gap: None,
+            response_timeout_ms: config.relay_timeout_ms,
+            stalled_heartbeat_count: 0,
+            lag_index: archived_index,
+            lag_heartbeat_count: 0,
+            is_slow: false,
+        }
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.response_timeout_ms > 0
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.is_responsive() && !self.is_slow
+    }
+
+    pub fn mark_unresponsive(&mut self) {
+        self.response_timeout_ms = 0;
+    }
+
+    /// Whether the member lacks a batch and has room in its window for it.
+    pub fn can_be_sent_batch(&self, tail: &Tail, config: &LogWriterConfig) -> bool {
+        self.sent_index < tail.get_last_index()
+            && self.is_responsive()
+            && tail.count_bytes(self.durable_index, self.sent_index).total
+                < 2 * (config.max_in_flight_kib << 10)
+    }
+
+    pub fn advance_durable_index(&mut self, durable_index: BatchIndex) {
+        self.durable_index = self.durable_index.max(durable_index);
+        self.sent_index = self.sent_index.max(durable_index);
+    }
+
+    pub fn handle_progress(&mut self, progress: RelayProgress, tail: &Tail) {
+        let durable_index = progress.durable_index.max(tail.get_archived_index());
+        if !(self.durable_index..=tail.get_last_index()).contains(&durable_index) {
+            return;
+        }
+        if durable_index > self.durable_index {
+            self.stalled_heartbeat_count = 0;
+        }
+        self.advance_durable_index(durable_index);
+        self.credit_end_offset =
+            tail.get_end_offsets(durable_index).total.saturating_add(progress.credit_bytes);
+    }
+
+    pub fn handle_lease(&mut self, round: HeartbeatRound, generation: Generation, config: &LogWriterConfig) {
+        if round > self.granted_round {
+            if !self.is_responsive() {
+                self.sent_index = self.durable_index;
+                self.stalled_heartbeat_count = 0;
+                self.lag_heartbeat_count = 0;
+            }
+            self.granted_round = round;
+            self.known_generation = generation;
+            self.response_timeout_ms = config.relay_timeout_ms;
+        }
+    }
+
+    pub fn handle_gap(&mut self, received_index: BatchIndex) {
+        if received_index >= self.durable_index
+            && self.answered_gap.replace(received_index) != Some(received_index)
+        {
+            self.sent_index = self.sent_index.min(received_index);
+        }
+    }
+
+    /// Advances the timeouts by one heartbeat interval.
+    pub fn handle_heartbeat_interval(&mut self, last_index: BatchIndex, config: &LogWriterConfig) {
+        self.response_timeout_ms = self.response_timeout_ms.saturating_sub(config.heartbeat_interval_ms);
+        self.stalled_heartbeat_count =
+            if self.durable_index < last_index { self.stalled_heartbeat_count + 1 } else { 0 };
+        self.lag_heartbeat_count += 1;
+        if self.durable_index >= self.lag_index {
+            (self.lag_index, self.lag_heartbeat_count) = (last_index, 0);
+        }
+        let max_stalled_count = config.relay_stall_timeout_ms / config.heartbeat_interval_ms;
+        self.is_slow = self.stalled_heartbeat_count > max_stalled_count
+            || self.lag_heartbeat_count > MAX_LAG_FACTOR * max_stalled_count;
+
+        // Only the last batch is sent again. A relay that lacks earlier ones reports the gap, and a relay that is
+        // merely slow is spared a second copy of the whole window.
+        if self.stalled_heartbeat_count > 0 && self.stalled_heartbeat_count.is_multiple_of(2) {
+            self.sent_index = self.durable_index.max(BatchIndex(self.sent_index.0.saturating_sub(1)));
+            self.answered_gap = None;
+        }
+    }
+}

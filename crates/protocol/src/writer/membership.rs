@@ -1,0 +1,218 @@
+//! Quorums and ensemble change (R5).
+//!
+//! A recovery seals only the ensemble that the manifest names when it closes the log. So every ensemble that the
+//! manifest may name must have a quorum that holds each commit and backs each lease. A candidate ensemble is
+//! therefore put only once three of its members hold everything committed, and from that moment until the put's
+//! outcome is known, a quorum is needed in both ensembles.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::LogWriterConfig;
+use super::member::Member;
+use super::tail::Tail;
+use crate::{BatchIndex, BootId, ENSEMBLE_SIZE, Ensemble, Generation, NodeId, NodeInstance, WRITE_QUORUM};
+
+/// How long a relay that was dropped for its health is not selected again.
+const EXCLUSION_PERIOD: Duration = Duration::from_secs(10);
+/// Commits wait for a candidate ensemble that lags by at most this much. Under continuous load, a candidate
+/// with a longer round trip would otherwise never hold everything committed.
+const MAX_CANDIDATE_LAG: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// The candidate is sent the tail and does not count.
+    CatchingUp,
+    /// Both ensembles count. The candidate can still be abandoned.
+    Joint,
+    /// Both ensembles count, and the manifest may name either.
+    Recording,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Membership {
+    pub recorded: Ensemble,
+    candidate: Option<(Ensemble, Phase)>,
+    last_generation: Generation,
+    /// The members of both ensembles.
+    pub members: Vec<Member>,
+    pub boot_ids: Arc<[BootId]>,
+    /// Former members, each with the time at which it may be selected again.
+    exclusions: Vec<(NodeInstance, Duration)>,
+}
+
+impl Membership {
+    pub fn new(recorded: Ensemble, config: &LogWriterConfig) -> Self {
+        let members =
+            recorded.members.iter().map(|instance| Member::new(instance.clone(), BatchIndex(0), config));
+        let mut membership = Self {
+            members: members.collect(),
+            last_generation: recorded.generation,
+            recorded,
+            candidate: None,
+            boot_ids: Arc::default(),
+            exclusions: Vec::new(),
+        };
+        membership.update_members(Duration::ZERO);
+        membership
+    }
+
+    /// The latest ensemble that names `member`.
+    pub fn get_ensemble_of(&self, member: &Member) -> &Ensemble {
+        self.candidate
+            .as_ref()
+            .filter(|_| member.is_candidate)
+            .map_or(&self.recorded, |(ensemble, _)| ensemble)
+    }
+
+    /// The highest value that three members of every ensemble that counts have reached.
+    pub fn get_quorum_value<V: Copy + Ord + Default>(&self, get_value: impl Fn(&Member) -> V) -> V {
+        let recorded_value = self.get_recorded_value(&get_value);
+        match self.candidate {
+            None | Some((_, Phase::CatchingUp)) => recorded_value,
+            Some(_) => recorded_value.min(self.get_candidate_value(&get_value)),
+        }
+    }
+
+    fn get_recorded_value<V: Copy + Ord + Default>(&self, get_value: impl Fn(&Member) -> V) -> V {
+        select_quorum_value(self.members.iter().filter(|member| member.is_recorded).map(get_value))
+    }
+
+    fn get_candidate_value<V: Copy + Ord + Default>(&self, get_value: impl Fn(&Member) -> V) -> V {
+        select_quorum_value(self.members.iter().filter(|member| member.is_candidate).map(get_value))
+    }
+
+    pub fn is_recording(&self) -> bool {
+        matches!(self.candidate, Some((_, Phase::Recording)))
+    }
+
+    pub fn is_joint(&self) -> bool {
+        matches!(self.candidate, Some((_, Phase::Joint)))
+    }
+
+    /// Whether the latest ensemble has a member that should be replaced.
+    pub fn needs_replacement(&self) -> bool {
+        self.iterate_latest_members().any(|member| !member.is_healthy())
+    }
+
+    fn iterate_latest_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_candidate || self.candidate.is_none())
+    }
+
+    /// Returns the members to keep and the relays to avoid.
+    pub fn prepare_selection(&mut self, now: Duration) -> (Vec<NodeInstance>, Vec<NodeInstance>) {
+        self.exclusions.retain(|(_, end_time)| now < *end_time);
+        let healthy = self.iterate_latest_members().filter(|member| member.is_healthy());
+        let unhealthy =
+            self.members.iter().filter(|member| !member.is_healthy()).map(|member| &member.instance);
+        let excluded = unhealthy.chain(self.exclusions.iter().map(|(instance, _)| instance));
+        (healthy.map(|member| member.instance.clone()).collect(), excluded.cloned().collect())
+    }
+
+    /// Makes `instances` the candidate ensemble, and returns the nodes that are no longer members.
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        instances: Vec<NodeInstance>,
+        writer: &NodeId,
+        archived_index: BatchIndex,
+        config: &LogWriterConfig,
+    ) -> Vec<NodeId> {
+        let mut ensemble = Ensemble { generation: self.last_generation.next(), members: Vec::new() };
+        // A slow member is better than none.
+        let responsive = self.members.iter().filter(|member| member.is_recorded && member.is_responsive());
+        for instance in instances.iter().chain(responsive.map(|member| &member.instance)) {
+            let is_eligible = instance.node_id != *writer && ensemble.find_node(&instance.node_id).is_none();
+            if is_eligible && ensemble.members.len() < ENSEMBLE_SIZE {
+                ensemble.members.push(instance.clone());
+            }
+        }
+        if !ensemble.is_valid_for(writer) {
+            // There are too few relays to avoid any of them.
+            self.exclusions.clear();
+            return Vec::new();
+        }
+        let has_same_members = |other: &Ensemble| {
+            other.members.len() == ensemble.members.len()
+                && other.members.iter().all(|member| ensemble.members.contains(member))
+        };
+        if self.is_recording()
+            || self.candidate.as_ref().is_some_and(|(candidate, _)| has_same_members(candidate))
+        {
+            return Vec::new();
+        }
+        if has_same_members(&self.recorded) {
+            self.candidate = None;
+        } else {
+            for instance in &ensemble.members {
+                if !self.members.iter().any(|member| member.instance == *instance) {
+                    self.members.push(Member::new(instance.clone(), archived_index, config));
+                }
+            }
+            self.last_generation = ensemble.generation;
+            self.candidate = Some((ensemble, Phase::CatchingUp));
+        }
+        self.update_members(now)
+    }
+
+    /// Returns the candidate if it can be recorded now, in which case the caller must put it.
+    pub fn poll_recordable(&mut self, commit_index: BatchIndex, tail: &Tail) -> Option<Ensemble> {
+        if self.candidate.is_none() || self.is_recording() {
+            return None;
+        }
+        let is_usable = self.get_candidate_value(Member::is_healthy)
+            && self.members.iter().all(|member| member.is_recorded || member.granted_round.number > 0);
+        let candidate_index = self.get_candidate_value(|member| member.durable_index);
+        let recorded_index = self.get_recorded_value(|member| member.durable_index);
+        let is_near = tail.get_creation_time(candidate_index.next()).map(|time| time + MAX_CANDIDATE_LAG)
+            >= tail.get_creation_time(recorded_index);
+        let (ensemble, phase) = self.candidate.as_mut()?;
+        *phase = if is_usable && candidate_index >= commit_index {
+            Phase::Recording
+        } else if is_usable && is_near {
+            Phase::Joint
+        } else {
+            Phase::CatchingUp
+        };
+        (*phase == Phase::Recording).then(|| ensemble.clone())
+    }
+
+    /// Completes the change, and returns the nodes that are no longer members.
+    pub fn handle_recorded(&mut self, now: Duration) -> Vec<NodeId> {
+        let Some((ensemble, Phase::Recording)) = self.candidate.take() else {
+            panic!("no ensemble is being recorded");
+        };
+        self.recorded = ensemble;
+        self.update_members(now)
+    }
+
+    fn update_members(&mut self, now: Duration) -> Vec<NodeId> {
+        for member in &mut self.members {
+            member.is_recorded = self.recorded.members.contains(&member.instance);
+            member.is_candidate = self
+                .candidate
+                .as_ref()
+                .is_some_and(|(ensemble, _)| ensemble.members.contains(&member.instance));
+        }
+        let removed: Vec<_> =
+            self.members.extract_if(.., |member| !member.is_recorded && !member.is_candidate).collect();
+        self.boot_ids = self.members.iter().map(|member| member.instance.boot_id).collect();
+        let unhealthy = removed.iter().filter(|member| !member.is_healthy());
+        self.exclusions.extend(unhealthy.map(|member| (member.instance.clone(), now + EXCLUSION_PERIOD)));
+        let removed_nodes = removed.into_iter().map(|member| member.instance.node_id);
+        removed_nodes
+            .filter(|node_id| self.members.iter().all(|member| member.instance.node_id != *node_id))
+            .collect()
+    }
+}
+
+/// The third highest of `values`.
+fn select_quorum_value<V: Copy + Ord + Default>(values: impl Iterator<Item = V>) -> V {
+    let mut highest = [V::default(); WRITE_QUORUM];
+    for mut value in values {
+        for slot in &mut highest {
+            (*slot, value) = ((*slot).max(value), (*slot).min(value));
+        }
+    }
+    highest[WRITE_QUORUM - 1]
+}

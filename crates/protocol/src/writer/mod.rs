@@ -1,0 +1,304 @@
+//! The writer of one log, as a state machine without I/O.
+
+mod admission;
+mod archiving;
+mod config;
+mod fair_queue;
+mod heartbeats;
+mod member;
+mod membership;
+mod sending;
+mod tail;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::archiving::Archiver;
+pub use self::config::{InvalidLogConfig, LogWriterConfig};
+use self::fair_queue::FairQueue;
+use self::membership::Membership;
+use self::tail::Tail;
+use crate::{
+    Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
+    LogManifest, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+};
+
+/// What a [`LogWriter`] asks its caller to do.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum WriterAction<T> {
+    Send {
+        recipients: Vec<NodeId>,
+        message: RelayMessage,
+    },
+    /// Reports the outcome of an append or a request. Outcomes must be passed on in this order.
+    Complete {
+        token: T,
+        result: Result<(), LogEnded>,
+    },
+    /// Upload the batches, retrying without limit, then call `handle_segment_uploaded`. Uploads run concurrently.
+    UploadSegment {
+        batches: Vec<Batch>,
+    },
+    /// Apply the change, retrying until its outcome is known, then call `handle_manifest_changed`.
+    ChangeManifest(LogChange),
+    /// Call `propose_ensemble` with the preferred relays, given the healthy `members` and the relays to avoid.
+    SelectRelays {
+        members: Vec<NodeInstance>,
+        excluded: Vec<NodeInstance>,
+    },
+    /// Every token has been completed. Unless `is_closed`, the log needs a recovery.
+    Ended {
+        is_closed: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriterStatus {
+    pub last_index: BatchIndex,
+    pub commit_index: BatchIndex,
+    pub archived_index: BatchIndex,
+    /// The size of the records that are not yet in a batch.
+    pub queued_bytes: u64,
+    /// Includes `queued_bytes`.
+    pub unarchived_bytes: u64,
+    /// What the bounds and the relays' credit leave for new commits.
+    pub free_bytes: u64,
+    /// The age of the oldest unarchived batch.
+    pub archive_lag: Duration,
+    pub healthy_member_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Open,
+    /// Appends are refused while earlier ones are confirmed and archived.
+    Draining,
+    /// The put that closes the log may have landed.
+    Closing,
+    Ended,
+}
+
+/// Orders records into batches, replicates and archives them, and maintains the ensemble and the read lease.
+///
+/// After each input, and at the time that `poll_timeout` gives, the caller drains `poll_action`. `now` is the
+/// time on a monotonic clock that counts pauses. `T` identifies an append or a request to the caller.
+#[derive(Clone, Debug)]
+pub struct LogWriter<T> {
+    config: LogWriterConfig,
+    log_id: LogId,
+    instance: NodeInstance,
+    state: State,
+    queue: FairQueue<T>,
+    builder: BatchBuilder,
+    tail: Tail,
+    /// Every batch up to this index is on a quorum.
+    commit_index: BatchIndex,
+    membership: Membership,
+    archiver: Archiver<T>,
+    /// The last heartbeat that was sent.
+    round: HeartbeatRound,
+    /// Each waiter with the number of the round that it needs.
+    quorum_waiters: VecDeque<(u64, T)>,
+    next_heartbeat_time: Duration,
+    next_selection_time: Duration,
+    is_object_store_unreachable: bool,
+    actions: VecDeque<WriterAction<T>>,
+}
+
+impl<T> LogWriter<T> {
+    /// Starts to write the empty log of `manifest`, which must already be in the object store (R5).
+    ///
+    /// # Panics
+    /// If `config` is invalid, or `manifest` is not that of an empty log with `config`'s lease period.
+    pub fn new(config: LogWriterConfig, manifest: &LogManifest, now: Duration) -> Self {
+        assert_eq!(config.validate(), Ok(()));
+        assert_eq!(manifest.lease_period_ms, config.lease_period_ms);
+        assert!(manifest.archived_index == BatchIndex(0) && !manifest.is_closed());
+        assert!(manifest.ensemble.is_valid_for(&manifest.writer.node_id));
+        Self {
+            log_id: manifest.log_id,
+            instance: manifest.writer.clone(),
+            state: State::Open,
+            queue: FairQueue::new((config.fragment_kib << 10) as usize),
+            builder: BatchBuilder::default(),
+            tail: Tail::default(),
+            commit_index: BatchIndex(0),
+            membership: Membership::new(manifest.ensemble.clone(), &config),
+            archiver: Archiver::default(),
+            round: HeartbeatRound::default(),
+            quorum_waiters: VecDeque::new(),
+            next_heartbeat_time: now,
+            next_selection_time: now + Duration::from_millis(config.relay_selection_interval_ms),
+            is_object_store_unreachable: false,
+            actions: VecDeque::new(),
+            config,
+        }
+    }
+
+    /// The latest ensemble that is known to be recorded.
+    pub fn get_ensemble(&self) -> &Ensemble {
+        &self.membership.recorded
+    }
+
+    pub fn get_archived_index(&self) -> BatchIndex {
+        self.tail.get_archived_index()
+    }
+
+    pub fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
+        self.queue.get_unconfirmed_bytes(key)
+    }
+
+    /// Ages are as of the last heartbeat.
+    pub fn get_status(&self) -> WriterStatus {
+        let members = self.membership.members.iter();
+        WriterStatus {
+            last_index: self.tail.get_last_index(),
+            commit_index: self.commit_index,
+            archived_index: self.tail.get_archived_index(),
+            queued_bytes: self.queue.get_queued_bytes(),
+            unarchived_bytes: self.get_unarchived_bytes(),
+            free_bytes: self.get_free_bytes(self.round.send_time),
+            archive_lag: self.get_archive_lag(self.round.send_time),
+            healthy_member_count: members.filter(|member| member.is_recorded && member.is_healthy()).count(),
+        }
+    }
+
+    pub fn handle_message(&mut self, _now: Duration, sender: &NodeInstance, message: WriterMessage) {
+        if message.log_id != self.log_id || self.state == State::Ended {
+            return;
+        }
+        let members = &mut self.membership.members;
+        let member = members.iter_mut().find(|member| member.instance.boot_id == sender.boot_id);
+        match (message.response, member) {
+            (RelayResponse::Sealed, _) => self.end(),
+            (RelayResponse::Appended(progress), Some(member)) => member.handle_progress(progress, &self.tail),
+            (RelayResponse::Gap { received_index }, Some(member)) => member.handle_gap(received_index),
+            (RelayResponse::LeaseGranted { round, generation, progress }, Some(member))
+                if round <= self.round =>
+            {
+                member.handle_progress(progress, &self.tail);
+                member.handle_lease(round, generation, &self.config);
+            }
+            (RelayResponse::NotMember, Some(member)) => member.mark_unresponsive(),
+            (RelayResponse::NotMember, None) => {
+                let predecessors =
+                    members.iter_mut().filter(|member| member.instance.node_id == sender.node_id);
+                predecessors.for_each(|member| member.mark_unresponsive());
+            }
+            _ => {}
+        }
+    }
+
+    /// Answers a [`WriterAction::SelectRelays`]. Responsive members fill a proposal of fewer than five relays, and a
+    /// proposal that still has fewer than three is ignored.
+    pub fn propose_ensemble(&mut self, now: Duration, members: Vec<NodeInstance>) {
+        if self.state >= State::Closing {
+            return;
+        }
+        let boot_ids = self.membership.boot_ids.clone();
+        let archived_index = self.tail.get_archived_index();
+        let dismissed =
+            self.membership.propose(now, members, &self.instance.node_id, archived_index, &self.config);
+        self.dismiss_relays(dismissed);
+        if self.membership.boot_ids != boot_ids {
+            self.send_heartbeat(now);
+        }
+    }
+
+    fn request_due_selection(&mut self, now: Duration) {
+        if !self.membership.is_recording()
+            && (self.next_selection_time <= now || self.membership.needs_replacement())
+        {
+            self.next_selection_time = now + Duration::from_millis(self.config.relay_selection_interval_ms);
+            let (members, excluded) = self.membership.prepare_selection(now);
+            self.actions.push_back(WriterAction::SelectRelays { members, excluded });
+        }
+    }
+
+    fn dismiss_relays(&mut self, recipients: Vec<NodeId>) {
+        let description = self.describe_log(&self.membership.recorded);
+        self.send(recipients, RelayMessage::Dismissed { log_id: self.log_id, description });
+    }
+
+    /// While this is set, relays that can read the log's manifest for some time recover the log.
+    pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
+        self.is_object_store_unreachable = is_unreachable;
+    }
+
+    /// Refuses further appends, confirms and archives the earlier ones, and then closes the log.
+    pub fn close(&mut self) {
+        self.state = self.state.max(State::Draining);
+    }
+
+    /// Stops as if the log were sealed. Every unconfirmed record has an unknown outcome (R3).
+    pub fn end(&mut self) {
+        if self.state != State::Ended {
+            self.finish(false);
+        }
+    }
+
+    fn finish(&mut self, is_closed: bool) {
+        self.state = State::Ended;
+        let record_tokens = self.queue.drain_tokens();
+        let quorum_tokens = std::mem::take(&mut self.quorum_waiters).into_iter().map(|(_, token)| token);
+        let archive_tokens = std::mem::take(&mut self.archiver).waiters.into_iter().map(|(_, token)| token);
+        self.fail_tokens(record_tokens.chain(quorum_tokens).chain(archive_tokens));
+        self.tail.discard_batches();
+        self.actions.push_back(WriterAction::Ended { is_closed });
+    }
+
+    fn fail_tokens(&mut self, tokens: impl IntoIterator<Item = T>) {
+        self.actions
+            .extend(tokens.into_iter().map(|token| WriterAction::Complete { token, result: Err(LogEnded) }));
+    }
+
+    pub fn poll_action(&mut self, now: Duration) -> Option<WriterAction<T>> {
+        if self.actions.is_empty() {
+            self.handle_timeout(now);
+        }
+        self.actions.pop_front()
+    }
+
+    /// Does all work that is due. `poll_action` calls this too.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if self.state < State::Closing {
+            self.start_manifest_change();
+            self.advance_commit_index();
+            self.send_new_batch(now);
+            self.complete_records();
+            self.send_missing_batches(now);
+            self.start_uploads(now);
+        }
+        if self.state < State::Closing {
+            self.complete_quorum_waiters();
+        }
+        if self.state < State::Ended {
+            self.send_due_heartbeat(now);
+        }
+    }
+
+    /// When `poll_action` must next be called if no input arrives. Call this after draining the actions.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        if self.state == State::Ended {
+            return None;
+        }
+        let times = [
+            self.get_batch_time(),
+            self.get_catch_up_time(),
+            self.get_quorum_round_time(),
+            self.archiver.upload_time,
+        ];
+        Some(times.into_iter().flatten().fold(self.next_heartbeat_time, Duration::min))
+    }
+
+    fn advance_commit_index(&mut self) {
+        self.commit_index =
+            self.commit_index.max(self.membership.get_quorum_value(|member| member.durable_index));
+    }
+
+    fn complete_records(&mut self) {
+        while let Some(token) = self.queue.pop_confirmed(self.commit_index) {
+            self.actions.push_back(WriterAction::Complete { token, result: Ok(()) });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Forming batches and sending them to each relay at its own pace.
+
+use std::time::Duration;
+
+use super::fair_queue::ByteCounts;
+use super::{LogWriter, WriterAction};
+use crate::{Batch, BatchIndex, NodeId, RelayMessage};
+
+/// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
+
+impl<T> LogWriter<T> {
+    fn get_batch_budget(&self) -> ByteCounts {
+        let in_flight = self.tail.count_bytes(self.commit_index, self.tail.get_last_index());
+        let window_bytes = (self.config.max_in_flight_kib << 10).saturating_sub(in_flight.total);
+        ByteCounts {
+            total: window_bytes.min(self.config.max_batch_kib << 10),
+            fragments: (self.config.max_fragments_in_flight_kib << 10).saturating_sub(in_flight.fragments),
+        }
+    }
+
+    /// When the next batch is due, or `None` if it waits for a record or an acknowledgement.
+    pub(super) fn get_batch_time(&self) -> Option<Duration> {
+        if self.queue.get_queued_bytes() == 0 || !self.queue.can_fill_batch(self.get_batch_budget()) {
+            return None;
+        }
+        let last_index = self.tail.get_last_index();
+        let previous_time =
+            self.tail.get_creation_time(last_index).filter(|_| self.commit_index < last_index);
+        Some(
+            previous_time
+                .map_or(Duration::ZERO, |time| time + Duration::from_micros(self.config.batch_interval_us)),
+        )
+    }
+
+    pub(super) fn get_catch_up_time(&self) -> Option<Duration> {
+        let behind = self
+            .membership
+            .members
+            .iter()
+            .filter(|member| member.can_be_sent_batch(&self.tail, &self.config));
+        behind.map(|member| member.next_catch_up_time).min()
+    }
+
+    pub(super) fn send_new_batch(&mut self, now: Duration) {
+        if self.get_batch_time().is_none_or(|time| now < time) {
+            return;
+        }
+        let previous_index = self.tail.get_last_index();
+        let index = previous_index.next();
+        let budget = self.get_batch_budget();
+        let size = self.queue.fill_batch(&mut self.builder, index, budget);
+        let batch = self.builder.finish_batch(index);
+        self.tail.push_batch(now, batch.clone(), size);
+
+        let mut recipients = Vec::with_capacity(self.membership.members.len());
+        for member in &mut self.membership.members {
+            if member.sent_index == previous_index && member.can_be_sent_batch(&self.tail, &self.config) {
+                member.sent_index = index;
+                recipients.push(member.instance.node_id.clone());
+            }
+        }
+        self.send_batches(recipients, vec![batch]);
+    }
+
+    pub(super) fn send_missing_batches(&mut self, now: Duration) {
+        for member_index in 0..self.membership.members.len() {
+            let member = &mut self.membership.members[member_index];
+            if member.can_be_sent_batch(&self.tail, &self.config) && member.next_catch_up_time <= now {
+                let max_bytes = self.config.max_batch_kib << 10;
+                let batches =
+                    self.tail.clone_batches(member.sent_index, self.tail.get_last_index(), max_bytes);
+                member.sent_index = BatchIndex(member.sent_index.0 + batches.len() as u64);
+                member.next_catch_up_time = now + CATCH_UP_INTERVAL;
+                let recipient = member.instance.node_id.clone();
+                self.send_batches(vec![recipient], batches);
+            }
+        }
+    }
+
+    fn send_batches(&mut self, recipients: Vec<NodeId>, batches: Vec<Batch>) {
+        let message = RelayMessage::Append {
+            log_id: self.log_id,
+            boot_ids: self.membership.boot_ids.clone(),
+            archived_index: self.tail.get_archived_index(),
+            batches,
+        };
+        self.send(recipients, message);
+    }
+
+    pub(super) fn broadcast(&mut self, message: RelayMessage) {
+        self.send(
+            self.membership.members.iter().map(|member| member.instance.node_id.clone()).collect(),
+            message,
+        );
+    }
+
+    pub(super) fn send(&mut self, recipients: Vec<NodeId>, message: RelayMessage) {
+        if !recipients.is_empty() {
+            self.actions.push_back(WriterAction::Send { recipients, message });
+        }
+    }
+}
