@@ -5,8 +5,10 @@ mod delay_queue;
 mod environment;
 mod frame;
 mod handshake;
+mod memory_network;
 mod network;
 mod node_context;
+mod seeded_environment;
 mod send_queue;
 mod simulated_conditions;
 mod task_scope;
@@ -15,10 +17,12 @@ mod tcp_network;
 pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
 pub use environment::{Environment, SystemEnvironment};
 pub use handshake::TlsMode;
+pub use memory_network::{MemoryNetwork, Transmission};
 pub use network::{
     Lane, MAX_MESSAGE_BYTES, MessageHandler, Network, PeerAddress, RequestError, Responder, Service,
 };
 pub use node_context::NodeContext;
+pub use seeded_environment::SeededEnvironment;
 pub use simulated_conditions::{NetworkFaults, SimulatedConditions};
 pub use task_scope::TaskScope;
 pub use tcp_network::{TcpNetwork, TcpNetworkOptions};
