@@ -8,6 +8,8 @@ use crate::{BatchIndex, Generation, HeartbeatRound, NodeInstance, RelayProgress}
 
 /// A member may lag by this many stall timeouts.
 const MAX_LAG_FACTOR: u64 = 5;
+/// A member with less credit counts as stalled, since writes may be refused before it can fall behind.
+const MIN_CREDIT_BYTES: u64 = 16 << 10;
 
 /// Timeouts are counted in heartbeats and not read from the clock, so that a writer which was paused does not
 /// take its own pause for its relays' silence.
@@ -34,6 +36,7 @@ pub(super) struct Member {
     /// The log's last index `lag_heartbeat_count` heartbeats ago.
     lag_index: BatchIndex,
     lag_heartbeat_count: u64,
+    is_full: bool,
     is_slow: bool,
 }
 
@@ -54,6 +57,7 @@ impl Member {
             stalled_heartbeat_count: 0,
             lag_index: archived_index,
             lag_heartbeat_count: 0,
+            is_full: false,
             is_slow: false,
         }
     }
@@ -92,6 +96,7 @@ impl Member {
             self.stalled_heartbeat_count = 0;
         }
         self.advance_durable_index(durable_index);
+        self.is_full = progress.credit_bytes < MIN_CREDIT_BYTES;
         self.credit_end_offset =
             tail.get_end_offsets(durable_index).total.saturating_add(progress.credit_bytes);
     }
@@ -120,8 +125,11 @@ impl Member {
     /// Advances the timeouts by one heartbeat interval.
     pub fn handle_heartbeat_interval(&mut self, last_index: BatchIndex, config: &LogWriterConfig) {
         self.response_timeout_ms = self.response_timeout_ms.saturating_sub(config.heartbeat_interval_ms);
-        self.stalled_heartbeat_count =
-            if self.durable_index < last_index { self.stalled_heartbeat_count + 1 } else { 0 };
+        self.stalled_heartbeat_count = if self.durable_index < last_index || self.is_full {
+            self.stalled_heartbeat_count + 1
+        } else {
+            0
+        };
         self.lag_heartbeat_count += 1;
         if self.durable_index >= self.lag_index {
             (self.lag_index, self.lag_heartbeat_count) = (last_index, 0);

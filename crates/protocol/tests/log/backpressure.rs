@@ -1,0 +1,93 @@
+use pindb_protocol::*;
+
+use crate::harness::*;
+
+/// Runs three heavy writers beside light ones, none of which may be refused. Returns the number of refusals.
+fn run_mixed_load(harness: &mut Harness, round_count: usize) -> usize {
+    let mut refusal_count = 0;
+    for round in 0..round_count {
+        for name in ["heavy-1", "heavy-2", "heavy-3"] {
+            match harness.try_append(name, 20_000) {
+                Ok(_) => {}
+                Err(AppendRefusal::Backlog { .. }) => refusal_count += 1,
+                Err(refusal) => panic!("unexpected refusal: {refusal}"),
+            }
+        }
+        harness.try_append(&format!("light-{round}"), 900).unwrap();
+        harness.run_for(ms(20));
+    }
+    refusal_count
+}
+
+fn assert_outage_refuses_only_heavy_writers(mut harness: Harness, max_bytes: u64) {
+    harness.is_object_store_up = false;
+    assert!(run_mixed_load(&mut harness, 300) > 500);
+    assert!((max_bytes / 2..max_bytes).contains(&harness.writer.get_status().unarchived_bytes));
+    assert!(harness.appends.iter().all(|append| matches!(append.outcome, Some((_, Ok(()))))));
+    assert!(harness.writer.get_lease_end() > harness.now);
+
+    harness.is_object_store_up = true;
+    harness.run_for(ms(1000));
+    assert_eq!(run_mixed_load(&mut harness, 300), 0);
+    harness.writer.close();
+    harness.run_for(ms(1000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn byte_bound_refuses_the_heaviest_writers_first() {
+    let config = LogWriterConfig { max_unarchived_mib: 4, ..LogWriterConfig::default() };
+    assert_outage_refuses_only_heavy_writers(Harness::start_with_config(5, config), 4 << 20);
+}
+
+#[test]
+fn relay_credit_refuses_the_heaviest_writers_first() {
+    let mut harness = Harness::start(5);
+    harness.relays.iter_mut().for_each(|relay| relay.capacity_bytes = 4 << 20);
+    harness.run_for(ms(200));
+    assert_outage_refuses_only_heavy_writers(harness, 4 << 20);
+}
+
+#[test]
+fn two_full_relays_do_not_stop_writes() {
+    let mut harness = Harness::start(7);
+    harness.relays[..2].iter_mut().for_each(|relay| relay.capacity_bytes = 0);
+    assert_eq!(run_mixed_load(&mut harness, 200), 0);
+    assert_eq!(harness.get_member_indexes(), [2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn three_full_relays_are_replaced_while_writes_are_refused() {
+    let mut harness = Harness::start(8);
+    harness.relays[..3].iter_mut().for_each(|relay| relay.capacity_bytes = 0);
+    harness.run_for(ms(200));
+    assert!(matches!(harness.try_append("light", 900), Err(AppendRefusal::Backlog { .. })));
+    harness.run_for(ms(3000));
+    assert_eq!(harness.get_member_indexes(), [3, 4, 5, 6, 7]);
+    assert_eq!(run_mixed_load(&mut harness, 10), 0);
+}
+
+#[test]
+fn time_bound_refuses_every_write_in_the_end() {
+    let config = LogWriterConfig { max_unarchived_seconds: 60, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    harness.is_object_store_up = false;
+    harness.try_append("heavy", 20 << 20).unwrap();
+    harness.run_for(ms(59_000));
+    assert!(matches!(harness.try_append("heavy", 900), Err(AppendRefusal::Backlog { .. })));
+    harness.try_append("light", 900).unwrap();
+    harness.run_for(ms(1000));
+    assert!(matches!(harness.try_append("light", 900), Err(AppendRefusal::Backlog { .. })));
+}
+
+#[test]
+fn commit_above_the_limit_is_refused_and_one_below_is_accepted() {
+    let config = LogWriterConfig { max_unarchived_mib: 2, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    assert!(matches!(
+        harness.try_append("large", 1 << 20),
+        Err(AppendRefusal::TooLarge { limit_bytes: 1_048_576, .. })
+    ));
+    assert_eq!(harness.writer.get_status().unarchived_bytes, 0);
+    harness.try_append("large", 1_000_000).unwrap();
+}

@@ -1,0 +1,157 @@
+use pindb_protocol::*;
+
+use crate::harness::*;
+
+fn start_with_dead_writer(relay_count: usize) -> Harness {
+    let mut harness = Harness::start(relay_count);
+    harness.run_load(ms(100));
+    harness.is_writer_paused = true;
+    harness
+}
+
+#[test]
+fn one_relay_recovers_the_log_of_a_dead_writer_within_a_second() {
+    for relay_count in 3..=5 {
+        let mut harness = start_with_dead_writer(relay_count);
+        let failure_time = harness.now;
+        harness.run_for(ms(10_000));
+        assert!(harness.close_time.unwrap() - failure_time < ms(1000));
+        assert_eq!(harness.recoveries.len(), 1);
+        assert!(harness.relays.iter().all(|relay| relay.disk.is_empty()));
+        harness.assert_closed_without_loss();
+    }
+}
+
+#[test]
+fn confirmed_writes_survive_the_writer_and_the_two_most_advanced_relays() {
+    let mut harness = Harness::start(5);
+    harness.relays[..2].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
+    harness.run_load(ms(300));
+    harness.run_for(ms(20));
+    assert!(harness.get_max_latency("load") < ms(11));
+    harness.is_writer_paused = true;
+    harness.relays[3..].iter_mut().for_each(|relay| relay.is_up = false);
+    harness.run_for(ms(1000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn short_pause_slow_relays_and_two_cut_relays_cause_no_failover() {
+    let mut harness = Harness::start(5);
+    for offset in 0..20 {
+        harness.run_for(ms(1000 + offset * 5));
+        harness.relays[..2].iter_mut().for_each(|relay| relay.is_cut_from_writer = offset % 2 == 0);
+        harness.run_for(ms(500));
+        harness.is_writer_paused = true;
+        harness.run_for(ms(400));
+        harness.is_writer_paused = false;
+    }
+    harness.run_for(ms(100));
+    harness.relays.iter_mut().for_each(|relay| relay.delay = ms(300));
+    harness.run_load(ms(3000));
+    assert!(harness.recoveries.is_empty());
+}
+
+#[test]
+fn relays_that_were_paused_do_not_suspect_the_writer() {
+    let mut harness = Harness::start(5);
+    harness.is_writer_paused = true;
+    harness.relays.iter_mut().for_each(|relay| relay.is_up = false);
+    harness.run_for(ms(5000));
+    harness.relays.iter_mut().for_each(|relay| relay.is_up = true);
+    harness.run_for(ms(300));
+    harness.is_writer_paused = false;
+    harness.run_load(ms(1000));
+    assert!(harness.recoveries.is_empty());
+    assert_eq!(harness.manifest.ensemble.generation, Generation(1));
+}
+
+#[test]
+fn writer_that_wakes_after_a_failover_confirms_nothing() {
+    let mut harness = start_with_dead_writer(10);
+    harness.run_for(ms(2000));
+    harness.is_writer_paused = false;
+    // The writer cannot learn of the seal, and tries to go on with five other relays.
+    harness.relays[..5].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
+    let index = harness.try_append("late", 10).unwrap();
+    harness.writer.request_quorum(Token::Request);
+    harness.run_for(ms(2000));
+    assert!(matches!(harness.appends[index].outcome, Some((_, Err(LogEnded)))));
+    assert_eq!(harness.request_results, [Err(LogEnded)]);
+    assert_eq!(harness.writer_end, Some(false));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn recoveries_race_with_each_other_and_with_a_live_writer() {
+    for offset in 0..60 {
+        let config = LogWriterConfig { segment_interval_ms: 30, ..LogWriterConfig::default() };
+        let mut harness = Harness::start_with_config(8, config);
+        harness.preferred_relays = Some(vec![3, 4, 5, 6, 7]);
+        harness.run_for(ms(800));
+        harness.run_load(ms(100 + offset * 4));
+        harness.start_recovery(RecoveryOptions::default());
+        harness.run_load(ms(offset % 20));
+        harness.start_recovery(RecoveryOptions::default());
+        harness.run_load(ms(25));
+        harness.run_for(ms(3000));
+        assert_eq!(harness.writer_end, Some(false));
+        harness.assert_closed_without_loss();
+    }
+}
+
+#[test]
+fn recovery_passes_over_a_longest_tail_that_cannot_be_read() {
+    let mut harness = Harness::start(5);
+    harness.run_load(ms(50));
+    harness.relays[1..].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
+    harness.run_load(ms(50));
+    harness.is_writer_paused = true;
+    harness.relays[0].is_disk_stalled = true;
+    harness.run_for(ms(2500));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn restarted_members_suffice_only_if_every_member_replies() {
+    let mut harness = start_with_dead_writer(5);
+    (0..4).for_each(|index| harness.restart_relay(index, index > 0));
+    harness.relays[4].is_up = false;
+    harness.run_for(ms(10_000));
+    let unreachable_nodes = vec![NodeId::from("relay-4")];
+    assert_eq!(harness.blocked, Some(RecoveryBlocked::Unreachable { log_id: LOG_ID, unreachable_nodes }));
+    assert!(!harness.manifest.is_closed());
+
+    harness.start_recovery(RecoveryOptions { removed_nodes: vec!["relay-4".into()], accepts_loss: false });
+    harness.run_for(ms(3000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn three_lost_members_need_an_operator_to_accept_the_loss() {
+    let mut harness = start_with_dead_writer(5);
+    (0..3).for_each(|index| harness.restart_relay(index, false));
+    harness.run_for(ms(10_000));
+    assert!(
+        matches!(&harness.blocked, Some(RecoveryBlocked::PossibleLoss { lost_nodes, .. }) if lost_nodes.len() == 3)
+    );
+    assert!(!harness.manifest.is_closed());
+
+    harness.start_recovery(RecoveryOptions { removed_nodes: Vec::new(), accepts_loss: true });
+    harness.run_for(ms(1000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn writer_that_cannot_reach_the_object_store_is_recovered_only_if_its_relays_can() {
+    let mut harness = Harness::start(5);
+    harness.run_load(ms(100));
+    harness.writer.set_object_store_unreachable(true);
+    harness.is_object_store_up = false;
+    harness.run_for(ms(60_000));
+    harness.is_object_store_up = true;
+    harness.run_for(ms(5000));
+    assert!(harness.recoveries.is_empty());
+    harness.run_for(ms(10_000));
+    harness.assert_closed_without_loss();
+}

@@ -1,0 +1,9 @@
+//! Tests of the log writer, relays and recovery together, in virtual time.
+
+mod backpressure;
+mod decoding;
+mod ensemble_change;
+mod failover;
+mod harness;
+mod relay;
+mod write_path;

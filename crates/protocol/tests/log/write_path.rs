@@ -1,0 +1,159 @@
+use std::time::Duration;
+
+use pindb_protocol::*;
+
+use crate::harness::*;
+
+fn get_floor() -> Duration {
+    2 * ONE_WAY_DELAY + SYNC_DELAY
+}
+
+#[test]
+fn idle_log_confirms_in_one_round_trip_despite_two_slow_relays() {
+    let mut harness = Harness::start(5);
+    harness.relays[0].delay = ms(100);
+    harness.relays[1].is_disk_stalled = true;
+    harness.try_append("cold", 900).unwrap();
+    harness.run_for(ms(20));
+    assert_eq!(harness.get_max_latency("cold"), get_floor());
+}
+
+#[test]
+fn two_relays_do_not_confirm() {
+    let mut harness = Harness::start(5);
+    harness.relays[..3].iter_mut().for_each(|relay| relay.is_disk_stalled = true);
+    let index = harness.try_append("cold", 900).unwrap();
+    harness.run_for(ms(5000));
+    assert_eq!(harness.appends[index].outcome, None);
+
+    harness.relays[0].is_disk_stalled = false;
+    harness.relays[0].sync_disk();
+    harness.run_for(ONE_WAY_DELAY);
+    assert_eq!(harness.appends[index].outcome, Some((harness.now, Ok(()))));
+}
+
+#[test]
+fn high_rate_is_batched_within_the_batch_interval() {
+    let mut harness = Harness::start(5);
+    for _ in 0..20_000 {
+        harness.try_append("hot", 900).unwrap();
+        harness.run_for(Duration::from_micros(50));
+    }
+    harness.run_for(ms(20));
+    assert!(harness.writer.get_status().last_index <= BatchIndex(2001));
+    assert!(harness.get_max_latency("hot") <= get_floor() + Duration::from_micros(500));
+}
+
+#[test]
+fn large_commit_and_deep_queue_do_not_delay_small_commits() {
+    let mut harness = Harness::start(5);
+    harness.try_append("large", 20 << 20).unwrap();
+    for _ in 0..20_000 {
+        harness.try_append("hot", 900).unwrap();
+    }
+    harness.run_load(ms(600));
+    harness.writer.close();
+    harness.run_for(ms(1000));
+    assert!(harness.get_max_latency("load") <= get_floor() + ms(1));
+    assert!(harness.get_max_latency("large") < ms(600));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn lost_messages_are_sent_again() {
+    for loss_period in [3, 7, 23] {
+        let mut harness = Harness::start(5);
+        harness.loss_period = loss_period;
+        harness.try_append("large", 1 << 20).unwrap();
+        harness.run_load(ms(300));
+        harness.writer.close();
+        harness.run_for(ms(5000));
+        assert!(harness.get_max_latency("load") < ms(2000));
+        assert_eq!(harness.writer_end, Some(true));
+        harness.assert_closed_without_loss();
+    }
+}
+
+#[test]
+fn reads_share_one_quorum_round_that_starts_after_them() {
+    let mut harness = Harness::start(5);
+    // The acknowledgements of a periodic heartbeat arrive 1 ms after the requests.
+    harness.run_for(ms(9));
+    let message_count = harness.sent_message_count;
+    for _ in 0..100 {
+        harness.writer.request_quorum(Token::Request);
+    }
+    harness.run_for(ms(9));
+    assert_eq!(harness.request_results, []);
+    harness.run_for(ms(1));
+    assert_eq!(harness.request_results, [Ok(()); 100]);
+    assert_eq!(harness.sent_message_count - message_count, 10);
+}
+
+#[test]
+fn lease_needs_three_relays() {
+    let mut harness = Harness::start(5);
+    harness.is_object_store_up = false;
+    harness.relays[..2].iter_mut().for_each(|relay| relay.is_up = false);
+    for _ in 0..300 {
+        harness.run_for(ms(10));
+        assert!(harness.writer.get_lease_end() > harness.now);
+    }
+    harness.relays[2].is_up = false;
+    harness.run_for(ms(700));
+    assert!(harness.writer.get_lease_end() <= harness.now);
+}
+
+#[test]
+fn writes_are_refused_without_a_quorum_and_then_resume() {
+    let mut harness = Harness::start(5);
+    harness.relays[..3].iter_mut().for_each(|relay| relay.is_up = false);
+    harness.run_load(ms(100));
+    harness.run_for(ms(5000));
+    assert_eq!(harness.try_append("load", 10), Err(AppendRefusal::NoQuorum));
+    assert!(harness.appends.iter().all(|append| append.outcome.is_none()));
+
+    harness.relays[..3].iter_mut().for_each(|relay| relay.is_up = true);
+    harness.run_for(ms(200));
+    harness.run_load(ms(100));
+    harness.run_for(ms(20));
+    assert!(harness.get_max_latency("load") < ms(5300));
+    assert!(harness.recoveries.is_empty());
+}
+
+#[test]
+fn segments_are_uploaded_on_schedule_and_relays_trim_them() {
+    let mut harness = Harness::start(5);
+    harness.run_load(ms(100));
+    harness.run_for(ms(9800));
+    assert_eq!(harness.manifest.segments.len(), 0);
+    harness.run_for(ms(400));
+    assert_eq!(harness.manifest.segments.len(), 1);
+    assert!(harness.relays.iter().all(|relay| relay.disk.is_empty()));
+    assert_eq!(harness.writer.get_status().unarchived_bytes, 0);
+}
+
+#[test]
+fn archive_request_completes_under_continuous_load() {
+    let mut harness = Harness::start(5);
+    harness.run_load(ms(50));
+    let last_index = harness.writer.get_status().last_index;
+    harness.writer.request_archive(Token::Request);
+    harness.run_load(ms(100));
+    assert_eq!(harness.request_results, [Ok(())]);
+    assert!(harness.manifest.archived_index >= last_index);
+    assert_eq!(harness.manifest.segments.len(), 1);
+}
+
+#[test]
+fn clean_close_confirms_everything_and_needs_no_recovery() {
+    let mut harness = Harness::start(5);
+    harness.run_load(ms(50));
+    harness.writer.close();
+    assert_eq!(harness.try_append("late", 1), Err(LogEnded.into()));
+    harness.run_for(ms(5000));
+    assert!(harness.get_max_latency("load") < ms(11));
+    assert_eq!(harness.writer_end, Some(true));
+    assert!(harness.recoveries.is_empty() && harness.relays.iter().all(|relay| relay.disk.is_empty()));
+    harness.assert_closed_without_loss();
+}
