@@ -3,12 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use pindb_transport::{Environment, TaskScope};
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::ArchiveConfig;
+use crate::error::{ArchiveError, Result};
 use crate::store::hedging::LatencyEstimate;
+use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
+use crate::store::read_cache::ReadCache;
+
+const DECODE_THREAD_COUNT: usize = 4;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
 #[derive(Clone)]
@@ -20,11 +27,18 @@ pub(crate) struct SharedState {
     pub store: Arc<dyn ObjectStore>,
     pub config: ArchiveConfig,
     pub environment: Arc<dyn Environment>,
-    #[expect(dead_code)]
     pub tasks: TaskScope,
     pub get_latency: LatencyEstimate,
     pub put_latency: LatencyEstimate,
     pub manifests: ManifestCache,
+    pub logs: LogRegistry,
+    pub read_cache: ReadCache,
+    /// Limits the threads that decode data for restores.
+    pub decode_permits: Semaphore,
+    /// A node runs one checkpoint, one compaction and one garbage collection at a time.
+    pub checkpoint_lock: Mutex<()>,
+    pub compaction_lock: Mutex<()>,
+    pub garbage_collection_lock: Mutex<()>,
 }
 
 impl Archive {
@@ -38,6 +52,12 @@ impl Archive {
             get_latency: LatencyEstimate::default(),
             put_latency: LatencyEstimate::default(),
             manifests: ManifestCache::default(),
+            logs: LogRegistry::default(),
+            read_cache: ReadCache::default(),
+            decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
+            checkpoint_lock: Mutex::default(),
+            compaction_lock: Mutex::default(),
+            garbage_collection_lock: Mutex::default(),
             store,
             config,
             environment,
@@ -52,6 +72,33 @@ impl Archive {
 
     pub(crate) fn get_monotonic_time(&self) -> Duration {
         self.shared.environment.get_monotonic_time()
+    }
+
+    pub(crate) fn get_wall_time_ms(&self) -> u64 {
+        self.shared.environment.get_wall_time_ms()
+    }
+
+    /// Runs CPU-bound work of a restore on one of a few threads.
+    pub(crate) async fn run_decoder<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.shared.decode_permits.acquire().await;
+        self.shared.tasks.run_blocking(work).await
+    }
+
+    /// Runs `operation` as a task. The returned future can be polled outside of the async runtime.
+    pub(crate) fn spawn_operation<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<T>> {
+        let task = self.shared.tasks.spawn(operation);
+        Box::pin(async move {
+            task.await
+                .ok()
+                .flatten()
+                .unwrap_or_else(|| Err(ArchiveError::Unavailable("the node is stopping".into())))
+        })
     }
 
     pub(crate) fn generate_random(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The errors of the archive.
 
-use pindb_protocol::page_delta::DeltaError;
+use std::fmt::Display;
+
 use pindb_protocol::{DecodeError, RestoreError};
 
 pub(crate) type Result<T, E = ArchiveError> = std::result::Result<T, E>;
@@ -17,6 +18,13 @@ pub enum ArchiveError {
     /// The configuration, the object store or an argument is unsuitable.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl ArchiveError {
+    /// `subject` names the damaged object or entity.
+    pub(crate) fn from_damage(subject: impl Display, problem: impl Display) -> Self {
+        Self::Corrupt(format!("{subject}: {problem}"))
+    }
 }
 
 /// Why a manifest was not updated.
@@ -40,12 +48,6 @@ impl From<object_store::Error> for ArchiveError {
 
 impl From<DecodeError> for ArchiveError {
     fn from(error: DecodeError) -> Self {
-        Self::Corrupt(error.to_string())
-    }
-}
-
-impl From<DeltaError> for ArchiveError {
-    fn from(error: DeltaError) -> Self {
         Self::Corrupt(error.to_string())
     }
 }

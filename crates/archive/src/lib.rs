@@ -3,9 +3,14 @@
 mod archive;
 mod config;
 mod error;
+mod format;
+mod maintenance;
+mod partition_archive;
+mod restore;
 mod store;
 
 pub use archive::Archive;
 pub use config::ArchiveConfig;
 pub use error::{ArchiveError, UpdateError};
+pub use partition_archive::PartitionArchive;
 pub use store::connection::{ObjectStoreConfig, connect_object_store};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Epoch, LogId, NodeId, PartitionId};
+use crate::{BatchIndex, Epoch, LogId, NodeId, PartitionId, SegmentReference};
 
 /// About this many restore points cover the retention window.
 const RESTORE_POINTS_PER_WINDOW: u64 = 16;
@@ -48,6 +48,14 @@ pub struct LogRange {
     pub first_batch: BatchIndex,
     /// `None` while the epoch's owner can still append.
     pub last_batch: Option<BatchIndex>,
+}
+
+impl LogRange {
+    /// Whether `segment`, a segment of the same log, holds a batch of this range.
+    pub fn overlaps(&self, segment: &SegmentReference) -> bool {
+        self.first_batch <= segment.last_batch
+            && self.last_batch.is_none_or(|last| segment.first_batch <= last)
+    }
 }
 
 /// A position in the history of a partition.
@@ -120,8 +128,9 @@ pub enum PartitionChange {
     Split { epoch: Epoch, last_batch: BatchIndex, split_hashes: Vec<u64> },
     /// Adds a layer that holds every commit that ends before `replay_start`, or none if there is no such commit.
     Checkpoint { epoch: Epoch, layer: Option<LayerReference>, replay_start: LogPosition },
-    /// Replaces consecutive layers with one layer that has the same effect.
-    Compact { replaced: Vec<LayerId>, layer: LayerReference },
+    /// Replaces consecutive layers with one that has the same effect, or with none if they hold no entity of
+    /// the partition.
+    Compact { epoch: Epoch, replaced: Vec<LayerId>, layer: Option<LayerReference> },
     /// Adds a restore point if one is due, and drops those that the retention window does not need.
     RotateRestorePoints { epoch: Epoch, time_ms: u64, retention_ms: u64 },
 }
@@ -285,7 +294,7 @@ impl PartitionChange {
             Self::Split { epoch, last_batch, split_hashes } => {
                 return manifest.split(*epoch, *last_batch, split_hashes);
             }
-            Self::Checkpoint { layer: Some(layer), .. } | Self::Compact { layer, .. }
+            Self::Checkpoint { layer: Some(layer), .. } | Self::Compact { layer: Some(layer), .. }
                 if manifest.checkpoint.layers.contains(layer) =>
             {
                 manifest.check_epoch(layer.id.epoch)?;
@@ -298,14 +307,17 @@ impl PartitionChange {
                 }
                 manifest.checkpoint.replay_start = manifest.checkpoint.replay_start.max(replay_start);
             }
-            Self::Compact { replaced, layer } => {
-                manifest.count_layer(layer.id)?;
+            Self::Compact { epoch, replaced, layer } => {
+                manifest.check_epoch(*epoch)?;
+                if let Some(layer) = layer {
+                    manifest.count_layer(layer.id)?;
+                }
                 let layers = &mut manifest.checkpoint.layers;
                 let ids: Vec<LayerId> = layers.iter().map(|layer| layer.id).collect();
                 let start = (0..ids.len())
                     .find(|&start| !replaced.is_empty() && ids[start..].starts_with(replaced))
                     .ok_or(PartitionRejection::StaleLayer)?;
-                layers.splice(start..start + replaced.len(), [*layer]);
+                layers.splice(start..start + replaced.len(), *layer);
             }
             &Self::RotateRestorePoints { epoch, time_ms, retention_ms } => {
                 manifest.check_epoch(epoch)?;

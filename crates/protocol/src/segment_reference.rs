@@ -12,6 +12,8 @@ pub struct SegmentReference {
     pub first_batch: BatchIndex,
     pub last_batch: BatchIndex,
     pub object_bytes: u64,
+    /// A reader starts with the bytes from this offset to the end of the object.
     pub index_offset: u64,
-    pub index_bytes: u64,
+    /// 0 for an uploaded segment. A merged segment is one level above its inputs.
+    pub merge_level: u8,
 }

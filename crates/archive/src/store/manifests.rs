@@ -47,7 +47,6 @@ pub(crate) struct ManifestCache(Mutex<BTreeMap<Path, (Duration, StoredManifest)>
 /// A manifest body with its version, which rises by one with each change.
 #[derive(Clone, Debug)]
 pub(crate) struct Versioned<T> {
-    #[expect(dead_code)]
     pub version: u64,
     pub body: T,
 }

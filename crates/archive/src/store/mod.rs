@@ -1,7 +1,11 @@
 //! Requests to the object store: immutable objects, and manifests that change by conditional put (R11).
 
+pub mod capability_check;
 pub mod connection;
 pub mod hedging;
+pub mod log_manifests;
 pub mod manifests;
 pub mod objects;
 pub mod partition_manifests;
+pub mod read_cache;
+pub mod segments;

@@ -2,8 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::PartitionId;
-use pindb_protocol::partition_manifest::{PartitionChange, PartitionManifest, PartitionRejection};
+use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest, PartitionRejection};
 
+use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 
@@ -30,7 +31,7 @@ impl Archive {
         partition: PartitionId,
         change: PartitionChange,
     ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
-        self.update_manifest(&format_path(partition), |manifest| change.apply(manifest)).await
+        Ok(self.change_versioned_partition(partition, &change).await?.body)
     }
 
     /// Reads every partition manifest, tombstones included, with one request for each.
@@ -40,5 +41,38 @@ impl Archive {
             .buffered(CONCURRENT_READS)
             .try_collect()
             .await
+    }
+
+    pub(crate) async fn change_versioned_partition(
+        &self,
+        partition: PartitionId,
+        change: &PartitionChange,
+    ) -> Result<Versioned<PartitionManifest>, UpdateError<PartitionRejection>> {
+        self.update_versioned(&format_path(partition), |manifest| change.apply(manifest)).await
+    }
+
+    /// Reads the manifest of a partition that must exist.
+    pub(crate) async fn require_partition_manifest(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Versioned<PartitionManifest>> {
+        let path = format_path(partition);
+        self.read_versioned(&path).await?.ok_or(ArchiveError::NotFound(path))
+    }
+
+    /// The manifest of `partition` or, if it was split, those of all its descendants that were not.
+    pub(crate) async fn read_leaf_manifests(&self, partition: PartitionId) -> Result<Vec<PartitionManifest>> {
+        let mut pending = vec![self.require_partition_manifest(partition).await?.body];
+        let mut leaves = Vec::new();
+        while let Some(manifest) = pending.pop() {
+            let Ownership::Split { children } = manifest.ownership else {
+                leaves.push(manifest);
+                continue;
+            };
+            for child in children {
+                pending.push(self.read_partition_manifest(child.partition).await?.unwrap_or(child));
+            }
+        }
+        Ok(leaves)
     }
 }

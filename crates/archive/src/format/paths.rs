@@ -1,0 +1,61 @@
+//! The names of segments and layers. A name holds all that garbage collection needs to know (R11).
+
+use object_store::ObjectMeta;
+use pindb_protocol::partition_manifest::{LayerId, LayerKind};
+use pindb_protocol::{BatchIndex, Epoch, LogId, PartitionId, PlacementGroup, SegmentReference};
+
+pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
+const LAYER_DIRECTORY: &str = "layers";
+
+pub(crate) fn format_segment_path(log_id: LogId, segment: &SegmentReference) -> String {
+    let SegmentReference { id, first_batch, last_batch, index_offset, .. } = segment;
+    format!(
+        "{SEGMENT_DIRECTORY}/{log_id}/{:012x}-{:012x}-{id:016x}-{index_offset:x}",
+        first_batch.0, last_batch.0
+    )
+}
+
+pub(crate) fn parse_segment_path(object: &ObjectMeta) -> Option<(LogId, SegmentReference)> {
+    let [log_id, first, last, id, index_offset] = parse_fields(object.location.as_ref(), SEGMENT_DIRECTORY)?;
+    let (first_batch, last_batch) = (BatchIndex(first), BatchIndex(last));
+    let object_bytes = object.size;
+    Some((
+        LogId(log_id),
+        SegmentReference { id, first_batch, last_batch, object_bytes, index_offset, merge_level: 0 },
+    ))
+}
+
+/// A partition shares its directory with the ancestors that have the same first hash, so every layer is in
+/// the directory of exactly one partition that is not split.
+pub(crate) fn format_layer_directory(partition: PartitionId) -> String {
+    format!("{LAYER_DIRECTORY}/{:016x}-{:016x}", partition.group.0, partition.first_hash)
+}
+
+pub(crate) fn format_layer_path(id: &LayerId, part_index: u32) -> String {
+    let LayerId { partition, epoch, kind, number, nonce } = *id;
+    let directory = format_layer_directory(partition);
+    let extension = match kind {
+        LayerKind::Checkpoint => "checkpoint",
+        LayerKind::Compaction => "compaction",
+    };
+    format!(
+        "{directory}/{:016x}-{:x}-{number:x}-{nonce:016x}-{part_index:x}.{extension}",
+        partition.last_hash, epoch.0
+    )
+}
+
+pub(crate) fn parse_layer_path(path: &str) -> Option<LayerId> {
+    let (stem, kind) = match path.rsplit_once('.')? {
+        (stem, "checkpoint") => (stem, LayerKind::Checkpoint),
+        (stem, "compaction") => (stem, LayerKind::Compaction),
+        _ => return None,
+    };
+    let [group, first_hash, last_hash, epoch, number, nonce, _] = parse_fields(stem, LAYER_DIRECTORY)?;
+    let partition = PartitionId { group: PlacementGroup(group), first_hash, last_hash };
+    Some(LayerId { partition, epoch: Epoch(epoch), kind, number, nonce })
+}
+
+fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {
+    let fields = path.strip_prefix(directory)?.strip_prefix('/')?.split(['/', '-']);
+    fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}

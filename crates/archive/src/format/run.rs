@@ -1,0 +1,148 @@
+//! The index of a run, and the writer that packs pieces into blocks.
+
+use bytes::Bytes;
+use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, Sequence};
+use serde::{Deserialize, Serialize};
+
+use super::block::{Piece, PieceKind};
+use super::frame::{decode_value, encode_frame, encode_value};
+
+const FORMAT_VERSION: u8 = 1;
+/// A block ends between two entities once it has this size, so a restore decompresses little of other entities.
+const MIN_BLOCK_BYTES: usize = 16 << 10;
+/// A block ends within an entity once it has this size.
+const LARGE_BLOCK_BYTES: usize = 128 << 10;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RunIndex {
+    /// Unix time at which the run was written.
+    pub time_ms: u64,
+    /// The blocks of one part are stored consecutively, in this order.
+    pub blocks: Vec<BlockSummary>,
+    pub entities: Vec<IndexedEntity>,
+    /// Commits that have their first fragment in this run, but not their last.
+    pub started_commits: Vec<(EntityKey, Sequence)>,
+    /// Commits that have their last fragment in this run, but not their first.
+    pub finished_commits: Vec<(EntityKey, Sequence)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BlockSummary {
+    pub part_index: u32,
+    pub stored_bytes: u32,
+    pub content_bytes: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IndexedEntity {
+    pub key: EntityKey,
+    /// The metadata after the last commit that ends in this run.
+    pub metadata: Option<EntityMetadata>,
+    pub spans: Vec<BlockSpan>,
+}
+
+/// The chunks of one entity that a block holds. Fragments count as chunk 0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BlockSpan {
+    pub block_index: u32,
+    pub first_chunk: u32,
+    pub last_chunk: u32,
+}
+
+impl RunIndex {
+    pub fn decode(frame: &[u8]) -> Result<Self, DecodeError> {
+        decode_value(FORMAT_VERSION, frame)
+    }
+}
+
+/// The order of entities in a run. A split leaves each child a contiguous range of blocks.
+pub(crate) fn get_sort_key(key: &EntityKey) -> (u64, &EntityKey) {
+    (key.partition_hash(), key)
+}
+
+pub(crate) struct RunWriter {
+    index: RunIndex,
+    block_content: Vec<u8>,
+    part_index: u32,
+    part_content: Vec<u8>,
+}
+
+impl RunWriter {
+    pub fn new(time_ms: u64) -> Self {
+        let index = RunIndex { time_ms, ..RunIndex::default() };
+        Self { index, block_content: Vec::new(), part_index: 0, part_content: Vec::new() }
+    }
+
+    /// Adds a piece. Entities must come in `get_sort_key` order, and their pieces in log or chunk order.
+    pub fn add_piece(&mut self, piece: &Piece) {
+        let previous_key = self.index.entities.last().map(|entity| &entity.key);
+        let is_new_entity = previous_key != Some(&piece.key);
+        if is_new_entity {
+            assert!(previous_key.map(get_sort_key) < Some(get_sort_key(&piece.key)), "keys are out of order");
+            self.index.entities.push(IndexedEntity {
+                key: piece.key.clone(),
+                metadata: None,
+                spans: Vec::new(),
+            });
+        }
+        if self.block_content.len() >= if is_new_entity { MIN_BLOCK_BYTES } else { LARGE_BLOCK_BYTES } {
+            self.finish_block();
+        }
+        piece.append_to(&mut self.block_content);
+
+        let entity = self.index.entities.last_mut().expect("the entity was added above");
+        let (block_index, chunk) = (self.index.blocks.len() as u32, piece.get_chunk_index().unwrap_or(0));
+        match entity.spans.last_mut() {
+            Some(span) if span.block_index == block_index => span.last_chunk = chunk,
+            _ => entity.spans.push(BlockSpan { block_index, first_chunk: chunk, last_chunk: chunk }),
+        }
+        let (is_first, is_last) = match piece.kind {
+            PieceKind::Fragment { offset, is_last } => (offset == 0, is_last),
+            PieceKind::Chunk { .. } => (true, true),
+        };
+        if is_last {
+            entity.metadata = Some(piece.metadata);
+        }
+        if is_first != is_last {
+            let commit = (piece.key.clone(), piece.metadata.sequence);
+            if is_first {
+                self.index.started_commits.push(commit);
+            } else if self.index.started_commits.pop_if(|started| *started == commit).is_none() {
+                self.index.finished_commits.push(commit);
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.entities.is_empty()
+    }
+
+    pub fn get_part_bytes(&self) -> usize {
+        self.part_content.len()
+    }
+
+    /// Returns the finished blocks of the current part. Later blocks belong to the next part.
+    pub fn take_part(&mut self) -> Bytes {
+        self.part_index += 1;
+        std::mem::take(&mut self.part_content).into()
+    }
+
+    /// Returns the blocks of the last part, and the encoded index.
+    pub fn finish(mut self) -> (Bytes, Bytes) {
+        if !self.block_content.is_empty() {
+            self.finish_block();
+        }
+        (self.part_content.into(), encode_value(FORMAT_VERSION, &self.index))
+    }
+
+    fn finish_block(&mut self) {
+        let frame = encode_frame(&self.block_content);
+        self.index.blocks.push(BlockSummary {
+            part_index: self.part_index,
+            stored_bytes: frame.len() as u32,
+            content_bytes: self.block_content.len() as u32,
+        });
+        self.part_content.extend_from_slice(&frame);
+        self.block_content.clear();
+    }
+}

@@ -1,0 +1,161 @@
+//! The layout of a segment.
+//!
+//! ```text
+//! segment = the blocks of each section, the index of each section, directory, directory_bytes: u32
+//! ```
+//!
+//! A section is the run of one partition and epoch. Sections are ordered by partition, epoch and batch, so
+//! one ranged read returns all blocks of a partition, also from a merged segment.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use pindb_protocol::{Batch, BatchIndex, DecodeError, Entry, Epoch, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use super::block::{Piece, PieceKind, decode_block};
+use super::frame::{decode_value, encode_value, report_malformed};
+use super::run::{RunIndex, RunWriter, get_sort_key};
+
+const FORMAT_VERSION: u8 = 1;
+/// Indexes up to this total size are read with the directory, which saves a serial request.
+const MAX_INLINE_INDEX_BYTES: u64 = 512 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SectionHeader {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub first_batch: BatchIndex,
+    pub last_batch: BatchIndex,
+}
+
+/// An entry of the directory. Its ranges are offsets in the object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Section {
+    pub header: SectionHeader,
+    pub blocks: Range<u64>,
+    pub index: Range<u64>,
+}
+
+pub(crate) struct EncodedSection {
+    pub header: SectionHeader,
+    pub blocks: Bytes,
+    pub index: Bytes,
+}
+
+#[derive(Default)]
+pub(crate) struct EncodedSegment {
+    pub slices: Vec<Bytes>,
+    pub object_bytes: u64,
+    pub index_offset: u64,
+}
+
+impl EncodedSegment {
+    pub fn from_sections(mut sections: Vec<EncodedSection>) -> Self {
+        sections.sort_by_key(|section| section.header);
+        let mut segment = Self::default();
+        let block_ranges: Vec<_> =
+            sections.iter().map(|section| segment.append_slice(section.blocks.clone())).collect();
+        segment.index_offset = segment.object_bytes;
+        let directory: Vec<_> = std::iter::zip(sections, block_ranges)
+            .map(|(section, blocks)| Section {
+                header: section.header,
+                blocks,
+                index: segment.append_slice(section.index),
+            })
+            .collect();
+        if segment.object_bytes - segment.index_offset > MAX_INLINE_INDEX_BYTES {
+            segment.index_offset = segment.object_bytes;
+        }
+        let frame = encode_value(FORMAT_VERSION, &directory);
+        segment.append_slice([&frame[..], &(frame.len() as u32).to_le_bytes()].concat().into());
+        segment
+    }
+
+    fn append_slice(&mut self, slice: Bytes) -> Range<u64> {
+        let start = self.object_bytes;
+        self.object_bytes += slice.len() as u64;
+        self.slices.push(slice);
+        start..self.object_bytes
+    }
+
+    pub fn from_batches(batches: &[Batch], time_ms: u64) -> Result<Self, DecodeError> {
+        let mut groups: BTreeMap<(PartitionId, Epoch), (SectionHeader, Vec<Piece>)> = BTreeMap::new();
+        for batch in batches {
+            for entry in batch.decode_entries() {
+                let Entry { key, partition, epoch, metadata, offset, is_last, data } = entry?;
+                let first_header =
+                    SectionHeader { partition, epoch, first_batch: batch.index, last_batch: batch.index };
+                let (header, pieces) = groups.entry((partition, epoch)).or_insert((first_header, Vec::new()));
+                header.last_batch = batch.index;
+                pieces.push(Piece { key, metadata, kind: PieceKind::Fragment { offset, is_last }, data });
+            }
+        }
+        let sections = groups.into_values().map(|(header, mut pieces)| {
+            // The sort is stable, so each entity's pieces stay in log order.
+            pieces.sort_by(|left, right| get_sort_key(&left.key).cmp(&get_sort_key(&right.key)));
+            let mut writer = RunWriter::new(time_ms);
+            pieces.iter().for_each(|piece| writer.add_piece(piece));
+            let (blocks, index) = writer.finish();
+            EncodedSection { header, blocks, index }
+        });
+        Ok(Self::from_sections(sections.collect()))
+    }
+}
+
+/// Decodes the directory from any suffix of a segment that contains it.
+pub(crate) fn decode_directory(suffix: &[u8]) -> Result<Vec<Section>, DecodeError> {
+    let frame = suffix
+        .split_last_chunk()
+        .and_then(|(rest, length)| rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..));
+    decode_value(FORMAT_VERSION, frame.ok_or_else(|| report_malformed("a segment's directory is truncated"))?)
+}
+
+/// Splits a whole segment into its sections without decompressing them.
+pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, DecodeError> {
+    let extract_section = |Section { header, blocks, index }| {
+        Ok(EncodedSection {
+            header,
+            blocks: slice_range(segment, 0, &blocks)?,
+            index: slice_range(segment, 0, &index)?,
+        })
+    };
+    decode_directory(segment)?.into_iter().map(extract_section).collect()
+}
+
+/// Decodes every block of a whole segment.
+pub(crate) fn decode_entries(segment: &Bytes) -> Result<Vec<Entry>, DecodeError> {
+    let mut entries = Vec::new();
+    for section in split_segment(segment)? {
+        let SectionHeader { partition, epoch, .. } = section.header;
+        let mut frames = &section.blocks[..];
+        for block in RunIndex::decode(&section.index)?.blocks {
+            let frame = frames
+                .split_off(..block.stored_bytes as usize)
+                .ok_or_else(|| report_malformed("a block is truncated"))?;
+            for Piece { key, metadata, kind, data } in decode_block(frame)? {
+                let PieceKind::Fragment { offset, is_last } = kind else {
+                    return Err(report_malformed("a segment holds a chunk"));
+                };
+                entries.push(Entry { key, partition, epoch, metadata, offset, is_last, data });
+            }
+        }
+    }
+    Ok(entries)
+}
+
+/// The object's bytes `range`, out of `content`, which starts at `content_offset` in the object.
+pub(crate) fn slice_range(
+    content: &Bytes,
+    content_offset: u64,
+    range: &Range<u64>,
+) -> Result<Bytes, DecodeError> {
+    if content_offset > range.start
+        || range.start > range.end
+        || range.end - content_offset > content.len() as u64
+    {
+        return Err(report_malformed(format!("range {range:?} is outside its object")));
+    }
+    Ok(content.slice((range.start - content_offset) as usize..(range.end - content_offset) as usize))
+}

@@ -1,0 +1,119 @@
+//! Checkpoints: a new layer with the merged deltas of the commits that a restore would otherwise replay (R10).
+
+use std::collections::BTreeMap;
+
+use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange};
+use pindb_protocol::{EntityKey, Sequence};
+
+use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities};
+use crate::error::Result;
+use crate::format::block::{Piece, PieceKind};
+use crate::format::run::RunWriter;
+use crate::restore::pieces::PieceQuery;
+use crate::restore::reader::PartitionReader;
+use crate::restore::replay::Replay;
+use crate::restore::run::LogRun;
+use crate::restore::view::View;
+
+/// One checkpoint takes no more uncompressed input than this, unless a single commit needs more.
+const MAX_INPUT_BYTES: u64 = 64 << 20;
+/// Opening a partition reads one log manifest for each range.
+const MAX_REPLAY_RANGES: usize = 4;
+
+/// `scale` multiplies the configured thresholds.
+pub(crate) fn is_checkpoint_due(reader: &PartitionReader, scale: f64) -> bool {
+    let (view, config) = (reader.get_view(), reader.archive.config());
+    if view.ranges.len() > MAX_REPLAY_RANGES {
+        return true;
+    }
+    let Some(oldest) = view.log_runs.first() else { return false };
+    let age_seconds = reader.archive.get_wall_time_ms().abs_diff(oldest.run.summary.time_ms) / 1000;
+    let replay_bytes: u64 = view.log_runs.iter().map(|log_run| log_run.run.summary.content_bytes).sum();
+    let segments = view.ranges.values().flat_map(|range| &range.segments);
+    let segment_count = segments.filter(|(_, runs)| !runs.is_empty()).count() as u64;
+    [
+        (age_seconds, config.checkpoint_age_seconds),
+        (replay_bytes >> 10, config.checkpoint_replay_kib),
+        (segment_count, config.checkpoint_segment_count),
+    ]
+    .iter()
+    .any(|&(value, threshold)| value as f64 >= threshold as f64 * scale)
+}
+
+fn get_start_position(run: &LogRun) -> LogPosition {
+    LogPosition { epoch: run.header.epoch, batch: run.header.first_batch }
+}
+
+/// Returns the number of log runs to read and the new replay start, or `None` if the start cannot advance.
+fn plan_checkpoint(view: &View) -> Option<(usize, LogPosition)> {
+    let (&epoch, own_range) = view.ranges.last_key_value()?;
+    let end_position = LogPosition { epoch, batch: own_range.log.archived_index.next() };
+    let runs = &view.log_runs;
+    let Some(first_position) = runs.first().map(get_start_position) else {
+        return (view.ranges.len() > 1).then_some((0, end_position));
+    };
+    let mut incomplete_commits = BTreeMap::new();
+    let (mut plan, mut input_bytes) = (None, 0);
+    for (index, log_run) in runs.iter().enumerate() {
+        let summary = &log_run.run.summary;
+        input_bytes += summary.content_bytes;
+        if input_bytes > MAX_INPUT_BYTES && plan.is_some() {
+            break;
+        }
+        for commit in &summary.finished_commits {
+            incomplete_commits.remove(commit);
+        }
+        incomplete_commits
+            .extend(summary.started_commits.iter().map(|commit| (commit, get_start_position(log_run))));
+        let next_position = runs.get(index + 1).map_or(end_position, get_start_position);
+        // A commit that is incomplete at the end of its epoch never happened (R8).
+        if next_position.epoch != log_run.header.epoch {
+            incomplete_commits.clear();
+        }
+        let replay_start = incomplete_commits.values().copied().min().unwrap_or(next_position);
+        if replay_start > plan.map_or(first_position, |(_, position)| position) {
+            plan = Some((index + 1, replay_start));
+        }
+    }
+    plan
+}
+
+struct CommitMerger {
+    layer_sequences: BTreeMap<EntityKey, Sequence>,
+}
+
+impl PieceTransform for CommitMerger {
+    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()> {
+        let base_sequence = self.layer_sequences[&query.key];
+        let mut replay = Replay::new(&query.key, base_sequence);
+        replay.add_pieces(pieces)?;
+        let metadata = replay.metadata;
+        if metadata.sequence == base_sequence {
+            return Ok(());
+        }
+        let mut chunks = replay.into_chunk_deltas()?;
+        chunks.entry(0).or_default();
+        for (chunk_index, data) in chunks {
+            let kind = PieceKind::Chunk { chunk_index, base_sequence };
+            writer.add_piece(&Piece { key: query.key.clone(), metadata, kind, data });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceResult {
+    let archive = &reader.archive;
+    let (id, runs, entities, replay_start) = {
+        let state = reader.state.read();
+        let Some((run_count, replay_start)) = plan_checkpoint(&state.view) else { return Ok(()) };
+        let runs: Vec<_> =
+            state.view.log_runs[..run_count].iter().map(|log_run| log_run.run.clone()).collect();
+        let entities = find_entities(&state, &runs);
+        let id = state.view.manifest.body.create_layer_id(LayerKind::Checkpoint, archive.generate_random());
+        (id, runs, entities, replay_start)
+    };
+    let merger = CommitMerger { layer_sequences: entities.iter().cloned().collect() };
+    let queries = entities.into_iter().map(|(key, _)| PieceQuery::new(&key, 0..=0, &runs));
+    let layer = archive.write_layer(id, Box::new(queries), merger).await?;
+    reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
+}

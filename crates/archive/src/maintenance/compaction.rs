@@ -1,0 +1,139 @@
+//! Compaction: replaces the newest layers of a partition with one layer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pindb_protocol::page_delta::{iterate_deltas, merge_deltas};
+use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
+
+use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities};
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::{Piece, PieceKind};
+use crate::format::run::RunWriter;
+use crate::restore::pieces::PieceQuery;
+use crate::restore::reader::{PartitionReader, ReaderState};
+use crate::restore::replay::Replay;
+use crate::restore::run::Run;
+
+const MIN_MERGED_LAYERS: usize = 4;
+const CHUNKS_PER_QUERY: u32 = 8;
+/// An upper bound on the size of a piece without its data.
+const MAX_PIECE_HEADER_BYTES: u64 = 1024;
+
+/// The index of the oldest layer to merge with all newer ones, if a compaction is due.
+///
+/// A layer is merged once the newer ones outweigh it. Sizes therefore fall geometrically, and both the number
+/// of layers and the number of times that a byte is rewritten are logarithmic in the partition's size.
+pub(crate) fn select_layers(archive: &Archive, state: &ReaderState) -> Option<usize> {
+    let (oldest, newer) = state.view.layers.split_first()?;
+    let sizes: Vec<u64> = state.view.layers.iter().map(|layer| layer.summary.content_bytes).collect();
+
+    // Deletions, truncations and splits leave data in old layers that only a full compaction removes.
+    let entity_sizes =
+        state.entities.values().map(|entity| u64::from(entity.layer_page_count) * PAGE_BYTES as u64);
+    let live_bytes: u64 = entity_sizes.map(|bytes| bytes + MAX_PIECE_HEADER_BYTES).sum();
+    let config = archive.config();
+    let age_seconds = archive.get_wall_time_ms().saturating_sub(oldest.summary.time_ms) / 1000;
+    let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
+        && newer.iter().any(|layer| layer.summary.has_deletions);
+    if sizes.iter().any(|&size| size > live_bytes / 2 * 3) || has_old_deletions {
+        return Some(0);
+    }
+    (0..=sizes.len().checked_sub(MIN_MERGED_LAYERS)?)
+        .find(|&index| sizes[index] <= sizes[index + 1..].iter().sum())
+}
+
+/// Splits the reading of one entity into queries of bounded size. The first one has chunk 0.
+fn plan_queries(key: EntityKey, layers: &[Run]) -> impl Iterator<Item = PieceQuery> {
+    let spans = layers.iter().flat_map(|layer| layer.summary.find_spans(&key));
+    let groups: BTreeSet<u32> = spans
+        .flat_map(|span| span.first_chunk / CHUNKS_PER_QUERY..=span.last_chunk / CHUNKS_PER_QUERY)
+        .collect();
+    groups.into_iter().map(move |group| {
+        let first_chunk = group * CHUNKS_PER_QUERY;
+        PieceQuery::new(&key, first_chunk..=first_chunk + (CHUNKS_PER_QUERY - 1), layers)
+    })
+}
+
+/// What has been written of one entity.
+struct MergedEntity {
+    key: EntityKey,
+    base_sequence: Sequence,
+    metadata: EntityMetadata,
+    page_count: u32,
+    checksum: u64,
+}
+
+#[derive(Default)]
+struct LayerMerger {
+    current: Option<MergedEntity>,
+}
+
+impl PieceTransform for LayerMerger {
+    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()> {
+        let key = &query.key;
+        let mut chunks: BTreeMap<u32, Vec<Piece>> = BTreeMap::new();
+        for piece in pieces {
+            chunks.entry(piece.get_chunk_index().unwrap_or(0)).or_default().push(piece);
+        }
+        for (chunk_index, versions) in chunks {
+            if let PieceKind::Chunk { chunk_index: 0, base_sequence } = versions[0].kind {
+                self.check_output()?;
+                let mut replay = Replay::new(key, base_sequence);
+                replay.add_pieces(versions.iter().cloned())?;
+                let metadata = replay.metadata;
+                self.current = Some(MergedEntity {
+                    key: key.clone(),
+                    base_sequence,
+                    metadata,
+                    page_count: 0,
+                    checksum: 0,
+                });
+            }
+            let entity = self.current.as_mut().filter(|entity| entity.key == *key);
+            let entity = entity.ok_or_else(|| ArchiveError::from_damage(key, "a layer lacks chunk 0"))?;
+            let data = merge_deltas(versions.iter().map(|piece| &piece.data[..]), entity.metadata.page_count)
+                .map_err(|error| ArchiveError::from_damage(key, error))?;
+            for delta in iterate_deltas(&data).flatten() {
+                entity.page_count += u32::from(delta.has_zero_base);
+                entity.checksum ^= delta.checksum;
+            }
+            if chunk_index == 0 || !data.is_empty() {
+                let kind = PieceKind::Chunk { chunk_index, base_sequence: entity.base_sequence };
+                writer.add_piece(&Piece { key: key.clone(), metadata: entity.metadata, kind, data });
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a snapshot is complete before it replaces the layers that it was built from.
+    fn check_output(&self) -> Result<()> {
+        match &self.current {
+            Some(MergedEntity { key, base_sequence: Sequence(0), metadata, page_count, checksum })
+                if (*page_count, *checksum) != (metadata.page_count, metadata.checksum) =>
+            {
+                let problem = format!(
+                    "its layers hold {page_count} pages with checksum {checksum}, expected {metadata:?}"
+                );
+                Err(ArchiveError::from_damage(key, problem))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) async fn compact_layers(reader: &PartitionReader) -> MaintenanceResult {
+    let archive = &reader.archive;
+    let (view, first_index, entities) = {
+        let state = reader.state.read();
+        let Some(first_index) = select_layers(archive, &state) else { return Ok(()) };
+        (state.view.clone(), first_index, find_entities(&state, &state.view.layers[first_index..]))
+    };
+    let manifest = &view.manifest.body;
+    let id = manifest.create_layer_id(LayerKind::Compaction, archive.generate_random());
+    let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
+    let layer = archive.write_layer(id, Box::new(queries), LayerMerger::default()).await?;
+    let replaced = manifest.checkpoint.layers[first_index..].iter().map(|layer| layer.id).collect();
+    reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+}

@@ -1,0 +1,190 @@
+//! Deletes the objects that no manifest needs and that no pending put can publish (R11).
+//!
+//! The owner of a partition collects the partition's layer directory. If the partition is in the default
+//! placement group, it also collects the logs whose identifiers lie in its hash range. Every object thus has
+//! one collector, with no coordination. Safety does not depend on that: what a manifest has stopped needing it
+//! never needs again, so a decision stays right however long the collector pauses before it deletes.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::{
+    Checkpoint, LayerId, LogPosition, PartitionChange, PartitionManifest,
+};
+use pindb_protocol::{LogChange, LogId, LogManifest, PartitionId, PlacementGroup, SegmentReference};
+
+use super::layer_writer::MaintenanceResult;
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::{
+    SEGMENT_DIRECTORY, format_layer_directory, format_segment_path, parse_layer_path, parse_segment_path,
+};
+use crate::restore::reader::PartitionReader;
+
+const CONCURRENT_DELETES: usize = 8;
+
+pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResult {
+    let archive = &reader.archive;
+    let (time_ms, retention_ms) =
+        (archive.get_wall_time_ms(), archive.config().retention_seconds.saturating_mul(1000));
+    reader
+        .record_change(PartitionChange::RotateRestorePoints { epoch: reader.epoch, time_ms, retention_ms })
+        .await?;
+    let mut collector = Collector::new(archive);
+    let mut result = collector.collect_layers(reader.partition).await;
+    if reader.partition.group == PlacementGroup::DEFAULT {
+        let PartitionId { first_hash, last_hash, .. } = reader.partition;
+        for (log_id, segments) in archive.list_segments(LogId(first_hash), LogId(last_hash)).await? {
+            // One damaged log does not keep the others from being collected.
+            result = result.and(collector.collect_segments(log_id, &segments).await);
+        }
+    }
+    Ok(result?)
+}
+
+impl Archive {
+    /// Removes the segments that no restore replays from the log's manifest. Their objects stay.
+    pub(crate) async fn prune_log(&self, log_id: LogId) -> Result<()> {
+        Collector::new(self).prune_log(log_id).await.map(drop)
+    }
+
+    /// Every stored segment of the logs `first_log..=last_log`, recorded or not, in order of first batch.
+    pub(crate) async fn list_segments(
+        &self,
+        first_log: LogId,
+        last_log: LogId,
+    ) -> Result<BTreeMap<LogId, Vec<SegmentReference>>> {
+        let bounds =
+            format!("{SEGMENT_DIRECTORY}/{first_log}/0")..format!("{SEGMENT_DIRECTORY}/{last_log}/g");
+        let mut logs: BTreeMap<LogId, Vec<SegmentReference>> = BTreeMap::new();
+        for (log_id, segment) in
+            self.list_objects(SEGMENT_DIRECTORY, Some(bounds)).await?.iter().filter_map(parse_segment_path)
+        {
+            logs.entry(log_id).or_default().push(segment);
+        }
+        Ok(logs)
+    }
+}
+
+fn iterate_checkpoints(manifest: &PartitionManifest) -> impl Iterator<Item = &Checkpoint> {
+    manifest.restore_points.iter().map(|point| &point.checkpoint).chain([&manifest.checkpoint])
+}
+
+/// Whether `manifest` or a later version of it can name the layer.
+fn can_use_layer(manifest: &PartitionManifest, id: LayerId) -> bool {
+    let next_id = manifest.create_layer_id(id.kind, id.nonce);
+    let can_be_recorded =
+        id.partition == manifest.partition && (id.epoch, id.number) >= (next_id.epoch, next_id.number);
+    can_be_recorded
+        || iterate_checkpoints(manifest).flat_map(|checkpoint| &checkpoint.layers).any(|layer| layer.id == id)
+}
+
+/// Whether `segment` is in no version of the log's manifest from `manifest` on, and other segments hold all
+/// of its batches that count.
+fn is_superseded(
+    segment: &SegmentReference,
+    manifest: &LogManifest,
+    pruned_segments: &[SegmentReference],
+) -> bool {
+    let contains_segment = |other: &SegmentReference| {
+        other.first_batch <= segment.first_batch
+            && segment.last_batch <= other.last_batch
+            && (other.first_batch, other.last_batch) != (segment.first_batch, segment.last_batch)
+    };
+    manifest.end_index.is_some_and(|end_index| segment.last_batch > end_index)
+        || manifest.segments.iter().chain(pruned_segments).any(contains_segment)
+}
+
+struct Collector<'a> {
+    archive: &'a Archive,
+    /// The results of `read_leaf_manifests`.
+    leaves: BTreeMap<PartitionId, Vec<PartitionManifest>>,
+}
+
+impl<'a> Collector<'a> {
+    fn new(archive: &'a Archive) -> Self {
+        Self { archive, leaves: BTreeMap::new() }
+    }
+
+    async fn get_leaves(&mut self, partition: PartitionId) -> Result<&[PartitionManifest]> {
+        Ok(match self.leaves.entry(partition) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.archive.read_leaf_manifests(partition).await?),
+        })
+    }
+
+    async fn collect_layers(&mut self, partition: PartitionId) -> Result<()> {
+        let mut garbage = Vec::new();
+        for path in self.archive.list_paths(&format_layer_directory(partition)).await? {
+            if let Some(id) = parse_layer_path(&path)
+                && !self.get_leaves(id.partition).await?.iter().any(|manifest| can_use_layer(manifest, id))
+            {
+                garbage.push(path);
+            }
+        }
+        self.delete_objects(garbage).await
+    }
+
+    async fn collect_segments(&mut self, log_id: LogId, segments: &[SegmentReference]) -> Result<()> {
+        let manifest = self.prune_log(log_id).await?;
+        let mut pruned: Vec<_> = segments
+            .iter()
+            .filter(|segment| segment.last_batch <= manifest.get_pruned_index())
+            .cloned()
+            .collect();
+        let mut garbage: Vec<_> =
+            segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
+        pruned.retain(|segment| !garbage.contains(segment));
+        let get_oldest_start = |manifest: &PartitionManifest| {
+            iterate_checkpoints(manifest).map(|checkpoint| checkpoint.replay_start).min().unwrap_or_default()
+        };
+        garbage.extend_from_slice(self.find_unused_prefix(log_id, &pruned, get_oldest_start).await?);
+        self.delete_objects(garbage.iter().map(|segment| format_segment_path(log_id, segment)).collect())
+            .await
+    }
+
+    async fn prune_log(&mut self, log_id: LogId) -> Result<LogManifest> {
+        let manifest = self.archive.require_log_manifest(log_id).await?;
+        let unused = self
+            .find_unused_prefix(log_id, &manifest.segments, |manifest| manifest.checkpoint.replay_start)
+            .await?;
+        let Some(through_index) = unused.last().map(|segment| segment.last_batch) else {
+            return Ok(manifest);
+        };
+        self.archive.change_log_manifest(log_id, LogChange::PruneSegments { through_index }).await.map_err(
+            |error| match error {
+                UpdateError::Archive(error) => error,
+                UpdateError::Rejected(rejection) => ArchiveError::Invalid(rejection.to_string()),
+            },
+        )
+    }
+
+    /// The leading `segments` whose records all precede `get_start` of the partitions that they belong to.
+    async fn find_unused_prefix<'s>(
+        &mut self,
+        log_id: LogId,
+        segments: &'s [SegmentReference],
+        get_start: fn(&PartitionManifest) -> LogPosition,
+    ) -> Result<&'s [SegmentReference]> {
+        for (index, segment) in segments.iter().enumerate() {
+            for section in self.archive.read_directory(log_id, segment).await?.0 {
+                let end = LogPosition { epoch: section.header.epoch, batch: section.header.last_batch };
+                if self.get_leaves(section.header.partition).await?.iter().any(|leaf| get_start(leaf) <= end)
+                {
+                    return Ok(&segments[..index]);
+                }
+            }
+        }
+        Ok(segments)
+    }
+
+    async fn delete_objects(&self, paths: Vec<String>) -> Result<()> {
+        let archive = self.archive;
+        stream::iter(paths)
+            .map(|path| async move { archive.delete_object(&path).await })
+            .buffered(CONCURRENT_DELETES)
+            .try_collect()
+            .await
+    }
+}

@@ -1,0 +1,111 @@
+//! Streams pieces from existing runs into a new layer, in bounded memory.
+
+use std::collections::BTreeSet;
+
+use object_store::PutPayload;
+use pindb_protocol::partition_manifest::{LayerId, LayerReference, PartitionChange, PartitionRejection};
+use pindb_protocol::{EntityKey, Sequence};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::block::Piece;
+use crate::format::paths::format_layer_path;
+use crate::format::run::{RunWriter, get_sort_key};
+use crate::restore::pieces::PieceQuery;
+use crate::restore::reader::{PartitionReader, ReaderState};
+use crate::restore::run::{Run, compute_fingerprint};
+use crate::restore::view::LogSource;
+use crate::store::read_cache::ReadMode;
+
+/// The uncompressed input of one step.
+const STEP_BYTES: u64 = 8 << 20;
+const PART_BYTES: usize = 16 << 20;
+
+pub(crate) type MaintenanceResult = Result<(), UpdateError<PartitionRejection>>;
+
+/// Computes a layer's pieces from the results of queries, which it receives in order.
+pub(crate) trait PieceTransform: Send + 'static {
+    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()>;
+
+    /// Called after the last query.
+    fn check_output(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The partition's entities that can have pieces in `runs`, in stored order, with the last sequence that the
+/// layers hold of each.
+pub(crate) fn find_entities<'a>(
+    state: &ReaderState,
+    runs: impl IntoIterator<Item = &'a Run>,
+) -> Vec<(EntityKey, Sequence)> {
+    let fingerprints: BTreeSet<u32> =
+        runs.into_iter().flat_map(|run| &run.summary.spans).map(|entry| entry.0).collect();
+    let mut entities: Vec<_> = state
+        .entities
+        .iter()
+        .filter(|(key, _)| fingerprints.contains(&compute_fingerprint(key)))
+        .map(|(key, entity)| (key.clone(), entity.layer_sequence))
+        .collect();
+    entities.sort_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
+    entities
+}
+
+impl Archive {
+    /// Uploads the layer `id`. Returns `None` if `transform` writes no piece.
+    pub(crate) async fn write_layer(
+        &self,
+        id: LayerId,
+        mut queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
+        mut transform: impl PieceTransform,
+    ) -> Result<Option<LayerReference>> {
+        let mut writer = RunWriter::new(self.get_wall_time_ms());
+        let (mut part_index, mut stored_bytes) = (0, 0);
+        loop {
+            let (mut step_queries, mut addresses, mut step_bytes) = (Vec::new(), BTreeSet::new(), 0);
+            while step_bytes < STEP_BYTES
+                && let Some(query) = queries.next()
+            {
+                let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
+                step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
+                step_queries.push(query);
+            }
+            if step_queries.is_empty() {
+                break;
+            }
+            if writer.get_part_bytes() >= PART_BYTES {
+                stored_bytes += writer.get_part_bytes() as u64;
+                self.put_object(&format_layer_path(&id, part_index), writer.take_part()).await?;
+                part_index += 1;
+            }
+            let mut blocks = self.fetch_blocks(addresses, ReadMode::Direct).await?;
+            let run_step = move || {
+                for query in step_queries {
+                    transform.write_pieces(&query, blocks.take_pieces(&query)?, &mut writer)?;
+                }
+                Ok::<_, ArchiveError>((writer, transform))
+            };
+            let start_time = self.get_monotonic_time();
+            (writer, transform) = self.shared.tasks.run_blocking(run_step).await?;
+            // Pausing for as long as the step ran limits a job to half of one core.
+            tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
+        }
+        transform.check_output()?;
+        if writer.is_empty() {
+            return Ok(None);
+        }
+        let (blocks, index) = self.shared.tasks.run_blocking(move || writer.finish()).await;
+        let (index_offset, index_bytes) = (blocks.len() as u64, index.len() as u64);
+        self.put_object(&format_layer_path(&id, part_index), PutPayload::from_iter([blocks, index])).await?;
+        stored_bytes += index_offset + index_bytes;
+        Ok(Some(LayerReference { id, part_count: part_index + 1, index_offset, index_bytes, stored_bytes }))
+    }
+}
+
+impl PartitionReader {
+    /// Applies `change` to the partition manifest, and advances the view to the result.
+    pub async fn record_change(&self, change: PartitionChange) -> MaintenanceResult {
+        let manifest = self.archive.change_versioned_partition(self.partition, &change).await?;
+        Ok(self.read_with_reload(|| self.update_view(Some(manifest.clone()), LogSource::Known(&[]))).await?)
+    }
+}

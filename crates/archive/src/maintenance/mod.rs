@@ -1,0 +1,10 @@
+//! Background work that bounds the cost of a restore and the size of the archive.
+
+pub mod checkpoint;
+pub mod compaction;
+pub mod garbage_collection;
+pub mod layer_writer;
+pub mod schedule;
+pub mod segment_merge;
+
+pub(crate) use schedule::maintain_partition;

@@ -1,0 +1,148 @@
+//! The loops that start maintenance of an owned partition and of a log that this process writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::partition_manifest::PartitionRejection;
+use tokio::time::{sleep, timeout};
+
+use super::checkpoint::{is_checkpoint_due, write_checkpoint};
+use super::compaction::{compact_layers, select_layers};
+use super::garbage_collection::collect_garbage;
+use super::layer_writer::MaintenanceResult;
+use crate::Archive;
+use crate::error::UpdateError;
+use crate::restore::reader::PartitionReader;
+use crate::restore::view::LogSource;
+use crate::store::log_manifests::KnownLog;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
+
+/// Runs until the partition's epoch ends.
+pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<KnownLog>) {
+    tokio::select! {
+        biased;
+        () = follow_log(&reader, &log) => {}
+        () = run_checkpoints(&reader) => {}
+        () = run_compactions(&reader) => {}
+        () = run_garbage_collections(&reader), if reader.archive.config().garbage_collection_interval_seconds > 0 => {}
+    }
+}
+
+async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
+    loop {
+        let changed = log.changed.notified();
+        match reader.read_with_reload(|| reader.update_view(None, LogSource::Known(&[]))).await {
+            Ok(()) => changed.await,
+            Err(error) => {
+                report_failure("segment_index", reader.partition, error);
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn run_checkpoints(reader: &Arc<PartitionReader>) {
+    let archive = &reader.archive;
+    // Each partition scales its thresholds differently, so that a host's checkpoints spread over time.
+    let mut scale = archive.generate_jitter();
+    loop {
+        let changed = reader.changed.notified();
+        if is_checkpoint_due(reader, scale) {
+            let guard = archive.shared.checkpoint_lock.lock().await;
+            let result = Box::pin(write_checkpoint(reader)).await;
+            drop(guard);
+            if !handle_result(reader, "checkpoint", result).await {
+                return;
+            }
+            scale = archive.generate_jitter();
+        }
+        _ = timeout(archive.get_poll_interval(), changed).await;
+    }
+}
+
+async fn run_compactions(reader: &Arc<PartitionReader>) {
+    loop {
+        let changed = reader.changed.notified();
+        if select_layers(&reader.archive, &reader.state.read()).is_some() {
+            let guard = reader.archive.shared.compaction_lock.lock().await;
+            let result = Box::pin(compact_layers(reader)).await;
+            drop(guard);
+            if !handle_result(reader, "compaction", result).await {
+                return;
+            }
+        }
+        _ = timeout(reader.archive.get_poll_interval(), changed).await;
+    }
+}
+
+async fn run_garbage_collections(reader: &PartitionReader) {
+    let archive = &reader.archive;
+    let interval =
+        Duration::from_secs(archive.config().garbage_collection_interval_seconds.min(u32::MAX.into()));
+    loop {
+        sleep(interval.mul_f64(archive.generate_jitter())).await;
+        let guard = archive.shared.garbage_collection_lock.lock().await;
+        let result = Box::pin(collect_garbage(reader)).await;
+        drop(guard);
+        if !handle_result(reader, "garbage_collection", result).await {
+            return;
+        }
+    }
+}
+
+/// Returns whether maintenance of the partition continues.
+async fn handle_result(reader: &PartitionReader, job: &'static str, result: MaintenanceResult) -> bool {
+    match result {
+        Ok(()) => metrics::counter!("pindb_archive_jobs_total", "job" => job).increment(1),
+        Err(UpdateError::Rejected(PartitionRejection::EpochMismatch { .. } | PartitionRejection::Split)) => {
+            return false;
+        }
+        Err(error) => {
+            report_failure(job, reader.partition, error);
+            sleep(FAILED_JOB_DELAY).await;
+            // The job's manifest change may have been applied.
+            if let Err(error) = Box::pin(reader.reload_view()).await {
+                report_failure(job, reader.partition, error);
+            }
+        }
+    }
+    true
+}
+
+fn report_failure(job: &'static str, subject: impl std::fmt::Display, error: impl std::fmt::Display) {
+    metrics::counter!("pindb_archive_job_failures_total", "job" => job).increment(1);
+    tracing::warn!(job, %subject, %error, "archive maintenance failed and will be retried");
+}
+
+impl Archive {
+    /// How often conditions that depend on age are evaluated.
+    fn get_poll_interval(&self) -> Duration {
+        (Duration::from_secs(self.config().checkpoint_age_seconds) / 4)
+            .clamp(RETRY_DELAY, Duration::from_secs(3600))
+    }
+
+    /// Merges and prunes the log's segments until it is closed. Garbage collection prunes closed logs.
+    pub(crate) async fn maintain_log(self, log: Arc<KnownLog>) {
+        let mut prune_time = self.get_monotonic_time() + self.get_poll_interval();
+        loop {
+            let changed = log.changed.notified();
+            let manifest = log.get_manifest();
+            if manifest.is_closed() {
+                return;
+            }
+            let (job, result) = if self.get_monotonic_time() >= prune_time {
+                prune_time = self.get_monotonic_time() + self.get_poll_interval();
+                ("prune", Box::pin(self.prune_log(manifest.log_id)).await)
+            } else {
+                ("merge", Box::pin(self.merge_segments(&manifest)).await)
+            };
+            if let Err(error) = result {
+                report_failure(job, manifest.log_id, error);
+                sleep(FAILED_JOB_DELAY).await;
+            }
+            _ = timeout(self.get_poll_interval(), changed).await;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Merges consecutive segments, so that a restore reads each partition's records from few objects.
+
+use futures::future::try_join_all;
+use pindb_protocol::{LogChange, LogManifest, SegmentReference};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::format_segment_path;
+use crate::format::segment::{EncodedSegment, split_segment};
+
+/// Bounds the memory of a merge.
+const MAX_MERGED_BYTES: u64 = 48 << 20;
+/// Bounds the number of times that a byte is copied.
+const MAX_MERGE_LEVEL: u8 = 2;
+
+fn select_segments(segments: &[SegmentReference], segment_count: usize) -> Option<&[SegmentReference]> {
+    if segment_count < 2 {
+        return None;
+    }
+    segments.windows(segment_count).find(|inputs| {
+        inputs[0].merge_level < MAX_MERGE_LEVEL
+            && inputs.iter().all(|segment| segment.merge_level == inputs[0].merge_level)
+            && inputs.iter().map(|segment| segment.object_bytes).sum::<u64>() <= MAX_MERGED_BYTES
+    })
+}
+
+impl Archive {
+    /// Runs one merge if one is due. Blocks are copied without being decompressed.
+    pub(crate) async fn merge_segments(&self, manifest: &LogManifest) -> Result<()> {
+        let Some(inputs) = select_segments(&manifest.segments, self.config().merge_segment_count) else {
+            return Ok(());
+        };
+        let log_id = manifest.log_id;
+        let sections = try_join_all(inputs.iter().map(|segment| async move {
+            let path = format_segment_path(log_id, segment);
+            let content = self.get_object(&path).await?;
+            let sections = self.shared.tasks.run_blocking(move || split_segment(&content)).await;
+            sections.map_err(|error| ArchiveError::from_damage(path, error))
+        }))
+        .await?;
+        let template = SegmentReference {
+            last_batch: inputs[inputs.len() - 1].last_batch,
+            merge_level: inputs[0].merge_level + 1,
+            ..inputs[0]
+        };
+        let encoded = EncodedSegment::from_sections(sections.into_iter().flatten().collect());
+        let merged = self.put_segment(log_id, encoded, template).await?;
+        match self.change_log_manifest(log_id, LogChange::ReplaceSegments(merged)).await {
+            Ok(_) => metrics::counter!("pindb_archive_jobs_total", "job" => "merge").increment(1),
+            // Another node has pruned an input.
+            Err(UpdateError::Rejected(_)) => drop(self.require_log_manifest(log_id).await?),
+            Err(UpdateError::Archive(error)) => return Err(error),
+        }
+        Ok(())
+    }
+}

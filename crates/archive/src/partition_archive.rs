@@ -1,0 +1,135 @@
+//! The archived state of a partition that this node owns.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use pindb_protocol::{EntityKey, EntityMetadata, LogManifest, PartitionSource, RestoreError, RestoredEntity};
+use pindb_transport::TaskScope;
+
+use crate::Archive;
+use crate::error::Result;
+use crate::maintenance::maintain_partition;
+use crate::restore::pieces::collect_addresses;
+use crate::restore::reader::PartitionReader;
+use crate::restore::view::LogSource;
+use crate::store::read_cache::ReadMode;
+
+/// For this long after a partition is opened, most of its entities are expected to be restored.
+const BULK_RESTORE_PERIOD: Duration = Duration::from_secs(10);
+const CONCURRENT_PREFETCH_GROUPS: usize = 2;
+
+/// Follows the segments that this process records, and checkpoints, compacts and collects the partition's
+/// garbage until it is stopped or dropped.
+pub struct PartitionArchive {
+    reader: Arc<PartitionReader>,
+    maintenance: TaskScope,
+    bulk_restore_end_time: Duration,
+}
+
+impl Archive {
+    /// Opens a partition that this node has claimed. `manifest` is the result of the claim. Each manifest in
+    /// `known_logs` that covers one of its ranges saves a read.
+    pub async fn open_partition(
+        &self,
+        manifest: &PartitionManifest,
+        known_logs: &[LogManifest],
+    ) -> Result<Arc<PartitionArchive>> {
+        let partition =
+            PartitionArchive::new(PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?);
+        if let Ownership::Owned { log_id, .. } = manifest.ownership
+            && let Some(log) = self.get_known_log(log_id)
+        {
+            partition.maintenance.spawn(maintain_partition(partition.reader.clone(), log));
+        }
+        Ok(Arc::new(partition))
+    }
+
+    /// Reads the partition's indexes into the read cache, and starts reading its data, so that `open_partition`
+    /// and restores in the next few seconds wait for few requests. It changes nothing in the object store.
+    pub async fn warm_up_partition(
+        &self,
+        manifest: &PartitionManifest,
+        known_logs: &[LogManifest],
+    ) -> Result<()> {
+        let reader = PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?;
+        self.shared.tasks.spawn(fill_read_cache(reader));
+        Ok(())
+    }
+}
+
+/// Reads all blocks that restores of the partition need at once, if the cache has room for them.
+async fn fill_read_cache(reader: Arc<PartitionReader>) {
+    let archive = reader.archive.clone();
+    let plan_reads = move || collect_addresses(&reader.plan_restores(&reader.group_keys().concat()).0);
+    let addresses = archive.run_decoder(plan_reads).await;
+    if addresses.iter().map(|address| address.end - address.start).sum::<u64>()
+        <= archive.get_free_cache_bytes()
+        && let Err(error) = archive.fetch_blocks(addresses, ReadMode::Extents).await
+    {
+        tracing::debug!(%error, "cannot read ahead of a partition's restores");
+    }
+}
+
+impl PartitionArchive {
+    pub(crate) fn new(reader: Arc<PartitionReader>) -> Self {
+        Self {
+            maintenance: reader.archive.shared.tasks.child(),
+            bulk_restore_end_time: reader.archive.get_monotonic_time() + BULK_RESTORE_PERIOD,
+            reader,
+        }
+    }
+
+    /// Ends the background work. Restores that are running or start later still finish.
+    pub fn stop(&self) {
+        self.maintenance.cancel();
+    }
+}
+
+impl Drop for PartitionArchive {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl PartitionSource for PartitionArchive {
+    fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
+        self.reader.state.read().entities.get(key).map(|entity| entity.metadata)
+    }
+
+    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        self.reader.state.read().entities.iter().for_each(|(key, entity)| visitor(key, &entity.metadata));
+    }
+
+    fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
+        let (reader, keys) = (self.reader.clone(), [key.clone()]);
+        let archive = &self.reader.archive;
+        let mode = if archive.get_monotonic_time() < self.bulk_restore_end_time {
+            ReadMode::Extents
+        } else {
+            ReadMode::Direct
+        };
+        let restore =
+            archive.spawn_operation(async move { reader.restore_entities(&keys, mode).await?.remove(0) });
+        Box::pin(restore.err_into())
+    }
+
+    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
+        let reader = self.reader.clone();
+        self.maintenance.spawn(fill_read_cache(reader.clone()));
+        stream::iter(reader.group_keys())
+            .map(move |keys| {
+                let task_reader = reader.clone();
+                reader.archive.spawn_operation(async move {
+                    task_reader.restore_entities(&keys, ReadMode::Extents).await
+                })
+            })
+            .buffered(CONCURRENT_PREFETCH_GROUPS)
+            .flat_map(|group| stream::iter(group.unwrap_or_else(|error| vec![Err(error)])))
+            .err_into()
+            .boxed()
+    }
+}

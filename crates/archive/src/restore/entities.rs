@@ -1,0 +1,113 @@
+//! Restores entities at their latest archived sequence.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
+
+use super::page_source::ArchivedPages;
+use super::pieces::{BlockSet, PieceQuery, collect_addresses};
+use super::reader::PartitionReader;
+use super::replay::Replay;
+use crate::error::Result;
+use crate::format::block::CHUNK_PAGES;
+use crate::format::run::get_sort_key;
+use crate::store::read_cache::ReadMode;
+
+/// A larger database is paged in on demand.
+const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
+const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
+
+pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
+    metadata.page_count <= MAX_COMPLETE_PAGES
+}
+
+/// The chunks that a restore reads at once.
+pub(crate) fn select_chunks(metadata: &EntityMetadata) -> RangeInclusive<u32> {
+    0..=if is_restored_completely(metadata) { metadata.page_count.saturating_sub(1) / CHUNK_PAGES } else { 0 }
+}
+
+impl PartitionReader {
+    /// Restores `keys`, which must be distinct. Damaged data fails only the entities that it belongs to.
+    pub async fn restore_entities(
+        self: &Arc<Self>,
+        keys: &[EntityKey],
+        mode: ReadMode,
+    ) -> Result<Vec<Result<RestoredEntity>>> {
+        self.read_with_reload(|| async {
+            let (queries, expected) = self.plan_restores(keys);
+            let mut blocks = self.archive.fetch_blocks(collect_addresses(&queries), mode).await?;
+            let reader = self.clone();
+            let build_entities = move || {
+                std::iter::zip(queries, expected)
+                    .map(|(query, metadata)| reader.build_entity(&mut blocks, query, metadata))
+                    .collect()
+            };
+            Ok(self.archive.run_decoder(build_entities).await)
+        })
+        .await
+    }
+
+    pub fn plan_restores(&self, keys: &[EntityKey]) -> (Vec<PieceQuery>, Vec<EntityMetadata>) {
+        let state = self.state.read();
+        let plan_restore = |key| {
+            let metadata = state.get_entity(key).metadata;
+            (PieceQuery::new(key, select_chunks(&metadata), state.view.iterate_runs()), metadata)
+        };
+        keys.iter().map(plan_restore).unzip()
+    }
+
+    /// All keys in stored order, in groups that are restored together.
+    pub fn group_keys(&self) -> Vec<Vec<EntityKey>> {
+        let mut entities: Vec<_> = self
+            .state
+            .read()
+            .entities
+            .iter()
+            .map(|(key, entity)| (key.clone(), entity.metadata.page_count))
+            .collect();
+        entities.sort_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
+        let mut groups: Vec<Vec<EntityKey>> = Vec::new();
+        let mut group_pages = 0;
+        for (key, page_count) in entities {
+            match groups.last_mut() {
+                Some(group) if group_pages < GROUP_PAGES => group.push(key),
+                _ => {
+                    groups.push(vec![key]);
+                    group_pages = 0;
+                }
+            }
+            group_pages += page_count.clamp(1, GROUP_PAGES);
+        }
+        groups
+    }
+
+    fn build_entity(
+        self: &Arc<Self>,
+        blocks: &mut BlockSet,
+        query: PieceQuery,
+        metadata: EntityMetadata,
+    ) -> Result<RestoredEntity> {
+        let mut replay = Replay::new(&query.key, Sequence(0));
+        replay.add_pieces(blocks.take_pieces(&query)?)?;
+        replay.check_metadata(&metadata)?;
+        let key = query.key;
+        metrics::counter!("pindb_archive_restored_entities_total").increment(1);
+        if is_restored_completely(&metadata) {
+            return Ok(RestoredEntity {
+                key,
+                metadata,
+                pages: RestoredPages::Complete(replay.build_image()?),
+            });
+        }
+        let overlay = replay.into_chunk_deltas()?;
+        let mut state = self.state.write();
+        let readable_sequence =
+            state.overlays.get(&key).map_or(state.get_entity(&key).layer_sequence, |overlay| overlay.0);
+        if readable_sequence < metadata.sequence {
+            state.overlays.insert(key.clone(), (metadata.sequence, overlay));
+        }
+        let source = ArchivedPages::follow_partition(self.clone(), key.clone(), metadata.page_count);
+        Ok(RestoredEntity { key, metadata, pages: RestoredPages::OnDemand(Arc::new(source)) })
+    }
+}

@@ -1,0 +1,9 @@
+//! Reading entities back: from manifests to runs, from runs to pieces, and from pieces to pages.
+
+pub mod entities;
+pub mod page_source;
+pub mod pieces;
+pub mod reader;
+pub mod replay;
+pub mod run;
+pub mod view;

@@ -1,0 +1,115 @@
+//! Reads the pieces of many entities with few requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::EntityKey;
+
+use super::run::{BlockAddress, Run};
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::{Piece, decode_block};
+use crate::store::read_cache::ReadMode;
+
+/// Transferring a gap of this size takes less time than another request.
+const MAX_GAP_BYTES: u64 = 256 << 10;
+const CONCURRENT_READS: usize = 64;
+
+/// Selects one entity's fragments, and its chunks within `chunks`, from some runs.
+pub(crate) struct PieceQuery {
+    pub key: EntityKey,
+    pub chunks: RangeInclusive<u32>,
+    pub blocks: Vec<BlockAddress>,
+}
+
+impl PieceQuery {
+    /// `runs` must be in the order in which they were written.
+    pub fn new<'a>(
+        key: &EntityKey,
+        chunks: RangeInclusive<u32>,
+        runs: impl IntoIterator<Item = &'a Run>,
+    ) -> Self {
+        let mut blocks: Vec<_> =
+            runs.into_iter().flat_map(|run| run.find_blocks(key, chunks.clone())).collect();
+        // Two keys with the same fingerprint can share a block.
+        blocks.dedup();
+        Self { key: key.clone(), chunks, blocks }
+    }
+}
+
+/// Fetched blocks. Each is decoded at its first use.
+pub(crate) struct BlockSet {
+    frames: BTreeMap<BlockAddress, Bytes>,
+    pieces: BTreeMap<BlockAddress, Result<Vec<Piece>>>,
+}
+
+impl BlockSet {
+    /// Removes and returns the query's pieces, oldest first. This is CPU-bound.
+    pub fn take_pieces(&mut self, query: &PieceQuery) -> Result<Vec<Piece>> {
+        let is_selected = |piece: &mut Piece| {
+            piece.key == query.key
+                && piece.get_chunk_index().is_none_or(|index| query.chunks.contains(&index))
+        };
+        let mut selected = Vec::new();
+        for address in &query.blocks {
+            selected.extend(self.decode_block(address)?.extract_if(.., is_selected));
+        }
+        Ok(selected)
+    }
+
+    /// # Panics
+    /// If the block was not fetched.
+    pub fn decode_block(&mut self, address: &BlockAddress) -> Result<&mut Vec<Piece>> {
+        if let Some((address, frame)) = self.frames.remove_entry(address) {
+            let pieces = decode_block(&frame).map_err(|error| {
+                ArchiveError::from_damage(
+                    format_args!("{} at offset {}", address.region.path, address.start),
+                    error,
+                )
+            });
+            self.pieces.insert(address, pieces);
+        }
+        self.pieces.get_mut(address).expect("the block was fetched").as_mut().map_err(|error| error.clone())
+    }
+}
+
+pub(crate) fn collect_addresses<'a>(
+    queries: impl IntoIterator<Item = &'a PieceQuery>,
+) -> BTreeSet<BlockAddress> {
+    queries.into_iter().flat_map(|query| &query.blocks).cloned().collect()
+}
+
+impl Archive {
+    /// Fetches blocks, with one read for those that are close together.
+    pub(crate) async fn fetch_blocks(
+        &self,
+        addresses: BTreeSet<BlockAddress>,
+        mode: ReadMode,
+    ) -> Result<BlockSet> {
+        let groups: Vec<Vec<BlockAddress>> = Vec::from_iter(addresses)
+            .chunk_by(|left, right| {
+                left.region == right.region
+                    && right.start.checked_sub(left.end).is_some_and(|gap| gap <= MAX_GAP_BYTES)
+            })
+            .map(<[_]>::to_vec)
+            .collect();
+        let mut reads = stream::iter(groups)
+            .map(|group| async move {
+                let range = group[0].start..group[group.len() - 1].end;
+                let content = self.read_data_range(&group[0].region, range, mode).await?;
+                Ok::<_, ArchiveError>((group, content))
+            })
+            .buffer_unordered(CONCURRENT_READS);
+        let mut frames = BTreeMap::new();
+        while let Some((group, content)) = reads.try_next().await? {
+            let offset = group[0].start;
+            for address in group {
+                let frame = content.slice((address.start - offset) as usize..(address.end - offset) as usize);
+                frames.insert(address, frame);
+            }
+        }
+        Ok(BlockSet { frames, pieces: BTreeMap::new() })
+    }
+}

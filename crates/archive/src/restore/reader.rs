@@ -1,0 +1,148 @@
+//! The current view of one partition, with the metadata of its entities.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use pindb_protocol::{EntityKey, EntityMetadata, Epoch, PartitionId, Sequence};
+
+use super::replay::ChunkDeltas;
+use super::view::{LogSource, View};
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::store::manifests::Versioned;
+
+pub(crate) struct PartitionReader {
+    pub archive: Archive,
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub state: RwLock<ReaderState>,
+    /// Notified after each change of `state.view`.
+    pub changed: tokio::sync::Notify,
+    update_lock: tokio::sync::Mutex<()>,
+}
+
+pub(crate) struct ReaderState {
+    pub view: Arc<View>,
+    pub entities: BTreeMap<EntityKey, ArchivedEntity>,
+    /// For each database that is paged in on demand, the deltas from its layers up to its restored sequence.
+    /// An entry is removed once the layers reach that sequence.
+    pub overlays: BTreeMap<EntityKey, (Sequence, ChunkDeltas)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArchivedEntity {
+    pub metadata: EntityMetadata,
+    /// The last sequence that the layers hold.
+    pub layer_sequence: Sequence,
+    /// The database size at `layer_sequence`.
+    pub layer_page_count: u32,
+}
+
+impl ReaderState {
+    pub fn get_entity(&self, key: &EntityKey) -> ArchivedEntity {
+        self.entities.get(key).copied().unwrap_or_default()
+    }
+}
+
+impl PartitionReader {
+    /// Loads the indexes of `manifest`. No checkpoint may be recorded after `manifest` was read and before this
+    /// returns, since pruning could then hide records. A claim guarantees that; other callers check it.
+    pub async fn open(
+        archive: &Archive,
+        manifest: &PartitionManifest,
+        source: LogSource<'_>,
+    ) -> Result<Arc<Self>> {
+        let PartitionManifest { partition, epoch, .. } = *manifest;
+        if matches!(manifest.ownership, Ownership::Split { .. }) {
+            return Err(ArchiveError::Invalid(format!("partition {partition} was split")));
+        }
+        let view = Arc::new(View::new(partition));
+        let reader = Self {
+            archive: archive.clone(),
+            partition,
+            epoch,
+            state: RwLock::new(ReaderState { view, entities: BTreeMap::new(), overlays: BTreeMap::new() }),
+            changed: tokio::sync::Notify::new(),
+            update_lock: tokio::sync::Mutex::new(()),
+        };
+        let manifest = Versioned { version: 0, body: manifest.clone() };
+        match reader.update_view(Some(manifest.clone()), source).await {
+            // A merge has replaced a segment.
+            Err(ArchiveError::NotFound(_)) => {
+                reader.update_view(Some(manifest), LogSource::ObjectStore).await?
+            }
+            result => result?,
+        }
+        Ok(Arc::new(reader))
+    }
+
+    pub fn get_view(&self) -> Arc<View> {
+        self.state.read().view.clone()
+    }
+
+    /// Advances the view to the log manifests from `source`, and to `manifest` unless that is older.
+    pub async fn update_view(
+        &self,
+        manifest: Option<Versioned<PartitionManifest>>,
+        source: LogSource<'_>,
+    ) -> Result<()> {
+        let _guard = self.update_lock.lock().await;
+        let previous = self.get_view();
+        let manifest = manifest.filter(|manifest| manifest.version >= previous.manifest.version);
+        let manifest = manifest.unwrap_or_else(|| previous.manifest.clone());
+        let (view, updates) = Box::pin(previous.load_successor(&self.archive, manifest, source)).await?;
+
+        let state = &mut *self.state.write();
+        for (entities, is_layer) in [(updates.from_layers, true), (updates.from_segments, false)] {
+            for (key, metadata) in entities.into_iter().filter(|(key, _)| self.partition.contains(key)) {
+                let entity = state.entities.entry(key).or_default();
+                if metadata.sequence > entity.metadata.sequence {
+                    entity.metadata = metadata;
+                }
+                if is_layer && metadata.sequence > entity.layer_sequence {
+                    (entity.layer_sequence, entity.layer_page_count) =
+                        (metadata.sequence, metadata.page_count);
+                }
+            }
+        }
+        state.overlays.retain(|key, (sequence, _)| state.entities[key].layer_sequence < *sequence);
+        state.view = Arc::new(view);
+        self.changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Advances the view to the manifests in the object store.
+    pub async fn reload_view(&self) -> Result<()> {
+        let manifest = self.archive.require_partition_manifest(self.partition).await?;
+        if manifest.body.epoch != self.epoch || matches!(manifest.body.ownership, Ownership::Split { .. }) {
+            return Err(ArchiveError::Unavailable(format!(
+                "epoch {} of partition {} has ended",
+                self.epoch, self.partition
+            )));
+        }
+        self.update_view(Some(manifest), LogSource::ObjectStore).await
+    }
+
+    /// Runs `read` again on a new view if an object is missing, as it is after a merge or a compaction and a
+    /// garbage collection. An object that the new view still names is lost.
+    pub async fn read_with_reload<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut missing_paths = Vec::new();
+        loop {
+            match read().await {
+                Err(ArchiveError::NotFound(path)) if !missing_paths.contains(&path) => {
+                    missing_paths.push(path)
+                }
+                result => return result,
+            }
+            match Box::pin(self.reload_view()).await {
+                Err(ArchiveError::NotFound(_)) => Box::pin(self.reload_view()).await?,
+                result => result?,
+            }
+        }
+    }
+}

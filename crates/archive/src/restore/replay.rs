@@ -1,0 +1,165 @@
+//! Turns one entity's pieces into deltas and pages, and checks sequences and checksums. No I/O.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use pindb_protocol::page_delta::{
+    DeltaBuilder, DeltaError, compute_page_checksum, iterate_deltas, merge_deltas,
+};
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
+
+use crate::error::{ArchiveError, Result};
+use crate::format::block::{CHUNK_PAGES, Piece, PieceKind};
+
+/// Merged deltas by chunk index.
+pub(crate) type ChunkDeltas = BTreeMap<u32, Bytes>;
+
+/// The complete commits of one entity, without gaps.
+pub(crate) struct Replay {
+    key: EntityKey,
+    /// The metadata after the last complete commit.
+    pub metadata: EntityMetadata,
+    layer_deltas: Vec<Bytes>,
+    log_deltas: Vec<Bytes>,
+    /// The fragments so far of the commit after `metadata`.
+    incomplete_commit: Vec<u8>,
+}
+
+impl Replay {
+    /// Starts after the commit `sequence`.
+    pub fn new(key: &EntityKey, sequence: Sequence) -> Self {
+        Self {
+            key: key.clone(),
+            metadata: EntityMetadata { sequence, ..EntityMetadata::default() },
+            layer_deltas: Vec::new(),
+            log_deltas: Vec::new(),
+            incomplete_commit: Vec::new(),
+        }
+    }
+
+    /// Adds pieces in the order in which they were written.
+    pub fn add_pieces(&mut self, pieces: impl IntoIterator<Item = Piece>) -> Result<()> {
+        pieces.into_iter().try_for_each(|piece| self.add_piece(piece))
+    }
+
+    fn add_piece(&mut self, Piece { metadata, kind, data, .. }: Piece) -> Result<()> {
+        let current = self.metadata.sequence;
+        match kind {
+            PieceKind::Chunk { chunk_index, base_sequence } => {
+                if current != if chunk_index == 0 { base_sequence } else { metadata.sequence } {
+                    return Err(self.report_damage(format!(
+                        "a layer from sequence {base_sequence} follows sequence {current}"
+                    )));
+                }
+                self.layer_deltas.push(data);
+            }
+            // Replay starts at the first fragment of any incomplete commit, so it can repeat what a layer holds.
+            PieceKind::Fragment { .. } if metadata.sequence <= current => return Ok(()),
+            PieceKind::Fragment { offset, is_last } => {
+                // The next epoch reuses the sequence of a commit that the end of a log cut short (R8).
+                if offset == 0 {
+                    self.incomplete_commit.clear();
+                }
+                if metadata.sequence != current.next() || offset != self.incomplete_commit.len() as u64 {
+                    let sequence = metadata.sequence;
+                    return Err(self.report_damage(format!(
+                        "offset {offset} of sequence {sequence} follows sequence {current}"
+                    )));
+                }
+                if offset == 0 && is_last {
+                    self.log_deltas.push(data);
+                } else {
+                    self.incomplete_commit.extend_from_slice(&data);
+                    if !is_last {
+                        return Ok(());
+                    }
+                    self.log_deltas.push(std::mem::take(&mut self.incomplete_commit).into());
+                }
+            }
+        }
+        self.metadata = metadata;
+        Ok(())
+    }
+
+    /// Checks that the replay has reached the commit that an index names.
+    pub fn check_metadata(&self, expected: &EntityMetadata) -> Result<()> {
+        if self.metadata != *expected {
+            return Err(
+                self.report_damage(format!("the replay ends at {:?}, expected {expected:?}", self.metadata))
+            );
+        }
+        Ok(())
+    }
+
+    /// The whole database. The replay must have started at sequence 0 and been given every chunk.
+    pub fn build_image(&self) -> Result<Bytes> {
+        let deltas = self.layer_deltas.iter().chain(&self.log_deltas);
+        let pages = build_pages(&self.key, deltas, 0..self.metadata.page_count)?;
+        let checksum = pages.checksums.iter().try_fold(0, |sum, checksum| Some(sum ^ (*checksum)?));
+        let (expected, actual) =
+            (self.metadata.checksum, checksum.ok_or_else(|| self.report_damage("a page is missing"))?);
+        if actual != expected {
+            return Err(self.report_damage(DeltaError::DatabaseChecksum { expected, actual }));
+        }
+        Ok(pages.content)
+    }
+
+    /// Replaces the deltas of the commits from segments with their merged form, and returns it.
+    pub fn merge_log_deltas(&mut self) -> Result<Bytes> {
+        if self.log_deltas.len() != 1 {
+            let merged =
+                merge_deltas(self.log_deltas.iter().map(|deltas| &deltas[..]), self.metadata.page_count);
+            self.log_deltas = vec![merged.map_err(|error| self.report_damage(error))?];
+        }
+        Ok(self.log_deltas[0].clone())
+    }
+
+    /// The merged deltas of the commits from segments.
+    pub fn into_chunk_deltas(mut self) -> Result<ChunkDeltas> {
+        let mut builders: BTreeMap<u32, DeltaBuilder> = BTreeMap::new();
+        for delta in iterate_deltas(&self.merge_log_deltas()?) {
+            let delta = delta.map_err(|error| self.report_damage(error))?;
+            builders.entry(delta.page_index / CHUNK_PAGES).or_default().add_delta(&delta);
+        }
+        Ok(builders.into_iter().map(|(chunk_index, builder)| (chunk_index, builder.finish())).collect())
+    }
+
+    fn report_damage(&self, problem: impl std::fmt::Display) -> ArchiveError {
+        ArchiveError::from_damage(&self.key, problem)
+    }
+}
+
+/// Consecutive pages of a database.
+pub(crate) struct Pages {
+    pub content: Bytes,
+    /// The verified checksum of each page, or `None` if no delta names the page.
+    pub checksums: Vec<Option<u64>>,
+}
+
+/// Applies `deltas`, oldest first, to the pages in `range`, and verifies each page against its last delta.
+pub(crate) fn build_pages<'a>(
+    key: &EntityKey,
+    deltas: impl IntoIterator<Item = &'a Bytes>,
+    range: Range<u32>,
+) -> Result<Pages> {
+    let report_damage = |error| ArchiveError::from_damage(key, error);
+    let mut content = vec![0; range.len() * PAGE_BYTES];
+    let mut checksums = vec![None; range.len()];
+    let pages = content.as_chunks_mut::<PAGE_BYTES>().0;
+    for delta in deltas.into_iter().flat_map(|encoded| iterate_deltas(encoded)) {
+        let delta = delta.map_err(report_damage)?;
+        if range.contains(&delta.page_index) {
+            let index = (delta.page_index - range.start) as usize;
+            delta.apply_unverified(&mut pages[index]).map_err(report_damage)?;
+            checksums[index] = Some(delta.checksum);
+        }
+    }
+    for ((page_index, page), checksum) in range.zip(pages).zip(&checksums) {
+        let actual = compute_page_checksum(page_index, page);
+        if let Some(expected) = checksum.filter(|&expected| expected != actual) {
+            return Err(report_damage(DeltaError::PageChecksum { page_index, expected, actual }));
+        }
+    }
+    Ok(Pages { content: content.into(), checksums })
+}

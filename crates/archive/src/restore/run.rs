@@ -1,0 +1,224 @@
+//! A run's index in the compact form that stays in memory, and the reads that load it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pindb_protocol::partition_manifest::{LayerReference, LogRange};
+use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::frame::report_malformed;
+use crate::format::paths::{format_layer_path, format_segment_path};
+use crate::format::run::{BlockSpan, BlockSummary, RunIndex};
+use crate::format::segment::{Section, SectionHeader, decode_directory, slice_range};
+use crate::store::read_cache::Region;
+
+/// The metadata of each entity that has a commit in a run.
+pub(crate) type EntityUpdates = Vec<(EntityKey, EntityMetadata)>;
+
+/// Stands for a key in memory. Pieces carry their keys, so a collision only costs reading another block.
+pub(crate) fn compute_fingerprint(key: &EntityKey) -> u32 {
+    key.partition_hash() as u32
+}
+
+pub(crate) struct RunSummary {
+    pub time_ms: u64,
+    /// The uncompressed size of all blocks.
+    pub content_bytes: u64,
+    pub has_deletions: bool,
+    pub started_commits: Vec<(EntityKey, Sequence)>,
+    pub finished_commits: Vec<(EntityKey, Sequence)>,
+    /// Ordered by fingerprint, then by block.
+    pub spans: Box<[(u32, BlockSpan)]>,
+    /// Each block with its offset from the run's first block in the same part.
+    blocks: Box<[(u64, BlockSummary)]>,
+    part_bytes: Box<[u64]>,
+}
+
+impl RunSummary {
+    pub fn decode(frame: &[u8]) -> Result<(Self, EntityUpdates), DecodeError> {
+        let RunIndex { time_ms, blocks, entities, started_commits, finished_commits } =
+            RunIndex::decode(frame)?;
+        let mut part_bytes: Vec<u64> = Vec::new();
+        let mut located_blocks = Vec::with_capacity(blocks.len());
+        for &block in &blocks {
+            if block.part_index as usize == part_bytes.len() {
+                part_bytes.push(0);
+            }
+            let offset = part_bytes
+                .get_mut(block.part_index as usize)
+                .ok_or_else(|| report_malformed("a part has no block"))?;
+            located_blocks.push((*offset, block));
+            *offset += u64::from(block.stored_bytes);
+        }
+        let mut spans: Box<[_]> = entities
+            .iter()
+            .flat_map(|entity| entity.spans.iter().map(|&span| (compute_fingerprint(&entity.key), span)))
+            .collect();
+        if spans.iter().any(|(_, span)| span.block_index as usize >= blocks.len()) {
+            return Err(report_malformed("an index names a block that does not exist"));
+        }
+        spans.sort_unstable_by_key(|&(fingerprint, span)| (fingerprint, span.block_index));
+        let updates: EntityUpdates =
+            entities.into_iter().filter_map(|entity| Some((entity.key, entity.metadata?))).collect();
+        let summary = Self {
+            time_ms,
+            content_bytes: blocks.iter().map(|block| u64::from(block.content_bytes)).sum(),
+            has_deletions: updates.iter().any(|(_, metadata)| metadata.page_count == 0),
+            started_commits,
+            finished_commits,
+            spans,
+            blocks: located_blocks.into(),
+            part_bytes: part_bytes.into(),
+        };
+        Ok((summary, updates))
+    }
+
+    pub fn find_spans(&self, key: &EntityKey) -> impl Iterator<Item = BlockSpan> + use<'_> {
+        let fingerprint = compute_fingerprint(key);
+        let start = self.spans.partition_point(|entry| entry.0 < fingerprint);
+        self.spans[start..].iter().take_while(move |entry| entry.0 == fingerprint).map(|entry| entry.1)
+    }
+}
+
+/// A layer, or a section of a segment, with its location.
+#[derive(Clone)]
+pub(crate) struct Run {
+    pub summary: Arc<RunSummary>,
+    /// The region of each part.
+    regions: Arc<[Region]>,
+    first_block_offset: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct LogRun {
+    pub header: SectionHeader,
+    pub run: Run,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BlockAddress {
+    pub region: Region,
+    pub start: u64,
+    pub end: u64,
+    pub content_bytes: u32,
+}
+
+impl Run {
+    /// The blocks that can hold `key`'s pieces for `chunks`.
+    pub fn find_blocks(
+        &self,
+        key: &EntityKey,
+        chunks: RangeInclusive<u32>,
+    ) -> impl Iterator<Item = BlockAddress> + use<'_> {
+        let is_requested =
+            move |span: &BlockSpan| span.first_chunk <= *chunks.end() && *chunks.start() <= span.last_chunk;
+        self.summary
+            .find_spans(key)
+            .filter(is_requested)
+            .map(|span| self.locate_block(span.block_index as usize))
+    }
+
+    fn locate_block(&self, block_index: usize) -> BlockAddress {
+        let (offset, block) = self.summary.blocks[block_index];
+        let start = self.first_block_offset + offset;
+        let region = self.regions[block.part_index as usize].clone();
+        BlockAddress {
+            region,
+            start,
+            end: start + u64::from(block.stored_bytes),
+            content_bytes: block.content_bytes,
+        }
+    }
+}
+
+impl Archive {
+    pub(crate) async fn load_layer(&self, layer: &LayerReference) -> Result<(Run, EntityUpdates)> {
+        let path: Arc<str> = format_layer_path(&layer.id, layer.part_count.saturating_sub(1)).into();
+        let index_range = layer.index_offset..layer.index_offset.saturating_add(layer.index_bytes);
+        let frame = self.read_index_range(&path, index_range).await?;
+        let decoded = self.run_decoder(move || RunSummary::decode(&frame)).await;
+        let (summary, updates) = decoded.map_err(|error| ArchiveError::from_damage(&path, error))?;
+        let regions = (0..)
+            .zip(&summary.part_bytes)
+            .map(|(part_index, &end)| Region {
+                path: format_layer_path(&layer.id, part_index).into(),
+                start: 0,
+                end,
+            })
+            .collect();
+        Ok((Run { summary: Arc::new(summary), regions, first_block_offset: 0 }, updates))
+    }
+
+    /// Returns the segment's directory, and its bytes from `index_offset` on.
+    pub(crate) async fn read_directory(
+        &self,
+        log_id: LogId,
+        segment: &SegmentReference,
+    ) -> Result<(Vec<Section>, Bytes)> {
+        let path = format_segment_path(log_id, segment).into();
+        let suffix = self.read_index_range(&path, segment.index_offset..segment.object_bytes).await?;
+        Ok((decode_directory(&suffix).map_err(|error| ArchiveError::from_damage(&path, error))?, suffix))
+    }
+
+    /// Loads the segment's runs within `range`. A merge copies runs unchanged, so the indexes of those in
+    /// `known_runs` are not read again and yield no updates.
+    pub(crate) async fn load_log_runs(
+        &self,
+        range: &LogRange,
+        segment: &SegmentReference,
+        known_runs: &[LogRun],
+    ) -> Result<(Vec<LogRun>, EntityUpdates)> {
+        let (mut sections, suffix) = self.read_directory(range.log_id, segment).await?;
+        sections.retain(|Section { header, .. }| {
+            (header.partition, header.epoch) == (range.partition, range.epoch)
+                && header.last_batch >= range.first_batch
+        });
+        let (Some(first), Some(last)) = (sections.first(), sections.last()) else {
+            return Ok(Default::default());
+        };
+        let path: Arc<str> = format_segment_path(range.log_id, segment).into();
+        let region = Region { path: path.clone(), start: first.blocks.start, end: last.blocks.end };
+        let find_summary = |section: &Section| {
+            known_runs
+                .iter()
+                .find(|known| known.header == section.header)
+                .map(|known| known.run.summary.clone())
+        };
+        let summaries: Vec<_> = sections.iter().map(find_summary).collect();
+        let (indexes, indexes_offset) =
+            if segment.index_offset <= first.index.start || summaries.iter().all(Option::is_some) {
+                (suffix, segment.index_offset)
+            } else {
+                (self.read_index_range(&path, first.index.start..last.index.end).await?, first.index.start)
+            };
+        let decode_runs = move || {
+            let regions: Arc<[Region]> = Arc::new([region]);
+            let (mut runs, mut all_updates) = (Vec::new(), Vec::new());
+            for (Section { header, blocks, index }, summary) in std::iter::zip(sections, summaries) {
+                let summary = match summary {
+                    Some(summary) => summary,
+                    None => {
+                        let (summary, updates) =
+                            RunSummary::decode(&slice_range(&indexes, indexes_offset, &index)?)?;
+                        all_updates.extend(updates);
+                        Arc::new(summary)
+                    }
+                };
+                let has_expected_size =
+                    blocks.end.checked_sub(blocks.start).is_some_and(|bytes| *summary.part_bytes == [bytes]);
+                if !has_expected_size || blocks.start < regions[0].start || blocks.end > regions[0].end {
+                    return Err(report_malformed("a section's blocks do not match the directory"));
+                }
+                runs.push(LogRun {
+                    header,
+                    run: Run { summary, regions: regions.clone(), first_block_offset: blocks.start },
+                });
+            }
+            Ok((runs, all_updates))
+        };
+        self.run_decoder(decode_runs).await.map_err(|error| ArchiveError::from_damage(&path, error))
+    }
+}

@@ -1,0 +1,103 @@
+//! Reads and changes of log manifests, and the latest version of each that this process has seen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_protocol::{BatchIndex, LogChange, LogId, LogManifest, LogRejection};
+use tokio::sync::Notify;
+
+use super::manifests::Versioned;
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+
+const UNUSED_ENTRY_LIFETIME: Duration = Duration::from_secs(30);
+
+/// Each entry has the time of its last update.
+#[derive(Default)]
+pub(crate) struct LogRegistry(Mutex<BTreeMap<LogId, (Duration, Arc<KnownLog>)>>);
+
+pub(crate) struct KnownLog {
+    latest: Mutex<Versioned<Arc<LogManifest>>>,
+    /// Whether this process writes the log, and so sees every segment that is added while the log is open.
+    is_local: AtomicBool,
+    pub changed: Notify,
+}
+
+impl KnownLog {
+    pub fn get_manifest(&self) -> Arc<LogManifest> {
+        self.latest.lock().body.clone()
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.is_local.load(Ordering::Relaxed)
+    }
+}
+
+fn format_path(log_id: LogId) -> String {
+    format!("logs/{log_id}")
+}
+
+impl Archive {
+    /// Creates the manifest of a log that this process writes, and merges and prunes the log's segments until
+    /// it is closed.
+    pub async fn create_log_manifest(&self, manifest: LogManifest) -> Result<LogManifest> {
+        let created = self.create_versioned(&format_path(manifest.log_id), manifest).await?;
+        let log = self.register_log_manifest(&created);
+        if !log.is_local.swap(true, Ordering::Relaxed) {
+            self.shared.tasks.spawn(self.clone().maintain_log(log));
+        }
+        Ok(created.body)
+    }
+
+    pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
+        let Some(manifest) = self.read_versioned(&format_path(log_id)).await? else { return Ok(None) };
+        self.register_log_manifest(&manifest);
+        Ok(Some(manifest.body))
+    }
+
+    /// Applies `change` as `update_manifest` does. Open partitions then read the new segments.
+    pub async fn change_log_manifest(
+        &self,
+        log_id: LogId,
+        change: LogChange,
+    ) -> Result<LogManifest, UpdateError<LogRejection>> {
+        let manifest = self.update_versioned(&format_path(log_id), |manifest| change.apply(manifest)).await?;
+        self.register_log_manifest(&manifest);
+        Ok(manifest.body)
+    }
+
+    /// A lower bound on the log's archived index, from memory.
+    pub fn get_archived_index(&self, log_id: LogId) -> BatchIndex {
+        self.get_known_log(log_id).map_or(BatchIndex(0), |log| log.get_manifest().archived_index)
+    }
+
+    /// Reads the manifest of a log that must exist.
+    pub(crate) async fn require_log_manifest(&self, log_id: LogId) -> Result<LogManifest> {
+        self.read_log_manifest(log_id).await?.ok_or_else(|| ArchiveError::NotFound(format_path(log_id)))
+    }
+
+    pub(crate) fn get_known_log(&self, log_id: LogId) -> Option<Arc<KnownLog>> {
+        self.shared.logs.0.lock().get(&log_id).map(|(_, log)| log.clone())
+    }
+
+    fn register_log_manifest(&self, manifest: &Versioned<LogManifest>) -> Arc<KnownLog> {
+        let now = self.get_monotonic_time();
+        let manifest = Versioned { version: manifest.version, body: Arc::new(manifest.body.clone()) };
+        let mut logs = self.shared.logs.0.lock();
+        logs.retain(|_, (time, log)| Arc::strong_count(log) > 1 || now < *time + UNUSED_ENTRY_LIFETIME);
+        let (update_time, log) = logs.entry(manifest.body.log_id).or_insert_with(|| {
+            let latest = Mutex::new(manifest.clone());
+            (now, Arc::new(KnownLog { latest, is_local: AtomicBool::new(false), changed: Notify::new() }))
+        });
+        *update_time = now;
+        let mut latest = log.latest.lock();
+        if manifest.version > latest.version {
+            *latest = manifest;
+            log.changed.notify_waiters();
+        }
+        log.clone()
+    }
+}

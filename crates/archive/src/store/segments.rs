@@ -1,0 +1,51 @@
+//! Uploads and reads of whole segments (R10).
+
+use object_store::PutPayload;
+use pindb_protocol::{Batch, Entry, LogId, SegmentReference};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::paths::format_segment_path;
+use crate::format::segment::{EncodedSegment, decode_entries};
+
+impl Archive {
+    /// Stores `batches` as one segment. The segment counts only once the log manifest records it.
+    ///
+    /// # Panics
+    /// If `batches` is empty or its indexes are not consecutive.
+    pub async fn upload_segment(&self, log_id: LogId, batches: &[Batch]) -> Result<SegmentReference> {
+        assert!(batches.is_sorted_by(|left, right| left.index.next() == right.index), "batches have a gap");
+        let (first_batch, last_batch) = (batches[0].index, batches[batches.len() - 1].index);
+        let (batches, time_ms) = (batches.to_vec(), self.get_wall_time_ms());
+        let encoded =
+            self.shared.tasks.run_blocking(move || EncodedSegment::from_batches(&batches, time_ms)).await?;
+        self.put_segment(log_id, encoded, SegmentReference { first_batch, last_batch, ..Default::default() })
+            .await
+    }
+
+    /// Reads a whole segment. The entries are grouped by partition, and each entity's are in log order.
+    pub async fn read_segment_entries(
+        &self,
+        log_id: LogId,
+        segment: &SegmentReference,
+    ) -> Result<Vec<Entry>> {
+        let path = format_segment_path(log_id, segment);
+        let content = self.get_object(&path).await?;
+        self.run_decoder(move || decode_entries(&content))
+            .await
+            .map_err(|error| ArchiveError::from_damage(path, error))
+    }
+
+    /// Stores `encoded` under a new name. `template` gives the batch range and the merge level.
+    pub(crate) async fn put_segment(
+        &self,
+        log_id: LogId,
+        encoded: EncodedSegment,
+        template: SegmentReference,
+    ) -> Result<SegmentReference> {
+        let EncodedSegment { slices, object_bytes, index_offset } = encoded;
+        let segment = SegmentReference { id: self.generate_random(), object_bytes, index_offset, ..template };
+        self.put_object(&format_segment_path(log_id, &segment), PutPayload::from_iter(slices)).await?;
+        Ok(segment)
+    }
+}
