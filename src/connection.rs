@@ -1,1 +1,100 @@
-//! The options with which a subcommand finds a cluster.
+//! The options with which every subcommand finds its cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use pindb_client::{Client, ClientConfig, ClusterFile, Idempotency, RequestOptions};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionOptions {
+    /// The URL of a host; repeat it or separate with commas for several [default: the local cluster]
+    #[arg(long, global = true, env = "PINDB_URL", value_delimiter = ',')]
+    url: Vec<String>,
+    /// The bearer token. Prefer the variable or --token-file: other users can read process arguments
+    #[arg(long, global = true, env = "PINDB_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// A file that contains the bearer token
+    #[arg(long, global = true, env = "PINDB_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
+    token_file: Option<PathBuf>,
+    /// A PEM file with the certificate authority to trust instead of the system's
+    #[arg(long, global = true, env = "PINDB_CA_CERTIFICATE", value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+    /// A local cluster's cluster.json or data directory [default: the nearest .pindb directory]
+    #[arg(long, global = true, env = "PINDB_CLUSTER_FILE", value_name = "PATH", conflicts_with = "url")]
+    #[arg(alias = "data-directory")]
+    cluster_file: Option<PathBuf>,
+}
+
+impl ConnectionOptions {
+    pub fn connect(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.load_client_config()?)?)
+    }
+
+    pub fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
+        let token = match &self.token_file {
+            Some(path) => Some(read_text_file(path)?.trim().to_owned()),
+            None => self.token.clone(),
+        };
+        let mut config = match self.load_cluster_file()? {
+            Some(file) => ClientConfig::new(file.list_host_urls(), token.unwrap_or(file.token)),
+            None => ClientConfig::new(&self.url, token.context("--url needs PINDB_TOKEN or --token-file")?),
+        };
+        config.ca_certificate_pem =
+            self.ca_certificate.as_ref().map(read_text_file).transpose()?.map(Into::into);
+        Ok(config)
+    }
+
+    /// Returns the local cluster's description, or `None` if `--url` names the cluster.
+    pub fn load_cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
+        if !self.url.is_empty() {
+            return Ok(None);
+        }
+        let path = match &self.cluster_file {
+            Some(path) if path.is_dir() => path.join(ClusterFile::FILE_NAME),
+            Some(path) => path.clone(),
+            None => std::env::current_dir()?
+                .ancestors()
+                .map(|directory| directory.join(".pindb").join(ClusterFile::FILE_NAME))
+                .find(|path| path.exists())
+                .context(
+                    "found no .pindb/cluster.json: start `pindb dev`, or pass --cluster-file or --url",
+                )?,
+        };
+        Ok(Some(ClusterFile::load(&path)?))
+    }
+}
+
+fn read_text_file(path: &PathBuf) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The entity and request options that `pindb call` and `pindb sql` share.
+#[derive(clap::Args)]
+pub struct EntityOptions {
+    /// The entity's class
+    pub class: String,
+    /// The entity's name
+    pub name: String,
+    /// Applies the request at most once, however often it is sent with this key
+    #[arg(long, value_name = "KEY")]
+    pub idempotency_key: Option<String>,
+    /// The request's deadline
+    #[arg(long, value_name = "MS", default_value_t = 30_000)]
+    timeout_ms: u64,
+    /// Confirm a read with the relays instead of the owner's lease
+    #[arg(long)]
+    quorum_read: bool,
+}
+
+impl EntityOptions {
+    pub fn build_request_options(&self) -> RequestOptions {
+        RequestOptions {
+            idempotency: self.idempotency_key.clone().map_or(Idempotency::None, Idempotency::Key),
+            timeout: Some(Duration::from_millis(self.timeout_ms)),
+            is_quorum_read: self.quorum_read,
+        }
+    }
+}

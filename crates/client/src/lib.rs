@@ -1,5 +1,26 @@
 //! The Rust client for pindb.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), pindb_client::Error> {
+//! use pindb_client::{Client, ClientConfig};
+//!
+//! let client = Client::new(ClientConfig::new(["https://pindb.example.com"], "token"))?;
+//! let flight = client.get_entity("Flight", "MF100")?;
+//! let hold: serde_json::Value = flight.call("holdSeat", (12, "hold-1", "Ada")).await?;
+//! # Ok(())
+//! # }
+//! ```
 
+mod client;
 mod cluster_file;
+mod entity;
+mod error;
+mod routes;
+mod sql;
 
+pub use client::{Client, ClientConfig, Idempotency, OWNER_URL_HEADER, RequestOptions};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeProcess, ObjectStoreProcess};
+pub use entity::{CallResponse, Entity, Location, encode_path_segment, format_entity_path};
+pub use error::{Error, ErrorKind, Outcome};
+pub use reqwest::Method;
+pub use sql::{SqlResponse, SqlValue, Statement, StatementResult};

@@ -1,0 +1,121 @@
+//! Requests to one entity.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::client::Request;
+use crate::{Client, Error, Idempotency, RequestOptions, SqlResponse, Statement, StatementResult};
+
+const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':');
+
+/// Percent-encodes one segment of a URL path. URL parsers remove `.` and `..`, so those are refused.
+pub fn encode_path_segment(text: &str) -> Result<String, Error> {
+    if matches!(text, "" | "." | "..") {
+        return Err(Error::invalid_request(format!("{text:?} cannot be a class, entity or method name")));
+    }
+    Ok(utf8_percent_encode(text, ESCAPED_CHARACTERS).to_string())
+}
+
+/// Returns `/v1/entities/{class}/{name}`.
+pub fn format_entity_path(class: &str, name: &str) -> Result<String, Error> {
+    Ok(format!("/v1/entities/{}/{}", encode_path_segment(class)?, encode_path_segment(name)?))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallResponse<T> {
+    pub result: T,
+    /// The entity's commit count after the call.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The id of the host that owns the entity.
+    pub owner: String,
+    pub url: String,
+    pub epoch: u64,
+    /// The ids of the owner's relays.
+    pub relays: Vec<String>,
+    /// The placement group, first hash and last hash of the entity's partition, in hexadecimal.
+    pub partition: Option<String>,
+}
+
+/// A handle to one entity.
+#[derive(Clone)]
+pub struct Entity {
+    client: Client,
+    path: String,
+}
+
+impl Entity {
+    pub(crate) fn new(client: Client, class: &str, name: &str) -> Result<Self, Error> {
+        Ok(Self { client, path: format_entity_path(class, name)? })
+    }
+
+    /// Calls `method`, which is applied at most once however many attempts it takes.
+    /// `arguments` is a tuple, a sequence or `()`.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        Ok(self.call_with_options(method, arguments, &RequestOptions::default()).await?.result)
+    }
+
+    /// Calls a `method` that does not write. The owner answers without a commit, and a retry runs it again.
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        Ok(self.call_with_options(method, arguments, &Idempotency::ReadOnly.into()).await?.result)
+    }
+
+    pub async fn call_with_options<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        arguments: impl Serialize,
+        options: &RequestOptions,
+    ) -> Result<CallResponse<T>, Error> {
+        let body = serde_json::to_vec(&arguments).map_err(Error::invalid_request)?;
+        let body = if body == b"null" { b"[]".to_vec() } else { body };
+        self.send(Method::POST, &format!("call/{}", encode_path_segment(method)?), Some(body), options).await
+    }
+
+    /// Runs `statements` as one transaction, at most once.
+    pub async fn execute_sql(&self, statements: &[Statement]) -> Result<Vec<StatementResult>, Error> {
+        Ok(self.execute_sql_with_options(statements, &RequestOptions::default()).await?.results)
+    }
+
+    /// Runs `statements` that do not write, as [`Entity::read`] does for a method.
+    pub async fn query_sql(&self, statements: &[Statement]) -> Result<Vec<StatementResult>, Error> {
+        Ok(self.execute_sql_with_options(statements, &Idempotency::ReadOnly.into()).await?.results)
+    }
+
+    pub async fn execute_sql_with_options(
+        &self,
+        statements: &[Statement],
+        options: &RequestOptions,
+    ) -> Result<SqlResponse, Error> {
+        self.send(Method::POST, "sql", Some(Statement::encode_request(statements)?), options).await
+    }
+
+    pub async fn get_location(&self) -> Result<Location, Error> {
+        self.send(Method::GET, "location", None, &Idempotency::ReadOnly.into()).await
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        suffix: &str,
+        body: Option<Vec<u8>>,
+        options: &RequestOptions,
+    ) -> Result<T, Error> {
+        let path = format!("{}/{suffix}", self.path);
+        let request =
+            Request { method, path: &path, entity_path: Some(&self.path), body: body.map(Into::into) };
+        self.client.send_with_retries(request, options).await
+    }
+}

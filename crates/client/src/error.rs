@@ -1,0 +1,144 @@
+//! Errors, and what they say about a request's effect.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What is known about the effect of a failed request, over all of its attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// No attempt had or will have an effect.
+    NotApplied,
+    /// An attempt may have taken effect, or may still do so.
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ErrorKind {
+    /// The request or the client's configuration is malformed (status 400).
+    InvalidRequest,
+    /// The token is invalid or lacks the scope (401, 403).
+    Unauthorized,
+    /// The class, method or path does not exist (404).
+    NotFound,
+    /// The request is past a size limit (413).
+    TooLarge,
+    /// The application or the SQL failed (422).
+    Application,
+    /// The entity is overloaded, or the archive has a backlog (429).
+    Overloaded,
+    /// There is no owner or no quorum (421, 502, 503).
+    Unavailable,
+    /// The deadline passed, at the client or the server (504).
+    Timeout,
+    /// The connection could not be opened, or broke.
+    Connection,
+    /// Any other status, or a response that cannot be decoded.
+    Internal,
+}
+
+impl ErrorKind {
+    /// Whether the same request can succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Overloaded | Self::Unavailable | Self::Timeout | Self::Connection)
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message} (code: {code}, outcome: {})", if *outcome == Outcome::Unknown { "unknown" } else { "not_applied" })]
+#[non_exhaustive]
+pub struct Error {
+    pub kind: ErrorKind,
+    /// The server's error code, such as `sql_error`, or the client's own.
+    pub code: String,
+    pub message: String,
+    pub outcome: Outcome,
+    /// The delay that the server asked for.
+    pub retry_after: Option<Duration>,
+    /// The key that the request carried. Sending the request again with it resolves an unknown outcome.
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct ErrorResponse {
+    error: ErrorBody,
+}
+
+#[derive(Deserialize)]
+struct ErrorBody {
+    code: String,
+    message: String,
+    outcome: Outcome,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, code: &str, message: impl Into<String>, outcome: Outcome) -> Self {
+        Self {
+            kind,
+            code: code.to_owned(),
+            message: message.into(),
+            outcome,
+            retry_after: None,
+            idempotency_key: None,
+        }
+    }
+
+    /// Decodes an error response. A body that pindb did not write, such as a proxy's, has an unknown outcome.
+    pub fn from_response(status: u16, body: &[u8]) -> Self {
+        let kind = match status {
+            400 => ErrorKind::InvalidRequest,
+            401 | 403 => ErrorKind::Unauthorized,
+            404 => ErrorKind::NotFound,
+            413 => ErrorKind::TooLarge,
+            422 => ErrorKind::Application,
+            429 => ErrorKind::Overloaded,
+            421 | 502 | 503 => ErrorKind::Unavailable,
+            504 => ErrorKind::Timeout,
+            _ => ErrorKind::Internal,
+        };
+        match serde_json::from_slice(body) {
+            Ok(ErrorResponse { error }) => Self::new(kind, &error.code, error.message, error.outcome),
+            Err(_) => {
+                let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
+                Self::new(
+                    kind,
+                    "invalid_response",
+                    format!("status {status}: {}", text.trim()),
+                    Outcome::Unknown,
+                )
+            }
+        }
+    }
+
+    /// Describes a transport failure. Only a connection that never opened is known to have sent nothing.
+    pub fn from_transport(error: &dyn std::error::Error, is_connect_failure: bool) -> Self {
+        let causes: Vec<String> =
+            std::iter::successors(Some(error), |&error| error.source()).map(ToString::to_string).collect();
+        let outcome = if is_connect_failure { Outcome::NotApplied } else { Outcome::Unknown };
+        Self::new(ErrorKind::Connection, "connection_failed", causes.join(": "), outcome)
+    }
+
+    pub fn from_timeout(timeout: Duration) -> Self {
+        let message = format!("no response within {} ms", timeout.as_millis());
+        Self::new(ErrorKind::Timeout, "timeout", message, Outcome::Unknown)
+    }
+
+    pub(crate) fn invalid_request(message: impl ToString) -> Self {
+        Self::new(ErrorKind::InvalidRequest, "bad_request", message.to_string(), Outcome::NotApplied)
+    }
+
+    pub fn invalid_response(error: serde_json::Error) -> Self {
+        let message = format!("cannot decode the response: {error}");
+        Self::new(ErrorKind::Internal, "invalid_response", message, Outcome::Unknown)
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        let converted = Self::from_transport(&error, error.is_connect());
+        if error.is_builder() { Self::invalid_request(converted.message) } else { converted }
+    }
+}
