@@ -21,11 +21,11 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: ConnectionOptions,
+    connection: Box<ConnectionOptions>,
 }
 
 /// Keeps JSON as it was typed, so that no number is rounded.
-fn parse_argument(text: &str) -> anyhow::Result<Box<RawValue>> {
+pub fn parse_argument(text: &str) -> anyhow::Result<Box<RawValue>> {
     match serde_json::from_str(text) {
         Err(_) if !text.starts_with(['{', '[', '"']) => Ok(to_raw_value(text)?),
         result => result.with_context(|| format!("the argument {text} is not valid JSON")),
