@@ -61,3 +61,12 @@ impl From<ArchiveError> for RestoreError {
         }
     }
 }
+
+impl From<RestoreError> for ArchiveError {
+    fn from(error: RestoreError) -> Self {
+        match error {
+            RestoreError::Unavailable(message) => Self::Unavailable(message),
+            RestoreError::Corrupt(message) => Self::Corrupt(message),
+        }
+    }
+}

@@ -75,7 +75,7 @@ async fn fill_read_cache(reader: Arc<PartitionReader>) {
 }
 
 impl PartitionArchive {
-    pub(crate) fn new(reader: Arc<PartitionReader>) -> Self {
+    fn new(reader: Arc<PartitionReader>) -> Self {
         Self {
             maintenance: reader.archive.shared.tasks.child(),
             bulk_restore_end_time: reader.archive.get_monotonic_time() + BULK_RESTORE_PERIOD,

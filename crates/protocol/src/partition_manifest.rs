@@ -177,6 +177,11 @@ impl PartitionManifest {
         self.get_ranges_from(self.checkpoint.replay_start)
     }
 
+    /// The checkpoints of the restore points and the current one, oldest first.
+    pub fn iterate_checkpoints(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.restore_points.iter().map(|point| &point.checkpoint).chain([&self.checkpoint])
+    }
+
     /// The name for the next layer of `kind`.
     pub fn create_layer_id(&self, kind: LayerKind, nonce: u64) -> LayerId {
         let count = match kind {

@@ -36,6 +36,10 @@ impl Piece {
         }
     }
 
+    pub fn completes_commit(&self) -> bool {
+        !matches!(self.kind, PieceKind::Fragment { is_last: false, .. })
+    }
+
     /// Appends the piece to the uncompressed content of a block.
     pub fn append_to(&self, content: &mut Vec<u8>) {
         if content.is_empty() {

@@ -1,9 +1,10 @@
-//! The names of segments and layers. A name holds all that garbage collection needs to know (R11).
+//! The names of objects. A segment's or layer's name holds all that garbage collection needs to know (R11).
 
 use object_store::ObjectMeta;
 use pindb_protocol::partition_manifest::{LayerId, LayerKind};
 use pindb_protocol::{BatchIndex, Epoch, LogId, PartitionId, PlacementGroup, SegmentReference};
 
+pub(crate) const PARTITION_DIRECTORY: &str = "partitions";
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 const LAYER_DIRECTORY: &str = "layers";
 
@@ -53,6 +54,19 @@ pub(crate) fn parse_layer_path(path: &str) -> Option<LayerId> {
     let [group, first_hash, last_hash, epoch, number, nonce, _] = parse_fields(stem, LAYER_DIRECTORY)?;
     let partition = PartitionId { group: PlacementGroup(group), first_hash, last_hash };
     Some(LayerId { partition, epoch: Epoch(epoch), kind, number, nonce })
+}
+
+pub(crate) fn format_partition_path(partition: PartitionId) -> String {
+    format!("{PARTITION_DIRECTORY}/{partition}")
+}
+
+pub(crate) fn parse_partition_path(path: &str) -> Option<PartitionId> {
+    let [group, first_hash, last_hash] = parse_fields(path, PARTITION_DIRECTORY)?;
+    Some(PartitionId { group: PlacementGroup(group), first_hash, last_hash })
+}
+
+pub(crate) fn format_log_path(log_id: LogId) -> String {
+    format!("logs/{log_id}")
 }
 
 fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {

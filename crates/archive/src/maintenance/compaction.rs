@@ -13,7 +13,7 @@ use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
 use crate::restore::pieces::PieceQuery;
 use crate::restore::reader::{PartitionReader, ReaderState};
-use crate::restore::replay::Replay;
+use crate::restore::replay::{Replay, check_totals};
 use crate::restore::run::Run;
 
 const MIN_MERGED_LAYERS: usize = 4;
@@ -110,13 +110,8 @@ impl PieceTransform for LayerMerger {
     /// Checks that a snapshot is complete before it replaces the layers that it was built from.
     fn check_output(&self) -> Result<()> {
         match &self.current {
-            Some(MergedEntity { key, base_sequence: Sequence(0), metadata, page_count, checksum })
-                if (*page_count, *checksum) != (metadata.page_count, metadata.checksum) =>
-            {
-                let problem = format!(
-                    "its layers hold {page_count} pages with checksum {checksum}, expected {metadata:?}"
-                );
-                Err(ArchiveError::from_damage(key, problem))
+            Some(MergedEntity { key, base_sequence: Sequence(0), metadata, page_count, checksum }) => {
+                check_totals(key, metadata, *page_count, *checksum)
             }
             _ => Ok(()),
         }

@@ -9,9 +9,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::{
-    Checkpoint, LayerId, LogPosition, PartitionChange, PartitionManifest,
-};
+use pindb_protocol::partition_manifest::{LayerId, LogPosition, PartitionChange, PartitionManifest};
 use pindb_protocol::{LogChange, LogId, LogManifest, PartitionId, PlacementGroup, SegmentReference};
 
 use super::layer_writer::MaintenanceResult;
@@ -67,17 +65,16 @@ impl Archive {
     }
 }
 
-fn iterate_checkpoints(manifest: &PartitionManifest) -> impl Iterator<Item = &Checkpoint> {
-    manifest.restore_points.iter().map(|point| &point.checkpoint).chain([&manifest.checkpoint])
-}
-
 /// Whether `manifest` or a later version of it can name the layer.
 fn can_use_layer(manifest: &PartitionManifest, id: LayerId) -> bool {
     let next_id = manifest.create_layer_id(id.kind, id.nonce);
     let can_be_recorded =
         id.partition == manifest.partition && (id.epoch, id.number) >= (next_id.epoch, next_id.number);
     can_be_recorded
-        || iterate_checkpoints(manifest).flat_map(|checkpoint| &checkpoint.layers).any(|layer| layer.id == id)
+        || manifest
+            .iterate_checkpoints()
+            .flat_map(|checkpoint| &checkpoint.layers)
+            .any(|layer| layer.id == id)
 }
 
 /// Whether `segment` is in no version of the log's manifest from `manifest` on, and other segments hold all
@@ -137,7 +134,7 @@ impl<'a> Collector<'a> {
             segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
         pruned.retain(|segment| !garbage.contains(segment));
         let get_oldest_start = |manifest: &PartitionManifest| {
-            iterate_checkpoints(manifest).map(|checkpoint| checkpoint.replay_start).min().unwrap_or_default()
+            manifest.iterate_checkpoints().map(|checkpoint| checkpoint.replay_start).min().unwrap_or_default()
         };
         garbage.extend_from_slice(self.find_unused_prefix(log_id, &pruned, get_oldest_start).await?);
         self.delete_objects(garbage.iter().map(|segment| format_segment_path(log_id, segment)).collect())

@@ -1,9 +1,11 @@
 //! Reading entities back: from manifests to runs, from runs to pieces, and from pieces to pages.
 
 pub mod entities;
+pub mod history;
 pub mod page_source;
 pub mod pieces;
 pub mod reader;
 pub mod replay;
 pub mod run;
+pub mod snapshot;
 pub mod view;

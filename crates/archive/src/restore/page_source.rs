@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use pindb_protocol::{EntityKey, PAGE_BYTES, PageSource, RestoreError};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use pindb_protocol::page_delta::compute_page_checksum;
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PageSource, RestoreError};
 
 use super::pieces::{PieceQuery, collect_addresses};
 use super::reader::PartitionReader;
-use super::replay::build_pages;
+use super::replay::{ChunkDeltas, build_pages, check_totals};
+use super::run::Run;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::CHUNK_PAGES;
 use crate::store::read_cache::ReadMode;
+
+const CONCURRENT_CHUNK_READS: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct ArchivedPages {
@@ -27,11 +31,23 @@ pub(crate) struct ArchivedPages {
 enum Basis {
     /// The partition's current layers, so that garbage collection never removes what a later read needs.
     Current(Arc<PartitionReader>),
+    /// Fixed layers, and the deltas from them up to one sequence.
+    Pinned(Arc<(Vec<Run>, ChunkDeltas)>),
 }
 
 impl ArchivedPages {
     pub fn follow_partition(reader: Arc<PartitionReader>, key: EntityKey, page_count: u32) -> Self {
         Self { archive: reader.archive.clone(), key, page_count, basis: Basis::Current(reader) }
+    }
+
+    pub fn pin_layers(
+        archive: Archive,
+        key: EntityKey,
+        page_count: u32,
+        layers: Vec<Run>,
+        overlay: ChunkDeltas,
+    ) -> Self {
+        Self { archive, key, page_count, basis: Basis::Pinned(Arc::new((layers, overlay))) }
     }
 
     /// The query for the chunk's deltas in layers, and the deltas to apply after those.
@@ -43,6 +59,10 @@ impl ArchivedPages {
                 let state = reader.state.read();
                 let overlay = state.overlays.get(&self.key).and_then(|(_, deltas)| deltas.get(&chunk_index));
                 (PieceQuery::new(&self.key, chunks, &state.view.layers), overlay.cloned())
+            }
+            Basis::Pinned(pinned) => {
+                let (layers, overlay) = &**pinned;
+                (PieceQuery::new(&self.key, chunks, layers), overlay.get(&chunk_index).cloned())
             }
         }
     }
@@ -80,6 +100,7 @@ impl PageSource for ArchivedPages {
             let read_chunk = || source.read_chunk(page_index / CHUNK_PAGES);
             let pages = match &source.basis {
                 Basis::Current(reader) => reader.read_with_reload(read_chunk).await?,
+                Basis::Pinned(_) => read_chunk().await?,
             };
             if pages.iter().all(|&(index, _)| index != page_index) {
                 return Err(ArchiveError::from_damage(&source.key, format!("page {page_index} is missing")));
@@ -88,4 +109,26 @@ impl PageSource for ArchivedPages {
         });
         Box::pin(read.err_into())
     }
+}
+
+/// Passes every page to `visitor` in order, then checks the database's size and checksum.
+pub(crate) async fn visit_pages(
+    source: &dyn PageSource,
+    key: &EntityKey,
+    metadata: &EntityMetadata,
+    mut visitor: impl FnMut(&[u8]),
+) -> Result<()> {
+    let first_pages = (0..metadata.page_count).step_by(CHUNK_PAGES as usize);
+    let mut chunks = stream::iter(first_pages)
+        .map(|page_index| source.read_pages(page_index))
+        .buffered(CONCURRENT_CHUNK_READS);
+    let (mut page_count, mut checksum) = (0, 0);
+    while let Some(pages) = chunks.try_next().await? {
+        for (page_index, page) in pages {
+            page_count += 1;
+            checksum ^= compute_page_checksum(page_index, &page);
+            visitor(&page);
+        }
+    }
+    check_totals(key, metadata, page_count, checksum)
 }

@@ -29,9 +29,14 @@ pub(crate) struct Replay {
 impl Replay {
     /// Starts after the commit `sequence`.
     pub fn new(key: &EntityKey, sequence: Sequence) -> Self {
+        Self::resume(key, EntityMetadata { sequence, ..EntityMetadata::default() })
+    }
+
+    /// Starts after the commit that has `metadata`.
+    pub fn resume(key: &EntityKey, metadata: EntityMetadata) -> Self {
         Self {
             key: key.clone(),
-            metadata: EntityMetadata { sequence, ..EntityMetadata::default() },
+            metadata,
             layer_deltas: Vec::new(),
             log_deltas: Vec::new(),
             incomplete_commit: Vec::new(),
@@ -57,10 +62,9 @@ impl Replay {
             // Replay starts at the first fragment of any incomplete commit, so it can repeat what a layer holds.
             PieceKind::Fragment { .. } if metadata.sequence <= current => return Ok(()),
             PieceKind::Fragment { offset, is_last } => {
-                // The next epoch reuses the sequence of a commit that the end of a log cut short (R8).
-                if offset == 0 {
-                    self.incomplete_commit.clear();
-                }
+                // The next epoch reuses the sequence of a commit that the end of a log cut short (R8), and
+                // retained segments can overlap.
+                self.incomplete_commit.truncate(offset as usize);
                 if metadata.sequence != current.next() || offset != self.incomplete_commit.len() as u64 {
                     let sequence = metadata.sequence;
                     return Err(self.report_damage(format!(
@@ -96,12 +100,10 @@ impl Replay {
     pub fn build_image(&self) -> Result<Bytes> {
         let deltas = self.layer_deltas.iter().chain(&self.log_deltas);
         let pages = build_pages(&self.key, deltas, 0..self.metadata.page_count)?;
-        let checksum = pages.checksums.iter().try_fold(0, |sum, checksum| Some(sum ^ (*checksum)?));
-        let (expected, actual) =
-            (self.metadata.checksum, checksum.ok_or_else(|| self.report_damage("a page is missing"))?);
-        if actual != expected {
-            return Err(self.report_damage(DeltaError::DatabaseChecksum { expected, actual }));
-        }
+        let checksums = pages.checksums.iter().flatten();
+        let (page_count, checksum) =
+            checksums.fold((0, 0), |(count, sum), checksum| (count + 1, sum ^ checksum));
+        check_totals(&self.key, &self.metadata, page_count, checksum)?;
         Ok(pages.content)
     }
 
@@ -128,6 +130,20 @@ impl Replay {
     fn report_damage(&self, problem: impl std::fmt::Display) -> ArchiveError {
         ArchiveError::from_damage(&self.key, problem)
     }
+}
+
+/// Checks the number of pages that were found of a database, and the XOR of their checksums.
+pub(crate) fn check_totals(
+    key: &EntityKey,
+    expected: &EntityMetadata,
+    page_count: u32,
+    checksum: u64,
+) -> Result<()> {
+    if (page_count, checksum) != (expected.page_count, expected.checksum) {
+        let problem = format!("found {page_count} pages with checksum {checksum}, expected {expected:?}");
+        return Err(ArchiveError::from_damage(key, problem));
+    }
+    Ok(())
 }
 
 /// Consecutive pages of a database.

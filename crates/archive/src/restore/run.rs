@@ -121,6 +121,10 @@ impl Run {
             .map(|span| self.locate_block(span.block_index as usize))
     }
 
+    pub fn iterate_blocks(&self) -> impl Iterator<Item = BlockAddress> + '_ {
+        (0..self.summary.blocks.len()).map(|block_index| self.locate_block(block_index))
+    }
+
     fn locate_block(&self, block_index: usize) -> BlockAddress {
         let (offset, block) = self.summary.blocks[block_index];
         let start = self.first_block_offset + offset;

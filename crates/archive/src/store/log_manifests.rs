@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::format_log_path;
 
 const UNUSED_ENTRY_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -36,15 +37,11 @@ impl KnownLog {
     }
 }
 
-fn format_path(log_id: LogId) -> String {
-    format!("logs/{log_id}")
-}
-
 impl Archive {
     /// Creates the manifest of a log that this process writes, and merges and prunes the log's segments until
     /// it is closed.
     pub async fn create_log_manifest(&self, manifest: LogManifest) -> Result<LogManifest> {
-        let created = self.create_versioned(&format_path(manifest.log_id), manifest).await?;
+        let created = self.create_versioned(&format_log_path(manifest.log_id), manifest).await?;
         let log = self.register_log_manifest(&created);
         if !log.is_local.swap(true, Ordering::Relaxed) {
             self.shared.tasks.spawn(self.clone().maintain_log(log));
@@ -53,7 +50,7 @@ impl Archive {
     }
 
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
-        let Some(manifest) = self.read_versioned(&format_path(log_id)).await? else { return Ok(None) };
+        let Some(manifest) = self.read_versioned(&format_log_path(log_id)).await? else { return Ok(None) };
         self.register_log_manifest(&manifest);
         Ok(Some(manifest.body))
     }
@@ -64,7 +61,8 @@ impl Archive {
         log_id: LogId,
         change: LogChange,
     ) -> Result<LogManifest, UpdateError<LogRejection>> {
-        let manifest = self.update_versioned(&format_path(log_id), |manifest| change.apply(manifest)).await?;
+        let manifest =
+            self.update_versioned(&format_log_path(log_id), |manifest| change.apply(manifest)).await?;
         self.register_log_manifest(&manifest);
         Ok(manifest.body)
     }
@@ -76,7 +74,7 @@ impl Archive {
 
     /// Reads the manifest of a log that must exist.
     pub(crate) async fn require_log_manifest(&self, log_id: LogId) -> Result<LogManifest> {
-        self.read_log_manifest(log_id).await?.ok_or_else(|| ArchiveError::NotFound(format_path(log_id)))
+        self.read_log_manifest(log_id).await?.ok_or_else(|| ArchiveError::NotFound(format_log_path(log_id)))
     }
 
     pub(crate) fn get_known_log(&self, log_id: LogId) -> Option<Arc<KnownLog>> {

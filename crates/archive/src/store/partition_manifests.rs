@@ -1,5 +1,7 @@
 //! Reads and changes of partition manifests.
 
+use std::cmp::Reverse;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::PartitionId;
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest, PartitionRejection};
@@ -7,22 +9,18 @@ use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionMa
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::{PARTITION_DIRECTORY, format_partition_path, parse_partition_path};
 
-const DIRECTORY: &str = "partitions";
 const CONCURRENT_READS: usize = 64;
-
-fn format_path(partition: PartitionId) -> String {
-    format!("{DIRECTORY}/{partition}")
-}
 
 impl Archive {
     pub async fn read_partition_manifest(&self, partition: PartitionId) -> Result<Option<PartitionManifest>> {
-        self.read_manifest(&format_path(partition)).await
+        self.read_manifest(&format_partition_path(partition)).await
     }
 
     /// Creates the manifest unless it exists. Returns `manifest` if this call created it, else the current one.
     pub async fn create_partition_manifest(&self, manifest: PartitionManifest) -> Result<PartitionManifest> {
-        self.create_manifest(&format_path(manifest.partition), manifest).await
+        self.create_manifest(&format_partition_path(manifest.partition), manifest).await
     }
 
     /// Applies `change` as `update_manifest` does.
@@ -36,11 +34,21 @@ impl Archive {
 
     /// Reads every partition manifest, tombstones included, with one request for each.
     pub async fn list_partition_manifests(&self) -> Result<Vec<PartitionManifest>> {
-        stream::iter(self.list_paths(DIRECTORY).await?)
+        stream::iter(self.list_paths(PARTITION_DIRECTORY).await?)
             .map(|path| async move { self.read_manifest(&path).await?.ok_or(ArchiveError::NotFound(path)) })
             .buffered(CONCURRENT_READS)
             .try_collect()
             .await
+    }
+
+    /// The partitions that are not the result of a split, in ascending order. No manifest is read.
+    pub async fn list_root_partitions(&self) -> Result<Vec<PartitionId>> {
+        let paths = self.list_paths(PARTITION_DIRECTORY).await?;
+        let mut partitions: Vec<_> = paths.iter().filter_map(|path| parse_partition_path(path)).collect();
+        partitions
+            .sort_by_key(|partition| (partition.group, partition.first_hash, Reverse(partition.last_hash)));
+        partitions.dedup_by(|descendant, root| root.overlaps(descendant));
+        Ok(partitions)
     }
 
     pub(crate) async fn change_versioned_partition(
@@ -48,7 +56,7 @@ impl Archive {
         partition: PartitionId,
         change: &PartitionChange,
     ) -> Result<Versioned<PartitionManifest>, UpdateError<PartitionRejection>> {
-        self.update_versioned(&format_path(partition), |manifest| change.apply(manifest)).await
+        self.update_versioned(&format_partition_path(partition), |manifest| change.apply(manifest)).await
     }
 
     /// Reads the manifest of a partition that must exist.
@@ -56,7 +64,7 @@ impl Archive {
         &self,
         partition: PartitionId,
     ) -> Result<Versioned<PartitionManifest>> {
-        let path = format_path(partition);
+        let path = format_partition_path(partition);
         self.read_versioned(&path).await?.ok_or(ArchiveError::NotFound(path))
     }
 

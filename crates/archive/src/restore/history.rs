@@ -1,0 +1,213 @@
+//! Restores an entity as it was at an earlier sequence or time.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::{Checkpoint, LogPosition, PartitionManifest};
+use pindb_protocol::{
+    EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence,
+};
+
+use super::entities::is_restored_completely;
+use super::page_source::{ArchivedPages, visit_pages};
+use super::pieces::{PieceQuery, collect_addresses};
+use super::replay::Replay;
+use super::run::{EntityUpdates, LogRun, Run};
+use super::view::View;
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::store::read_cache::ReadMode;
+
+const CONCURRENT_INDEX_READS: usize = 16;
+const CONCURRENT_DATA_READS: usize = 4;
+
+/// The commit to restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreTarget {
+    /// The last archived commit.
+    Latest,
+    Sequence(Sequence),
+    /// The last archived commit at or before this Unix time.
+    TimeMs(u64),
+}
+
+impl RestoreTarget {
+    fn includes_commit(self, commit: &EntityMetadata) -> bool {
+        match self {
+            Self::Latest => true,
+            Self::Sequence(sequence) => commit.sequence <= sequence,
+            Self::TimeMs(time_ms) => commit.commit_time_ms <= time_ms,
+        }
+    }
+}
+
+impl Archive {
+    /// Restores `key` from the object store alone; commits that are not archived yet are not seen. `partition`
+    /// is the key's partition or an ancestor of it. Pages on demand always have the restored sequence.
+    ///
+    /// Fails with `Invalid` if `target` precedes the retention window or is a sequence that is not archived.
+    pub async fn restore_entity_at(
+        &self,
+        partition: PartitionId,
+        key: &EntityKey,
+        target: RestoreTarget,
+    ) -> Result<RestoredEntity> {
+        match self.restore_from_history(partition, key, target).await {
+            // Garbage collection has removed an object that was replaced after the manifests were read.
+            Err(ArchiveError::NotFound(_)) => {
+                Box::pin(self.restore_from_history(partition, key, target)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn restore_from_history(
+        &self,
+        partition: PartitionId,
+        key: &EntityKey,
+        target: RestoreTarget,
+    ) -> Result<RestoredEntity> {
+        let leaf =
+            self.read_leaf_manifests(partition).await?.into_iter().find(|leaf| leaf.partition.contains(key));
+        let leaf =
+            leaf.ok_or_else(|| ArchiveError::Invalid(format!("{key} is not in partition {partition}")))?;
+        let reader = self.open_snapshot(leaf).await?;
+        let (view, latest) = (reader.get_view(), reader.state.read().get_entity(key).metadata);
+        let target = match target {
+            RestoreTarget::Sequence(sequence) if sequence > latest.sequence => {
+                return Err(ArchiveError::Invalid(format!(
+                    "{key} has no sequence {sequence}; its last archived one is {}",
+                    latest.sequence
+                )));
+            }
+            _ if target.includes_commit(&latest) => RestoreTarget::Sequence(latest.sequence),
+            _ => target,
+        };
+        let (checkpoint, layers, base) = self.find_base(&view.manifest.body, key, target).await?;
+        let replay =
+            self.replay_until(&view, checkpoint.replay_start, Replay::resume(key, base), key, target).await?;
+
+        let metadata = replay.metadata;
+        let overlay = self.run_decoder(move || replay.into_chunk_deltas()).await?;
+        let source =
+            ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay);
+        let pages = if is_restored_completely(&metadata) {
+            let mut image = Vec::with_capacity(metadata.page_count as usize * PAGE_BYTES);
+            visit_pages(&source, key, &metadata, |page| image.extend_from_slice(page)).await?;
+            RestoredPages::Complete(image.into())
+        } else {
+            RestoredPages::OnDemand(Arc::new(source))
+        };
+        Ok(RestoredEntity { key: key.clone(), metadata, pages })
+    }
+
+    /// The newest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.
+    async fn find_base<'a>(
+        &self,
+        manifest: &'a PartitionManifest,
+        key: &EntityKey,
+        target: RestoreTarget,
+    ) -> Result<(&'a Checkpoint, Vec<Run>, EntityMetadata)> {
+        let mut base = EntityMetadata::default();
+        for checkpoint in manifest.iterate_checkpoints().rev().collect::<Vec<_>>() {
+            let (layers, entities) = self.load_checkpoint(checkpoint).await?;
+            base =
+                entities.iter().rfind(|entity| entity.0 == *key).map(|entity| entity.1).unwrap_or_default();
+            if target.includes_commit(&base) {
+                return Ok((checkpoint, layers, base));
+            }
+        }
+        Err(ArchiveError::Invalid(format!(
+            "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
+            base.sequence, base.commit_time_ms
+        )))
+    }
+
+    async fn replay_until(
+        &self,
+        view: &View,
+        start: LogPosition,
+        mut replay: Replay,
+        key: &EntityKey,
+        target: RestoreTarget,
+    ) -> Result<Replay> {
+        let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
+        let segments = if start == view.manifest.body.checkpoint.replay_start {
+            stream::iter([Ok(view.log_runs.clone())]).boxed()
+        } else {
+            self.stream_retained_runs(&view.manifest.body, start).await?
+        };
+        let mut reads =
+            segments
+                .map_ok(|runs: Vec<LogRun>| {
+                    let query = PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run));
+                    async move {
+                        Ok((self.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?, query))
+                    }
+                })
+                .try_buffered(CONCURRENT_DATA_READS);
+        let mut is_next_commit_excluded = false;
+        while !is_next_commit_excluded && !is_at_target(&replay) {
+            let Some((mut blocks, query)) = reads.try_next().await? else {
+                let problem = format!("the commit after sequence {} is missing", replay.metadata.sequence);
+                return Err(ArchiveError::from_damage(key, problem));
+            };
+            let replay_segment = move || {
+                let (included, excluded): (Vec<_>, Vec<_>) = blocks
+                    .take_pieces(&query)?
+                    .into_iter()
+                    .partition(|piece| target.includes_commit(&piece.metadata));
+                if !included.is_empty() {
+                    replay.add_pieces(included)?;
+                    replay.merge_log_deltas()?;
+                }
+                let next_sequence = replay.metadata.sequence.next();
+                let is_finished = excluded
+                    .iter()
+                    .any(|piece| piece.metadata.sequence == next_sequence && piece.completes_commit());
+                Ok::<_, ArchiveError>((replay, is_finished))
+            };
+            (replay, is_next_commit_excluded) = self.run_decoder(replay_segment).await?;
+        }
+        Ok(replay)
+    }
+
+    /// The layers of `checkpoint`, and the entities of each in the same order.
+    pub(crate) async fn load_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(Vec<Run>, EntityUpdates)> {
+        let loaded = try_join_all(checkpoint.layers.iter().map(|layer| self.load_layer(layer))).await?;
+        let (layers, entities): (_, Vec<_>) = loaded.into_iter().unzip();
+        Ok((layers, entities.concat()))
+    }
+
+    /// The partition's runs from `start` on, segment by segment. Pruned segments are found by listing. They
+    /// can overlap, and can include uploads that were never recorded, which hold the same batches (R3).
+    pub(crate) async fn stream_retained_runs(
+        &self,
+        manifest: &PartitionManifest,
+        start: LogPosition,
+    ) -> Result<BoxStream<'_, Result<Vec<LogRun>>>> {
+        let mut inputs = Vec::new();
+        for range in manifest.get_ranges_from(start).collect::<Vec<_>>() {
+            let log = self.require_log_manifest(range.log_id).await?;
+            let mut segments =
+                self.list_segments(log.log_id, log.log_id).await?.remove(&log.log_id).unwrap_or_default();
+            segments.retain(|segment| segment.last_batch <= log.get_pruned_index());
+            segments.sort_by_key(|segment| (segment.first_batch, Reverse(segment.last_batch)));
+            segments.dedup_by(|segment, previous| segment.last_batch <= previous.last_batch);
+            segments.extend(log.segments);
+            inputs.extend(
+                segments
+                    .into_iter()
+                    .filter(|segment| range.overlaps(segment))
+                    .map(|segment| (range, segment)),
+            );
+        }
+        let loads = stream::iter(inputs).map(move |(range, segment)| async move {
+            Ok(self.load_log_runs(&range, &segment, &[]).await?.0)
+        });
+        Ok(loads.buffered(CONCURRENT_INDEX_READS).boxed())
+    }
+}

@@ -1,0 +1,187 @@
+//! Checks that everything that the manifests need exists and is intact.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::{EntityKey, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence};
+use serde::Serialize;
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::Piece;
+use crate::restore::page_source::visit_pages;
+use crate::restore::reader::PartitionReader;
+use crate::restore::run::Run;
+use crate::store::read_cache::ReadMode;
+
+const CONCURRENT_PARTITIONS: usize = 16;
+const BLOCKS_PER_READ: usize = 128;
+const MAX_ATTEMPTS: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct VerificationReport {
+    pub partition_count: u64,
+    /// Entities that are not deleted and were restored with the right sequence and checksum.
+    pub entity_count: u64,
+    pub database_bytes: u64,
+    pub problems: Vec<String>,
+}
+
+impl VerificationReport {
+    fn add_report(&mut self, other: Self) {
+        self.partition_count += other.partition_count;
+        self.entity_count += other.entity_count;
+        self.database_bytes += other.database_bytes;
+        self.problems.extend(other.problems);
+    }
+
+    /// Records damage as a problem. An unavailable object store says nothing about the data, and stays an error.
+    fn record_damage<T>(&mut self, partition: PartitionId, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(value) => return Ok(Some(value)),
+            Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+            Err(error) => self.problems.push(format!("partition {partition}: {error}")),
+        }
+        self.problems.dedup();
+        Ok(None)
+    }
+}
+
+/// Describes each hash range of a placement group that no partition covers.
+fn find_gaps(partitions: &[PartitionId]) -> Vec<String> {
+    let mut problems = Vec::new();
+    for members in partitions.chunk_by(|left, right| left.group == right.group) {
+        let ends = [0].into_iter().chain(members.iter().map(|partition| u128::from(partition.last_hash) + 1));
+        let starts = members.iter().map(|partition| u128::from(partition.first_hash)).chain([1 << 64]);
+        problems.extend(ends.zip(starts).filter(|(end, start)| end != start).map(|(end, _)| {
+            format!(
+                "placement group {:016x} has no partition manifest for hash {end:016x}",
+                members[0].group.0
+            )
+        }));
+    }
+    problems
+}
+
+impl Archive {
+    /// Restores every entity, and reads every layer and segment of the retention window. The cluster can be
+    /// running. `report_progress` receives the numbers of finished and of all root partitions.
+    pub async fn verify_contents(
+        &self,
+        mut report_progress: impl FnMut(usize, usize),
+    ) -> Result<VerificationReport> {
+        let roots = self.list_root_partitions().await?;
+        let root_count = roots.len();
+        let mut report = VerificationReport { problems: find_gaps(&roots), ..Default::default() };
+        let mut results = stream::iter(roots)
+            .map(|root| self.verify_root(root))
+            .buffered(CONCURRENT_PARTITIONS)
+            .enumerate();
+        while let Some((index, result)) = results.next().await {
+            report.add_report(result?);
+            report_progress(index + 1, root_count);
+        }
+        Ok(report)
+    }
+
+    async fn verify_root(&self, root: PartitionId) -> Result<VerificationReport> {
+        let mut report = VerificationReport::default();
+        let leaves = report.record_damage(root, self.read_leaf_manifests(root).await)?;
+        let mut pending: Vec<_> = leaves.into_iter().flatten().map(|manifest| (manifest, 1)).collect();
+        while let Some((manifest, attempt_count)) = pending.pop() {
+            let result = self.verify_leaf(&manifest).await;
+            // The owner may have replaced and deleted objects during the check.
+            if result.as_ref().map_or(true, |leaf_report| !leaf_report.problems.is_empty())
+                && attempt_count < MAX_ATTEMPTS
+                && let Ok(current) = self.read_leaf_manifests(manifest.partition).await
+                && current != [manifest]
+            {
+                pending.extend(current.into_iter().map(|manifest| (manifest, attempt_count + 1)));
+            } else {
+                report.add_report(result?);
+            }
+        }
+        Ok(report)
+    }
+
+    async fn verify_leaf(&self, manifest: &PartitionManifest) -> Result<VerificationReport> {
+        let partition = manifest.partition;
+        let mut report = VerificationReport { partition_count: 1, ..Default::default() };
+        let Some(reader) = report.record_damage(partition, self.open_snapshot(manifest.clone()).await)?
+        else {
+            return Ok(report);
+        };
+        report.record_damage(partition, self.verify_history(&reader).await)?;
+        for keys in reader.group_keys() {
+            let entities =
+                report.record_damage(partition, reader.restore_entities(&keys, ReadMode::Direct).await)?;
+            for result in entities.into_iter().flatten() {
+                if let Some(page_count) = report.record_damage(partition, verify_pages(result).await)? {
+                    report.entity_count += u64::from(page_count > 0);
+                    report.database_bytes += u64::from(page_count) * PAGE_BYTES as u64;
+                }
+            }
+        }
+        Ok(report)
+    }
+
+    /// Checks the blocks of every layer, and that the commits since the oldest restore point have no gap.
+    async fn verify_history(&self, reader: &Arc<PartitionReader>) -> Result<()> {
+        let manifest = &reader.get_view().manifest.body;
+        let layers: BTreeMap<_, _> = manifest
+            .iterate_checkpoints()
+            .flat_map(|checkpoint| &checkpoint.layers)
+            .map(|layer| (layer.id, layer))
+            .collect();
+        for layer in layers.into_values() {
+            self.visit_pieces(&self.load_layer(layer).await?.0, |_| {}).await?;
+        }
+        let oldest = manifest.iterate_checkpoints().next().unwrap_or(&manifest.checkpoint);
+        let entities = self.load_checkpoint(oldest).await?.1;
+        let mut sequences: BTreeMap<EntityKey, Sequence> = BTreeMap::new();
+        sequences.extend(entities.into_iter().map(|(key, metadata)| (key, metadata.sequence)));
+        let mut segments = self.stream_retained_runs(manifest, oldest.replay_start).await?;
+        while let Some(runs) = segments.try_next().await? {
+            for log_run in runs {
+                self.visit_pieces(&log_run.run, |piece| {
+                    let sequence = sequences.entry(piece.key.clone()).or_default();
+                    if piece.completes_commit() && piece.metadata.sequence == sequence.next() {
+                        *sequence = sequence.next();
+                    }
+                })
+                .await?;
+            }
+        }
+        for (key, entity) in &reader.state.read().entities {
+            let sequence = sequences.get(key).copied().unwrap_or_default();
+            if sequence < entity.metadata.sequence {
+                return Err(ArchiveError::from_damage(
+                    key,
+                    format!("the retained segments lack sequence {}", sequence.next()),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn visit_pieces(&self, run: &Run, mut visitor: impl FnMut(&Piece)) -> Result<()> {
+        for addresses in Vec::from_iter(run.iterate_blocks()).chunks(BLOCKS_PER_READ) {
+            let mut blocks = self.fetch_blocks(addresses.iter().cloned().collect(), ReadMode::Direct).await?;
+            for address in addresses {
+                blocks.decode_block(address)?.drain(..).for_each(|piece| visitor(&piece));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the pages that the restore has left to be read on demand, and returns the page count.
+async fn verify_pages(restored: Result<RestoredEntity>) -> Result<u32> {
+    let RestoredEntity { key, metadata, pages } = restored?;
+    if let RestoredPages::OnDemand(source) = pages {
+        visit_pages(&*source, &key, &metadata, |_| {}).await?;
+    }
+    Ok(metadata.page_count)
+}
