@@ -86,7 +86,7 @@ impl FailureDetector {
         self.get_lease_period() * SUSPICION_PERCENT / 100
     }
 
-    fn get_silence(&self, now: Duration) -> Duration {
+    pub fn get_silence(&self, now: Duration) -> Duration {
         if self.successful_read_count >= Some(REQUIRED_READ_COUNT) {
             return self.get_lease_period();
         }

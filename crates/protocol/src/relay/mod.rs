@@ -188,6 +188,12 @@ impl RelayCore {
         self.active_log_count
     }
 
+    /// The time since the log's writer was last heard. It is `Duration::MAX` for a sealed or unknown log.
+    pub fn get_silence(&self, now: Duration, log_id: LogId) -> Duration {
+        let log = self.logs.get(&log_id).filter(|log| !log.detector.is_sealed);
+        log.map_or(Duration::MAX, |log| log.detector.get_silence(now))
+    }
+
     /// Sets the room on the disk, from which batches that are not yet synced have not been subtracted.
     pub fn set_free_bytes(&mut self, free_bytes: u64) {
         self.free_bytes = free_bytes;

@@ -82,10 +82,11 @@ impl LogWriterConfig {
                 self.relay_timeout_ms.min(self.relay_stall_timeout_ms) / 2 >= self.heartbeat_interval_ms,
                 "relay_timeout_ms and relay_stall_timeout_ms must be at least twice heartbeat_interval_ms",
             ),
-            (self.fragment_kib > 0, "fragment_kib must be positive"),
+            // With these two bounds a batch stays below 1 MiB, the smallest file of a relay.
+            ((1..=64).contains(&self.fragment_kib), "fragment_kib must be between 1 and 64"),
             (
-                (self.fragment_kib..=16 * 1024).contains(&self.max_batch_kib),
-                "max_batch_kib must be between fragment_kib and 16384",
+                (self.fragment_kib..=512).contains(&self.max_batch_kib),
+                "max_batch_kib must be between fragment_kib and 512",
             ),
             (
                 (1..=self.max_in_flight_kib).contains(&self.max_fragments_in_flight_kib),
