@@ -1,1 +1,25 @@
 //! Runs the log writer, relay and recovery state machines on a network, a disk and an archive.
+
+mod action_queue;
+mod archive_requests;
+mod blocked_recoveries;
+mod floor_probe;
+mod host_log;
+mod log_monitor;
+mod messaging;
+mod operator_decisions;
+mod probe_messages;
+mod read_lease;
+mod recovery;
+mod relay_config;
+mod relay_service;
+mod wakeup;
+
+pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries};
+pub use floor_probe::{ProbeError, probe_floor};
+pub use host_log::{HostLog, RelaySelector};
+pub use operator_decisions::{OperatorDecisions, accept_loss, read_operator_decisions, remove_node};
+pub use pindb_protocol::LogWriterConfig as LogConfig;
+pub use recovery::{RecoveryError, recover_log, recover_log_if_silent};
+pub use relay_config::RelayConfig;
+pub use relay_service::{RelayEvent, RelayService};

@@ -1,0 +1,65 @@
+//! Reports of blocked recoveries, which any node can list. They are only diagnostics: no rule depends on them.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_archive::{Archive, ArchiveError};
+use pindb_protocol::{LogId, NodeId, RecoveryBlocked, decode_versioned, encode_versioned};
+use pindb_transport::NodeContext;
+use serde::{Deserialize, Serialize};
+
+const REPORT_DIRECTORY: &str = "recovery/blocked";
+const FORMAT_VERSION: u8 = 1;
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// The latest failed attempt to recover a log that is still open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedRecovery {
+    pub log_id: LogId,
+    /// The host whose entities wait for this recovery.
+    pub writer: NodeId,
+    /// The node that made the attempt.
+    pub reporter: NodeId,
+    /// Unix time of the attempt.
+    pub report_time_ms: u64,
+    /// What blocks the recovery, and what to do.
+    pub message: String,
+}
+
+pub(crate) async fn report_blocked_recovery(
+    context: &NodeContext,
+    archive: &Archive,
+    log_id: LogId,
+    writer: NodeId,
+    blocked: &RecoveryBlocked,
+) {
+    metrics::counter!("pindb_recovery_blocked_total").increment(1);
+    let report = BlockedRecovery {
+        log_id,
+        writer,
+        reporter: context.instance.node_id.clone(),
+        report_time_ms: context.environment.get_wall_time_ms(),
+        message: blocked.to_string(),
+    };
+    let path = format!("{REPORT_DIRECTORY}/{log_id}");
+    if let Err(error) = archive.put_object(&path, encode_versioned(FORMAT_VERSION, &report)).await {
+        tracing::warn!(%log_id, %error, "cannot store the report of a blocked recovery");
+    }
+}
+
+/// Returns the reports of logs that are still open, and deletes the others.
+pub async fn list_blocked_recoveries(archive: &Archive) -> Result<Vec<BlockedRecovery>, ArchiveError> {
+    let paths = archive.list_paths(REPORT_DIRECTORY).await?;
+    let reads = stream::iter(paths).map(|path| read_report(archive, path)).buffered(MAX_CONCURRENT_READS);
+    Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+async fn read_report(archive: &Archive, path: String) -> Result<Option<BlockedRecovery>, ArchiveError> {
+    let report: BlockedRecovery = match archive.get_object(&path).await {
+        Err(ArchiveError::NotFound(_)) => return Ok(None),
+        content => decode_versioned(FORMAT_VERSION, &content?)?,
+    };
+    if archive.read_log_manifest(report.log_id).await?.is_some_and(|manifest| !manifest.is_closed()) {
+        return Ok(Some(report));
+    }
+    archive.delete_object(&path).await?;
+    Ok(None)
+}

@@ -1,0 +1,272 @@
+//! Connects [`LogWriter`] to the network and the archive.
+//!
+//! An append changes threads once: the log's task forms and sends its batch. The task of the connection that
+//! delivers the third acknowledgement runs its callback.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_archive::{Archive, ArchiveError};
+use pindb_protocol::{
+    AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LogEnded, LogId, LogManifest,
+    LogRecord, LogWriter, NodeInstance, WriterAction,
+};
+use pindb_transport::{Environment, NodeContext, Service};
+use tokio::sync::{Semaphore, oneshot, watch};
+
+use crate::action_queue::ActionQueue;
+use crate::archive_requests::{change_manifest, upload_segment};
+use crate::log_monitor::{monitor_request, sample_log};
+use crate::messaging::{register_service, send_to_relays};
+use crate::read_lease::ReadLease;
+use crate::wakeup::Wakeup;
+use crate::{LogConfig, RecoveryError, recover_log};
+
+const CANDIDATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+type Writer = LogWriter<ConfirmCallback>;
+type Action = WriterAction<ConfirmCallback>;
+
+/// Chooses the relays of this node's log.
+pub trait RelaySelector: Send + Sync + 'static {
+    /// Returns the preferred ensemble, from memory: at most five live relays on other nodes, none of which is
+    /// in `excluded`. It should keep the `current` members unless clearly better ones exist.
+    fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance>;
+}
+
+/// The log that this host writes. A node has at most one that has not ended.
+pub struct HostLog {
+    log_id: LogId,
+    node_context: NodeContext,
+    /// Its tasks are cancelled when the log ends.
+    pub(crate) context: NodeContext,
+    pub(crate) archive: Archive,
+    selector: Arc<dyn RelaySelector>,
+    pub(crate) writer: Mutex<Writer>,
+    /// Apart from `other_actions`, so that a callback never waits for a system call on another thread.
+    completions: ActionQueue<Action>,
+    other_actions: ActionQueue<Action>,
+    wakeup: Arc<Wakeup>,
+    pub(crate) lease: ReadLease,
+    /// Lets one stalled request at a time probe the object store.
+    pub(crate) store_probe_permit: Semaphore,
+    ensemble: watch::Sender<Ensemble>,
+}
+
+impl HostLog {
+    /// Waits for three candidates, records the manifest, and returns once three relays know the log or it has
+    /// ended. `log_id` must be new.
+    pub async fn open(
+        context: NodeContext,
+        archive: Archive,
+        config: LogConfig,
+        selector: Arc<dyn RelaySelector>,
+        log_id: LogId,
+    ) -> Result<Arc<Self>, ArchiveError> {
+        config.validate().map_err(|error| ArchiveError::Invalid(error.to_string()))?;
+        let manifest = loop {
+            let members = selector.select_relays(&[], &[]);
+            let manifest =
+                LogManifest::new(log_id, context.instance.clone(), members, config.lease_period_ms);
+            if manifest.ensemble.is_valid_for(&context.instance.node_id) {
+                break manifest;
+            }
+            tokio::time::sleep(CANDIDATE_POLL_INTERVAL).await;
+        };
+        archive.create_log_manifest(manifest.clone()).await?;
+        let log = Arc::new(Self {
+            log_id,
+            archive,
+            selector,
+            writer: Mutex::new(Writer::new(config, &manifest, context.environment.get_monotonic_time())),
+            completions: ActionQueue::new(),
+            other_actions: ActionQueue::new(),
+            wakeup: Arc::default(),
+            store_probe_permit: Semaphore::new(1),
+            lease: ReadLease::new(&*context.environment),
+            ensemble: watch::Sender::new(manifest.ensemble),
+            context: NodeContext { tasks: context.tasks.child(), ..context.clone() },
+            node_context: context,
+        });
+        register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
+            log.update_writer(|writer, now| writer.handle_message(now, sender, message));
+        });
+        log.node_context.tasks.spawn(run_timeouts(
+            Arc::downgrade(&log),
+            log.wakeup.clone(),
+            log.context.environment.clone(),
+        ));
+        log.context.tasks.spawn(sample_log(log.clone(), Duration::from_millis(manifest.lease_period_ms)));
+
+        // The caller learns of an early end in the same way as of a later one.
+        let _ = log.wait_for_completion(Writer::request_quorum).await;
+        Ok(log)
+    }
+
+    pub fn get_ensemble(&self) -> Ensemble {
+        self.ensemble.borrow().clone()
+    }
+
+    pub fn watch_ensemble(&self) -> watch::Receiver<Ensemble> {
+        self.ensemble.subscribe()
+    }
+
+    /// A record that is appended after this call has a higher index.
+    pub fn get_committed_index(&self) -> BatchIndex {
+        self.writer.lock().get_status().commit_index
+    }
+
+    pub fn get_archived_index(&self) -> BatchIndex {
+        self.writer.lock().get_archived_index()
+    }
+
+    /// Waits until every confirmed record is in a recorded segment, and returns the archived index.
+    pub async fn archive_all(&self) -> Result<BatchIndex, LogEnded> {
+        self.wait_for_completion(Writer::request_archive).await?;
+        Ok(self.get_archived_index())
+    }
+
+    /// Returns once the log is sealed or closed, or the node's tasks are cancelled.
+    pub async fn wait_until_ended(&self) {
+        self.context.tasks.wait_until_cancelled().await;
+    }
+
+    /// Refuses further appends, archives the earlier ones and closes the log.
+    pub async fn close(&self) -> Result<LogManifest, RecoveryError> {
+        self.defer_update(|writer, _| writer.close());
+        self.wait_until_ended().await;
+        recover_log(&self.node_context, &self.archive, self.log_id).await
+    }
+
+    /// Ends the log as a seal would. Unconfirmed records have an unknown outcome until it is recovered.
+    pub fn end(&self) {
+        self.defer_update(|writer, _| writer.end());
+    }
+
+    async fn wait_for_completion(&self, request: fn(&mut Writer, ConfirmCallback)) -> Result<(), LogEnded> {
+        let (sender, receiver) = oneshot::channel();
+        self.defer_update(|writer, _| request(writer, Box::new(|result| _ = sender.send(result))));
+        receiver.await.unwrap_or(Err(LogEnded))
+    }
+
+    /// Applies `input` and leaves the resulting actions to the log's task, so no callback runs in the caller.
+    fn defer_update<T>(&self, input: impl FnOnce(&mut Writer, Duration) -> T) -> T {
+        let mut writer = self.writer.lock();
+        let output = input(&mut writer, self.context.environment.get_monotonic_time());
+        self.lease.set_end(writer.get_lease_end());
+        drop(writer);
+        self.wakeup.schedule_now();
+        output
+    }
+
+    /// Applies `input` at the current time, then executes the resulting actions.
+    pub(crate) fn update_writer(self: &Arc<Self>, input: impl FnOnce(&mut Writer, Duration)) {
+        let mut writer = self.writer.lock();
+        let now = self.context.environment.get_monotonic_time();
+        input(&mut writer, now);
+        let (completions, other_actions): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writer.poll_action(now))
+            .partition(|action| matches!(action, Action::Complete { .. }));
+        // An action may rely on a shortened lease, so readers must see that first.
+        self.lease.set_end(writer.get_lease_end());
+        self.completions.push_actions(completions);
+        self.other_actions.push_actions(other_actions);
+        let timeout = writer.poll_timeout();
+        drop(writer);
+        self.completions.execute_actions(|action| self.execute_action(action));
+        self.other_actions.execute_actions(|action| self.execute_action(action));
+        self.wakeup.schedule_at(timeout);
+    }
+
+    fn execute_action(self: &Arc<Self>, action: Action) {
+        match action {
+            Action::Send { recipients, message } => send_to_relays(&self.context, &recipients, &message),
+            Action::Complete { token, result } => token(result),
+            Action::UploadSegment { batches } => {
+                let log = self.clone();
+                self.context.tasks.spawn(async move {
+                    let segment =
+                        monitor_request(&log, upload_segment(&log.archive, log.log_id, &batches)).await;
+                    log.update_writer(|writer, _| writer.handle_segment_uploaded(segment));
+                });
+            }
+            Action::ChangeManifest(change) => {
+                let log = self.clone();
+                self.context.tasks.spawn(async move {
+                    let result =
+                        monitor_request(&log, change_manifest(&log.archive, log.log_id, &change)).await;
+                    let result = result.map(|manifest| log.publish_ensemble(manifest.ensemble));
+                    log.update_writer(|writer, _| writer.handle_manifest_changed(result));
+                });
+            }
+            Action::SelectRelays { members, excluded } => {
+                let log = self.clone();
+                self.context.tasks.spawn(async move {
+                    let proposal = log.selector.select_relays(&members, &excluded);
+                    log.update_writer(|writer, now| writer.propose_ensemble(now, proposal));
+                });
+            }
+            Action::Ended { is_closed } => {
+                tracing::info!(log_id = %self.log_id, is_closed, "the host's log has ended");
+                self.context.tasks.cancel();
+            }
+        }
+    }
+
+    fn publish_ensemble(&self, ensemble: Ensemble) {
+        if *self.ensemble.borrow() != ensemble {
+            let relays: Vec<_> = ensemble.members.iter().map(|member| member.node_id.as_str()).collect();
+            tracing::info!(log_id = %self.log_id, generation = %ensemble.generation, ?relays, "changed the ensemble");
+            metrics::counter!("pindb_log_ensemble_changes_total").increment(1);
+            self.ensemble.send_replace(ensemble);
+        }
+    }
+}
+
+/// Runs for as long as the log is referenced, because requests after its end must be completed too.
+async fn run_timeouts(log: Weak<HostLog>, wakeup: Arc<Wakeup>, environment: Arc<dyn Environment>) {
+    loop {
+        wakeup.wait_until_due(&*environment).await;
+        let Some(log) = log.upgrade() else { return };
+        log.update_writer(Writer::handle_timeout);
+    }
+}
+
+impl Drop for HostLog {
+    fn drop(&mut self) {
+        self.wakeup.schedule_now();
+    }
+}
+
+impl CommitLog for HostLog {
+    fn log_id(&self) -> LogId {
+        self.log_id
+    }
+
+    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
+        self.defer_update(|writer, now| writer.try_append(now, record, on_confirmed))
+            .inspect_err(count_refusal)
+    }
+
+    fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
+        self.writer.lock().get_unconfirmed_bytes(key)
+    }
+
+    fn has_lease(&self, sender_time_ms: Option<u64>) -> bool {
+        self.lease.is_valid(&*self.context.environment, sender_time_ms)
+    }
+
+    fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
+        self.defer_update(|writer, _| writer.request_quorum(on_confirmed));
+    }
+}
+
+fn count_refusal(refusal: &AppendRefusal) {
+    let reason = match refusal {
+        AppendRefusal::TooLarge { .. } => "too_large",
+        AppendRefusal::Backlog { .. } => "backlog",
+        AppendRefusal::NoQuorum => "no_quorum",
+        AppendRefusal::Ended(_) => "ended",
+    };
+    metrics::counter!("pindb_log_refusals_total", "reason" => reason).increment(1);
+}

@@ -1,0 +1,82 @@
+//! The periodic checks of a host's log, off the write path.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use pindb_archive::ArchiveError;
+use pindb_protocol::CommitLog;
+
+use crate::HostLog;
+use crate::read_lease::measure_clock_offset_ms;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+const READ_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_UNANSWERED_READS: u32 = 20;
+const MAX_PENDING_READS: usize = 64;
+
+/// Publishes metrics, and keeps the lease's clock offset at its minimum over the last lease period. A wall
+/// clock that steps forward after a pause thus cannot move the end of an earlier lease.
+pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
+    let sample_count = lease_period.div_duration_f64(SAMPLE_INTERVAL) as usize + 3;
+    let mut counted_batch_count = 0;
+    let mut offsets_ms = VecDeque::new();
+    loop {
+        offsets_ms.truncate(sample_count - 1);
+        offsets_ms.push_front(measure_clock_offset_ms(&*log.context.environment));
+        log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
+        let status = log.writer.lock().get_status();
+        metrics::gauge!("pindb_log_queued_bytes").set(status.queued_bytes as f64);
+        metrics::gauge!("pindb_log_unarchived_bytes").set(status.unarchived_bytes as f64);
+        metrics::gauge!("pindb_log_free_bytes").set(status.free_bytes as f64);
+        metrics::gauge!("pindb_log_archive_lag_seconds").set(status.archive_lag);
+        metrics::gauge!("pindb_log_healthy_relays").set(status.healthy_member_count as f64);
+        metrics::counter!("pindb_log_batches_total").increment(status.last_index.0 - counted_batch_count);
+        counted_batch_count = status.last_index.0;
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+/// Awaits an object store `request` of `log`. If it stalls and reads fail too, the writer tells its relays,
+/// which recover the log if they can reach the object store.
+pub(crate) async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output = T>) -> T {
+    let response = tokio::select! {
+        biased;
+        response = request => response,
+        never = probe_object_store(log) => match never {},
+    };
+    log.update_writer(|writer, _| writer.set_object_store_unreachable(false));
+    response
+}
+
+/// The reads overlap and have no timeout of their own, so an object store that is only slow stays reachable.
+async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
+    tokio::time::sleep(STALL_THRESHOLD).await;
+    let _permit = log.store_probe_permit.acquire().await;
+    let mut reads = FuturesUnordered::new();
+    let mut unanswered_count = 0;
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = reads.next() => {
+                if !matches!(result, Err(ArchiveError::Unavailable(_))) {
+                    unanswered_count = 0;
+                }
+            }
+            () = tokio::time::sleep(READ_INTERVAL) => {
+                unanswered_count += 1;
+                if reads.len() == MAX_PENDING_READS {
+                    reads.clear();
+                }
+                reads.push(log.archive.read_log_manifest(log.log_id()));
+            }
+        }
+        log.update_writer(|writer, _| {
+            writer.set_object_store_unreachable(unanswered_count > MAX_UNANSWERED_READS)
+        });
+    }
+}

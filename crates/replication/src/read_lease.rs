@@ -1,0 +1,41 @@
+//! A copy of the writer's lease that reads check without a lock (R6).
+
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::time::Duration;
+
+use pindb_transport::Environment;
+
+pub(crate) struct ReadLease {
+    /// Monotonic time.
+    end_us: AtomicU64,
+    clock_offset_ms: AtomicI64,
+}
+
+/// Returns wall time minus monotonic time. A pause between the two readings makes it smaller, which is safe.
+pub(crate) fn measure_clock_offset_ms(environment: &dyn Environment) -> i64 {
+    environment.get_wall_time_ms() as i64 - environment.get_monotonic_time().as_millis() as i64
+}
+
+impl ReadLease {
+    pub fn new(environment: &dyn Environment) -> Self {
+        Self { end_us: AtomicU64::new(0), clock_offset_ms: measure_clock_offset_ms(environment).into() }
+    }
+
+    pub fn set_end(&self, end: Duration) {
+        self.end_us.store(end.as_micros() as u64, Ordering::SeqCst);
+    }
+
+    /// Sets the offset that converts the lease's end to wall time.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    pub fn is_valid(&self, environment: &dyn Environment, sender_time_ms: Option<u64>) -> bool {
+        // The clock is read first because the end can shrink: the lease held at `now` if it does so afterwards.
+        let now = environment.get_monotonic_time();
+        let end = Duration::from_micros(self.end_us.load(Ordering::SeqCst));
+        let end_wall_time_ms =
+            (end.as_millis() as u64).saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
+        now < end && sender_time_ms.is_none_or(|time_ms| time_ms < end_wall_time_ms)
+    }
+}

@@ -1,0 +1,301 @@
+//! Connects [`RelayCore`] to the network, the disk log and the archive.
+//!
+//! An append changes threads once: the connection's task queues it, and the flusher sends its acknowledgement.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pindb_archive::Archive;
+use pindb_protocol::{
+    Batch, BatchIndex, DiskContents, LogId, LogManifest, NodeInstance, RecoveryReply, RecoveryRequest,
+    RelayAction, RelayCore, RelayMessage, WireMessage,
+};
+use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
+use pindb_transport::{NodeContext, Responder, Service};
+use tokio::sync::{Semaphore, broadcast};
+
+use crate::action_queue::ActionQueue;
+use crate::floor_probe::ProbeServer;
+use crate::messaging::{register_service, send_to_relays, send_to_writer};
+use crate::probe_messages::{ProbeReply, ProbeRequest};
+use crate::recovery::run_recovery;
+use crate::wakeup::Wakeup;
+use crate::{RelayConfig, read_operator_decisions, recover_log};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_QUEUED_EVENTS: usize = 256;
+const MAX_CONCURRENT_READS: usize = 64;
+const MAX_READ_BYTES: u64 = 16 << 20;
+
+/// What the relay's failure detector finds.
+#[derive(Clone, Debug)]
+pub enum RelayEvent {
+    /// The writer is silent. This is only a hint to prepare for a failover.
+    LogSuspected { log_id: LogId, writer: NodeInstance },
+    /// This relay's recovery ended with the log closed.
+    LogClosed { manifest: LogManifest },
+}
+
+/// The relay role of one node. It runs until its context's tasks are cancelled.
+#[derive(Clone)]
+pub struct RelayService {
+    relay: Arc<Relay>,
+}
+
+struct Relay {
+    context: NodeContext,
+    archive: Archive,
+    core: Mutex<RelayCore>,
+    actions: ActionQueue<RelayAction>,
+    wakeup: Wakeup,
+    /// The manifests of silent logs, which save a recovery its first read.
+    manifests: Mutex<BTreeMap<LogId, LogManifest>>,
+    disk_log: Arc<DiskLog>,
+    read_permits: Arc<Semaphore>,
+    probe_server: ProbeServer,
+    events: broadcast::Sender<RelayEvent>,
+    has_failed: AtomicBool,
+}
+
+impl RelayService {
+    pub async fn start(
+        context: NodeContext,
+        archive: Archive,
+        disk: Arc<dyn Disk>,
+        config: RelayConfig,
+    ) -> io::Result<Self> {
+        let limits = config.get_disk_limits()?;
+        let NodeContext { instance, environment, tasks, .. } = context.clone();
+        let (disk_log, contents) =
+            DiskLog::open(disk.clone(), limits, instance.boot_id, environment.clone(), tasks.clone()).await?;
+        let decisions = read_operator_decisions(&archive).await.map_err(io::Error::other)?;
+        if decisions.removed_nodes.contains(&instance.node_id) {
+            return Err(io::Error::other(format!(
+                "node {} was removed from the cluster for good; give this machine a new node.id",
+                instance.node_id
+            )));
+        }
+        let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
+        let contents = DiskContents { boot_ids: contents.boot_ids, logs };
+        let core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
+        let relay = Arc::new(Relay {
+            context,
+            archive,
+            core: Mutex::new(core),
+            actions: ActionQueue::new(),
+            wakeup: Wakeup::default(),
+            manifests: Mutex::default(),
+            disk_log,
+            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            probe_server: ProbeServer::new(disk),
+            events: broadcast::Sender::new(MAX_QUEUED_EVENTS),
+            has_failed: AtomicBool::new(false),
+        });
+        relay.update_core(|core, _| core.set_free_bytes(relay.disk_log.get_credit_bytes()));
+        relay.disk_log.start_workers(Arc::new(DiskListener(relay.clone())))?;
+        register_service(&relay.context, Service::Relay, &relay, Relay::handle_relay_message);
+        register_service(&relay.context, Service::Recovery, &relay, Relay::handle_recovery_request);
+        register_service(&relay.context, Service::Probe, &relay, Relay::handle_probe_request);
+        tasks.spawn(relay.clone().run_timeouts());
+        tasks.spawn(relay.clone().run_ticks());
+        Ok(Self { relay })
+    }
+
+    pub fn subscribe_events(&self) -> broadcast::Receiver<RelayEvent> {
+        self.relay.events.subscribe()
+    }
+
+    /// False once the disk has failed (R2).
+    pub fn is_running(&self) -> bool {
+        !self.relay.has_failed.load(Ordering::Relaxed)
+    }
+
+    /// The number of logs that the relay serves.
+    pub fn get_log_count(&self) -> usize {
+        self.relay.core.lock().get_active_log_count() as usize
+    }
+}
+
+struct DiskListener(Arc<Relay>);
+
+impl DiskLogListener for DiskListener {
+    fn handle_synced(&self, batches: &[StoredBatch]) {
+        self.0.update_core(|core, _| {
+            core.set_free_bytes(self.0.disk_log.get_credit_bytes());
+            core.handle_synced(batches.len());
+        });
+    }
+
+    fn handle_failure(&self, error: io::Error) {
+        self.0.handle_disk_failure(&error);
+    }
+}
+
+impl Relay {
+    /// Applies `input` to the core at the current time, then executes the resulting actions.
+    fn update_core<T>(self: &Arc<Self>, input: impl FnOnce(&mut RelayCore, Duration) -> T) -> T {
+        let mut core = self.core.lock();
+        let output = input(&mut core, self.context.environment.get_monotonic_time());
+        self.actions.push_actions(std::iter::from_fn(|| core.poll_action()));
+        let timeout = core.poll_timeout();
+        drop(core);
+        self.wakeup.schedule_at(timeout);
+        self.actions.execute_actions(|action| self.execute_action(action));
+        output
+    }
+
+    fn execute_action(self: &Arc<Self>, action: RelayAction) {
+        match action {
+            RelayAction::Store { log_id, batch: Batch { index, payload } } => {
+                self.disk_log.append_batch(StoredBatch { log_id, index, payload });
+            }
+            RelayAction::Trim { log_id, archived_index } => self.disk_log.trim_log(log_id, archived_index),
+            RelayAction::DropLog { log_id } => {
+                self.manifests.lock().remove(&log_id);
+                self.disk_log.trim_log(log_id, BatchIndex(u64::MAX));
+            }
+            RelayAction::Reply { writer, message } => send_to_writer(&self.context, &writer, &message),
+            RelayAction::Send { recipients, message } => send_to_relays(&self.context, &recipients, &message),
+            RelayAction::ReadManifest { log_id } => {
+                drop(self.context.tasks.spawn(self.clone().read_manifest(log_id)))
+            }
+            RelayAction::Recover { log_id } => {
+                drop(self.context.tasks.spawn(self.clone().run_recovery(log_id)))
+            }
+            RelayAction::Suspected { log_id, writer } => {
+                drop(self.events.send(RelayEvent::LogSuspected { log_id, writer }))
+            }
+            RelayAction::Closed { log_id } => tracing::debug!(%log_id, "a relayed log was closed"),
+        }
+    }
+
+    async fn read_manifest(self: Arc<Self>, log_id: LogId) {
+        let manifest = self.archive.read_log_manifest(log_id).await.ok().flatten();
+        self.manifests.lock().extend(
+            manifest.clone().map(|manifest| (log_id, manifest)).filter(|(_, manifest)| !manifest.is_closed()),
+        );
+        self.update_core(|core, now| core.handle_manifest(now, log_id, manifest.as_ref()));
+    }
+
+    async fn run_recovery(self: Arc<Self>, log_id: LogId) {
+        let manifest = self.manifests.lock().remove(&log_id);
+        let result = match manifest {
+            Some(manifest) => run_recovery(&self.context, &self.archive, manifest).await,
+            None => recover_log(&self.context, &self.archive, log_id).await,
+        };
+        self.update_core(|core, now| core.handle_recovery_ended(now, log_id, result.as_ref().ok()));
+        match result {
+            Ok(manifest) => drop(self.events.send(RelayEvent::LogClosed { manifest })),
+            Err(error) => tracing::warn!(%log_id, %error, "cannot recover the log"),
+        }
+    }
+
+    async fn run_timeouts(self: Arc<Self>) {
+        loop {
+            self.wakeup.wait_until_due(&*self.context.environment).await;
+            self.update_core(RelayCore::handle_timeout);
+        }
+    }
+
+    async fn run_ticks(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(TICK_INTERVAL).await;
+            self.disk_log.handle_tick();
+            let usage = self.disk_log.get_usage();
+            metrics::gauge!("pindb_relay_allocated_bytes").set(usage.allocated_bytes as f64);
+            metrics::gauge!("pindb_relay_used_bytes").set(usage.used_bytes as f64);
+            metrics::gauge!("pindb_relay_credit_bytes").set(self.disk_log.get_credit_bytes() as f64);
+            metrics::gauge!("pindb_relay_disk_failed")
+                .set(f64::from(self.has_failed.load(Ordering::Relaxed)));
+        }
+    }
+
+    fn handle_disk_failure(self: &Arc<Self>, error: &io::Error) {
+        if !self.has_failed.swap(true, Ordering::Relaxed) {
+            tracing::error!(%error, "the relay role has stopped; repair or replace the disk and restart the node");
+            self.update_core(|core, _| core.handle_disk_failure());
+        }
+    }
+
+    fn handle_relay_message(
+        self: Arc<Self>,
+        sender: &NodeInstance,
+        message: RelayMessage,
+        _: Option<Responder>,
+    ) {
+        if let RelayMessage::Append { batches, .. } = &message
+            && batches.iter().any(|batch| batch.payload.len() > MAX_PAYLOAD_BYTES)
+        {
+            return tracing::warn!(writer = %sender.node_id, "dropped a batch of more than {MAX_PAYLOAD_BYTES} bytes");
+        }
+        self.update_core(|core, now| {
+            if message.is_control() {
+                core.set_free_bytes(self.disk_log.get_credit_bytes());
+            }
+            core.handle_message(now, sender, message);
+        });
+    }
+
+    fn handle_recovery_request(
+        self: Arc<Self>,
+        _: &NodeInstance,
+        request: RecoveryRequest,
+        responder: Option<Responder>,
+    ) {
+        let Some(respond) = responder else { return };
+        match request {
+            RecoveryRequest::Seal { log_id, member } => {
+                if let Some(reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
+                    respond(RecoveryReply::Sealed(reply).encode());
+                }
+            }
+            RecoveryRequest::Read { log_id, first_index, last_index, max_bytes } => {
+                let Ok(permit) = self.read_permits.clone().try_acquire_owned() else { return };
+                self.context.tasks.clone().spawn(async move {
+                    let tasks = self.context.tasks.clone();
+                    respond(
+                        tasks
+                            .run_blocking(move || self.read_tail(log_id, first_index..=last_index, max_bytes))
+                            .await,
+                    );
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    fn read_tail(
+        self: &Arc<Self>,
+        log_id: LogId,
+        indexes: RangeInclusive<BatchIndex>,
+        max_bytes: u64,
+    ) -> Bytes {
+        let result = self.disk_log.read_batches(log_id, indexes, max_bytes.clamp(1, MAX_READ_BYTES) as usize);
+        let stored = result.inspect_err(|error| self.handle_disk_failure(error)).unwrap_or_default();
+        let batches = stored.into_iter().map(|StoredBatch { index, payload, .. }| Batch { index, payload });
+        RecoveryReply::Batches(batches.collect()).encode()
+    }
+
+    fn handle_probe_request(
+        self: Arc<Self>,
+        _: &NodeInstance,
+        request: ProbeRequest,
+        responder: Option<Responder>,
+    ) {
+        let Some(respond) = responder else { return };
+        match request {
+            ProbeRequest::Sync => self.probe_server.handle_probe(&self.context.tasks, respond),
+            ProbeRequest::Silence { log_id } => {
+                respond(
+                    ProbeReply::Silence(self.update_core(|core, now| core.get_silence(now, log_id))).encode(),
+                );
+            }
+        }
+    }
+}
