@@ -38,7 +38,7 @@ pub enum DeltaError {
     DatabaseChecksum { expected: u64, actual: u64 },
 }
 
-/// The checksum of a page at a position. It is 0 for an all-zero page.
+/// The checksum of a page at a position. It is 0 for an all-zero page, and for no other.
 ///
 /// # Panics
 /// If `page` does not have `PAGE_BYTES` bytes.
@@ -48,7 +48,7 @@ pub fn compute_page_checksum(page_index: u32, page: &[u8]) -> u64 {
         return 0;
     }
     // Hashing twice is faster than seeding XXH3, which derives a 192-byte secret for each long input.
-    xxh3_64(&(u128::from(page_index) << 64 | u128::from(xxh3_64(page))).to_le_bytes())
+    xxh3_64(&(u128::from(page_index) << 64 | u128::from(xxh3_64(page))).to_le_bytes()).max(1)
 }
 
 /// The rolling checksum of a whole database file: the XOR of its page checksums.
@@ -190,10 +190,21 @@ impl DeltaBuilder {
     /// Without `old_page` the entry has a zero base, as every page past the previous size must.
     pub fn add_page(&mut self, page_index: u32, old_page: Option<&Page>, new_page: &Page) -> u64 {
         let checksum = compute_page_checksum(page_index, new_page);
+        self.add_checksummed_page(page_index, old_page, new_page, checksum);
+        checksum
+    }
+
+    /// Like `add_page`, for a caller that already has the checksum of `new_page`.
+    pub fn add_checksummed_page(
+        &mut self,
+        page_index: u32,
+        old_page: Option<&Page>,
+        new_page: &Page,
+        checksum: u64,
+    ) {
         self.add_entry(page_index, checksum, old_page.is_none(), |encoded| {
             write_differences(encoded, old_page.unwrap_or(&ZERO_PAGE), new_page);
         });
-        checksum
     }
 
     /// Copies an entry of other encoded deltas.

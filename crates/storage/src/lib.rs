@@ -1,1 +1,31 @@
 //! SQLite VFS, page cache and page delta capture.
+//!
+//! A [`Database`] is one entity's committed pages. A [`Session`] runs transactions on it with a pooled SQLite
+//! connection. SQLite's writes stay pending until [`Session::publish`], so that a commit which the log
+//! refuses can still be discarded.
+
+mod cache;
+mod config;
+mod database;
+mod error;
+mod import;
+mod layout;
+mod pending_pages;
+mod replacement;
+mod schema_key;
+mod session;
+mod snapshot;
+mod sqlite;
+mod storage;
+mod transaction;
+
+pub use cache::BlockingObserver;
+pub use config::StorageConfig;
+pub use database::Database;
+pub use error::StorageError;
+pub use import::Import;
+pub use session::Session;
+pub use snapshot::Snapshot;
+pub use sqlite::{MAX_VALUE_BYTES, SqlPermissions, Statement};
+pub use storage::{Storage, StorageUsage};
+pub use transaction::PreparedCommit;

@@ -1,0 +1,123 @@
+//! The thread that evicts pages: CLOCK over all page tables, with oversized tables first.
+
+use std::collections::VecDeque;
+use std::sync::Weak;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::time::{Duration, Instant};
+
+use super::Cache;
+use super::page_table::{EvictionStep, PageTable};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const FAILURE_BACKOFF: Duration = Duration::from_millis(50);
+
+/// A table is in each queue at most once, so the number of tables bounds the queues.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    /// Tables with more than a quarter of the budget. A scan or bulk load thus evicts its own pages.
+    Oversized,
+    /// Tables with any page in memory.
+    Resident,
+}
+
+impl Queue {
+    pub const ALL: [Self; 2] = [Self::Oversized, Self::Resident];
+
+    pub fn admits(self, cache: &Cache, resident_count: u32) -> bool {
+        match self {
+            Self::Oversized => i64::from(resident_count) > cache.budget_pages / 4,
+            Self::Resident => resident_count > 0,
+        }
+    }
+}
+
+pub(super) struct EvictorHandle {
+    tables: Sender<(Queue, Weak<PageTable>)>,
+    wakeups: SyncSender<()>,
+}
+
+// A send fails only if a wake-up is already pending or the thread has ended.
+impl EvictorHandle {
+    pub fn enqueue(&self, queue: Queue, table: Weak<PageTable>) {
+        let _ = self.tables.send((queue, table));
+    }
+
+    pub fn wake(&self) {
+        let _ = self.wakeups.try_send(());
+    }
+}
+
+pub(super) struct Evictor {
+    tables: Receiver<(Queue, Weak<PageTable>)>,
+    wakeups: Receiver<()>,
+    queues: [VecDeque<Weak<PageTable>>; 2],
+}
+
+pub(super) fn create_evictor() -> (EvictorHandle, Evictor) {
+    let (table_sender, tables) = mpsc::channel();
+    let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
+    let handle = EvictorHandle { tables: table_sender, wakeups: wakeup_sender };
+    (handle, Evictor { tables, wakeups, queues: Default::default() })
+}
+
+impl Evictor {
+    pub fn run(mut self, cache: &Weak<Cache>) {
+        let mut last_maintenance = Instant::now();
+        while self.wakeups.recv_timeout(MAINTENANCE_INTERVAL) != Err(RecvTimeoutError::Disconnected) {
+            let Some(cache) = cache.upgrade() else { return };
+            self.receive_tables();
+            if last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
+                last_maintenance = Instant::now();
+                self.run_maintenance(&cache);
+            }
+            if cache.needs_eviction() {
+                self.evict_pages(&cache);
+            }
+            if cache.needs_eviction() {
+                std::thread::sleep(if cache.spill.is_failing() {
+                    FAILURE_BACKOFF
+                } else {
+                    Duration::from_micros(100)
+                });
+                cache.evictor.wake();
+            }
+        }
+    }
+
+    fn receive_tables(&mut self) {
+        for (queue, table) in self.tables.try_iter() {
+            self.queues[queue as usize].push_back(table);
+        }
+    }
+
+    fn run_maintenance(&mut self, cache: &Cache) {
+        for queue in &mut self.queues {
+            queue.retain(|table| table.strong_count() > 0);
+        }
+        if !cache.needs_eviction() {
+            cache.spill.clear_failure();
+        }
+        let usage = cache.get_usage();
+        metrics::gauge!("pindb_cache_memory_bytes").set(usage.memory_bytes as f64);
+        metrics::gauge!("pindb_cache_spill_bytes").set(usage.spill_bytes as f64);
+    }
+
+    /// Makes at most two passes over each table: one to clear reference bits, and one to evict.
+    fn evict_pages(&mut self, cache: &Cache) {
+        for queue in Queue::ALL {
+            let tables = &mut self.queues[queue as usize];
+            let mut remaining_passes = 2 * tables.len();
+            while remaining_passes > 0
+                && !cache.is_eviction_complete()
+                && let Some(table) = tables.front()
+            {
+                match table.upgrade().map_or(EvictionStep::Dequeue, |table| table.evict_next_run(queue)) {
+                    EvictionStep::Continue => continue,
+                    EvictionStep::Requeue => tables.rotate_left(1),
+                    EvictionStep::Dequeue => drop(tables.pop_front()),
+                }
+                remaining_passes -= 1;
+            }
+        }
+    }
+}

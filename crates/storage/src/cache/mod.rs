@@ -1,0 +1,113 @@
+//! The memory budget that all page tables share.
+//!
+//! Three thresholds keep bulk work from delaying small transactions. The eviction thread starts at 7/8 of the
+//! budget. From 15/16, bulk writers write to the spill files themselves. The last 1/16 is for small commits.
+
+mod evictor;
+mod extent_allocator;
+mod page_table;
+mod slot;
+mod spill;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use pindb_protocol::PAGE_BYTES;
+
+pub(crate) use self::page_table::PageTable;
+pub(crate) use self::slot::{Frame, Origin, copy_to_frame};
+use self::{evictor::EvictorHandle, spill::SpillStore};
+use crate::{StorageConfig, StorageUsage};
+
+/// Called on a thread before and after it waits for the disk or the object store.
+pub trait BlockingObserver: Send + Sync + 'static {
+    fn begin_blocking(&self);
+    fn end_blocking(&self);
+}
+
+pub(crate) struct Cache {
+    pub config: StorageConfig,
+    budget_pages: i64,
+    resident_pages: AtomicI64,
+    spill: SpillStore,
+    evictor: EvictorHandle,
+    observer: Option<Arc<dyn BlockingObserver>>,
+}
+
+pub(crate) fn convert_to_bytes(page_count: impl Into<i64>) -> u64 {
+    page_count.into().max(0) as u64 * PAGE_BYTES as u64
+}
+
+impl Cache {
+    pub fn start(
+        config: StorageConfig,
+        observer: Option<Arc<dyn BlockingObserver>>,
+    ) -> io::Result<Arc<Self>> {
+        let (handle, evictor) = evictor::create_evictor();
+        let cache = Arc::new(Self {
+            budget_pages: (config.cache_bytes / PAGE_BYTES as u64) as i64,
+            resident_pages: AtomicI64::new(0),
+            spill: SpillStore::create(&config.directory, config.spill_bytes)?,
+            evictor: handle,
+            observer,
+            config,
+        });
+        let weak_cache = Arc::downgrade(&cache);
+        std::thread::Builder::new().name("page-evictor".into()).spawn(move || evictor.run(&weak_cache))?;
+        Ok(cache)
+    }
+
+    pub fn run_blocking<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let Some(observer) = &self.observer else { return operation() };
+        observer.begin_blocking();
+        let result = operation();
+        observer.end_blocking();
+        result
+    }
+
+    pub fn get_usage(&self) -> StorageUsage {
+        StorageUsage {
+            memory_bytes: convert_to_bytes(self.resident_pages.load(Relaxed)),
+            spill_bytes: convert_to_bytes(self.spill.count_pages_above(0)),
+        }
+    }
+
+    pub fn get_excess_bytes(&self) -> u64 {
+        let unspillable_pages = if self.spill.is_failing() { self.count_pages_above(12) } else { 0 };
+        convert_to_bytes(self.spill.count_pages_above(14)) + convert_to_bytes(unspillable_pages)
+    }
+
+    pub fn has_memory_for_commit(&self) -> bool {
+        self.count_pages_above(16) < 0
+    }
+
+    /// Pages that can be fetched again never take the last quarter of the spill files.
+    pub fn can_spill_fetched_pages(&self) -> bool {
+        self.spill.count_pages_above(12) < 0 && !self.spill.is_failing()
+    }
+
+    fn has_memory_for_bulk_data(&self) -> bool {
+        self.count_pages_above(15) < 0
+    }
+
+    fn needs_eviction(&self) -> bool {
+        self.count_pages_above(14) > 0
+    }
+
+    /// Eviction continues to 1 MiB below its threshold, so that its thread is not woken for every page.
+    fn is_eviction_complete(&self) -> bool {
+        self.count_pages_above(14) <= -(self.budget_pages / 16).min(256)
+    }
+
+    fn count_pages_above(&self, budget_sixteenths: i64) -> i64 {
+        self.resident_pages.load(Relaxed) - self.budget_pages * budget_sixteenths / 16
+    }
+
+    fn add_resident_pages(&self, difference: i64) {
+        self.resident_pages.fetch_add(difference, Relaxed);
+        if difference > 0 && self.needs_eviction() {
+            self.evictor.wake();
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The files that hold evicted pages. Their checksums stay in memory, in the page tables.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use pindb_protocol::PAGE_BYTES;
+use pindb_protocol::page_delta::Page;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::convert_to_bytes;
+use super::extent_allocator::ExtentAllocator;
+use crate::error::{Result, StorageError};
+
+/// The kernel serializes buffered writes to one file, and each file has its own allocator lock.
+const FILE_COUNT: usize = 8;
+const POSITION_BITS: u32 = 28;
+
+/// A file index and a position in that file, counted in pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SpillAddress(NonZeroU32);
+
+impl SpillAddress {
+    fn new(file_index: usize, position: u32) -> Self {
+        Self(
+            NonZeroU32::new((file_index as u32 + 1) << POSITION_BITS | position)
+                .expect("the high bits are set"),
+        )
+    }
+
+    fn get_file_index(self) -> usize {
+        (self.0.get() >> POSITION_BITS) as usize - 1
+    }
+
+    fn get_position(self) -> u32 {
+        self.0.get() & ((1 << POSITION_BITS) - 1)
+    }
+
+    fn precedes(&self, next: &Self) -> bool {
+        self.0.get() + 1 == next.0.get()
+    }
+}
+
+pub(super) struct SpillFile {
+    pub file: File,
+    allocator: Mutex<ExtentAllocator>,
+}
+
+pub(super) struct SpillStore {
+    pub files: Vec<SpillFile>,
+    capacity_pages: i64,
+    used_pages: AtomicI64,
+    next_file_index: AtomicUsize,
+    is_failing: AtomicBool,
+    read_counter: Counter,
+    write_counter: Counter,
+}
+
+impl SpillStore {
+    pub fn create(directory: &Path, capacity_bytes: u64) -> io::Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        let file_pages =
+            (capacity_bytes / (PAGE_BYTES * FILE_COUNT) as u64).min((1 << POSITION_BITS) - 1) as u32;
+        let create_file = |_| {
+            let allocator = Mutex::new(ExtentAllocator::new(file_pages));
+            Ok(SpillFile { file: tempfile::tempfile_in(directory)?, allocator })
+        };
+        Ok(Self {
+            files: (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>()?,
+            capacity_pages: i64::from(file_pages) * FILE_COUNT as i64,
+            used_pages: AtomicI64::new(0),
+            next_file_index: AtomicUsize::new(0),
+            is_failing: AtomicBool::new(false),
+            read_counter: counter!("pindb_cache_spill_read_pages_total"),
+            write_counter: counter!("pindb_cache_spill_written_pages_total"),
+        })
+    }
+
+    pub fn count_pages_above(&self, capacity_sixteenths: i64) -> i64 {
+        self.used_pages.load(Relaxed) - self.capacity_pages * capacity_sixteenths / 16
+    }
+
+    /// Whether a write has failed since the last call of `clear_failure`.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
+    }
+
+    pub fn clear_failure(&self) {
+        self.is_failing.store(false, Relaxed);
+    }
+
+    /// Writes each page to its address, and allocates the addresses that are `None`.
+    /// After a failure, every address has been freed and is `None`.
+    pub fn write_pages(&self, pages: &[Page], addresses: &mut [Option<SpillAddress>]) -> Result<()> {
+        let mut written_count = 0;
+        while written_count < pages.len() {
+            match self.write_extent(&pages[written_count..], &mut addresses[written_count..]) {
+                Ok(page_count) => written_count += page_count,
+                Err(error) => {
+                    self.free(&addresses.iter_mut().filter_map(Option::take).collect::<Vec<_>>());
+                    counter!("pindb_cache_spill_write_failures_total").increment(1);
+                    if !self.is_failing.swap(true, Relaxed) {
+                        tracing::warn!(%error, "cannot write pages to the spill files");
+                    }
+                    return Err(StorageError::CacheFull);
+                }
+            }
+        }
+        self.write_counter.increment(pages.len() as u64);
+        Ok(())
+    }
+
+    /// Writes a prefix of `pages` to one extent, and returns its length.
+    fn write_extent(&self, pages: &[Page], addresses: &mut [Option<SpillAddress>]) -> io::Result<usize> {
+        let is_contiguous = |left: &Option<SpillAddress>, right: &Option<SpillAddress>| match (left, right) {
+            (Some(left), Some(right)) => left.precedes(right),
+            _ => left == right,
+        };
+        let page_count = addresses.chunk_by(is_contiguous).next().map_or(0, <[_]>::len);
+        if let Some(address) = addresses[0] {
+            return self.write_at(address, &pages[..page_count]).map(|()| page_count);
+        }
+        let mut last_error = io::ErrorKind::QuotaExceeded.into();
+        let first_file_index = self.next_file_index.fetch_add(1, Relaxed);
+        for file_index in (0..FILE_COUNT).map(|attempt| (first_file_index + attempt) % FILE_COUNT) {
+            let allocator = &self.files[file_index].allocator;
+            let Some(extent) = allocator.lock().allocate(page_count as u32) else { continue };
+            if let Err(error) =
+                self.write_at(SpillAddress::new(file_index, extent.start), &pages[..extent.len()])
+            {
+                allocator.lock().free(extent);
+                last_error = error;
+                continue;
+            }
+            for (address, position) in addresses.iter_mut().zip(extent.clone()) {
+                *address = Some(SpillAddress::new(file_index, position));
+            }
+            self.used_pages.fetch_add(extent.len() as i64, Relaxed);
+            return Ok(extent.len());
+        }
+        Err(last_error)
+    }
+
+    fn write_at(&self, address: SpillAddress, pages: &[Page]) -> io::Result<()> {
+        let (file, offset) = self.locate(address);
+        file.write_all_at(pages.as_flattened(), offset)
+    }
+
+    /// Reads a page if the kernel has it in memory.
+    pub fn read_without_blocking(&self, address: SpillAddress, page: &mut Page) -> bool {
+        self.read_counter.increment(1);
+        let (file, offset) = self.locate(address);
+        preadv2(file, &mut [IoSliceMut::new(page)], offset, ReadWriteFlags::NOWAIT) == Ok(PAGE_BYTES)
+    }
+
+    /// Asks the kernel to read the pages at the given distances from `address`.
+    pub fn read_ahead(&self, address: SpillAddress, distances: Range<i64>) {
+        let offset = convert_to_bytes(i64::from(address.get_position()) + distances.start);
+        let length = NonZeroU64::new(convert_to_bytes(distances.end - distances.start));
+        // The call is only a hint, and the read that follows reports any error.
+        let _ = fadvise(self.locate(address).0, offset, length, Advice::WillNeed);
+    }
+
+    pub fn read(&self, address: SpillAddress, page: &mut Page) -> io::Result<()> {
+        let (file, offset) = self.locate(address);
+        file.read_exact_at(page, offset)
+    }
+
+    pub fn free(&self, addresses: &[SpillAddress]) {
+        for extent in addresses.chunk_by(SpillAddress::precedes) {
+            let start = extent[0].get_position();
+            self.files[extent[0].get_file_index()].allocator.lock().free(start..start + extent.len() as u32);
+            self.used_pages.fetch_sub(extent.len() as i64, Relaxed);
+        }
+    }
+
+    fn locate(&self, address: SpillAddress) -> (&File, u64) {
+        (&self.files[address.get_file_index()].file, convert_to_bytes(address.get_position()))
+    }
+}

@@ -1,0 +1,35 @@
+//! Budgets and limits.
+
+use std::path::PathBuf;
+
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// Holds the spill files. They have no names, so they disappear with the process.
+    pub directory: PathBuf,
+    /// The memory for pages of databases, large transactions and temporary files.
+    pub cache_bytes: u64,
+    /// The total size of the spill files.
+    pub spill_bytes: u64,
+    /// The size past which a database cannot grow.
+    pub max_database_bytes: u64,
+    /// The limit on the encoded page deltas of one commit.
+    pub max_commit_bytes: u64,
+    /// The heap memory that SQLite may allocate for one statement.
+    pub max_statement_memory_bytes: u64,
+    /// The number of SQLite connections that stay open between sessions. 0 disables connection reuse.
+    pub max_idle_connections: usize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            directory: std::env::temp_dir(),
+            cache_bytes: 512 << 20,
+            spill_bytes: 64 << 30,
+            max_database_bytes: 10 << 30,
+            max_commit_bytes: 256 << 20,
+            max_statement_memory_bytes: 384 << 20,
+            max_idle_connections: 128,
+        }
+    }
+}

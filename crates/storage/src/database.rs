@@ -1,0 +1,212 @@
+//! One entity's committed pages, wherever they are: in the cache or in the object store.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use futures::future::try_join_all;
+use parking_lot::{Mutex, MutexGuard};
+use pindb_protocol::page_delta::Page;
+use pindb_protocol::{PageSource, RestoredEntity, RestoredPages};
+
+use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
+use crate::error::{Result, StorageError};
+use crate::layout::Layout;
+use crate::schema_key::SchemaKey;
+use crate::snapshot::PreservedPages;
+use crate::sqlite::ChangeCounters;
+use crate::transaction::StagedCommit;
+
+/// The number of object store requests that `page_in` keeps in flight.
+const PAGE_IN_CONCURRENCY: u32 = 4;
+
+/// A handle to one entity's database. It has no file descriptor, thread or SQLite connection.
+#[derive(Clone)]
+pub struct Database(Arc<SharedDatabase>);
+
+struct SharedDatabase {
+    id: u64,
+    pages: Arc<PageTable>,
+    source: Option<Arc<dyn PageSource>>,
+    is_damaged: AtomicBool,
+    state: Mutex<DatabaseState>,
+}
+
+/// Identifies one committed state of one `Database` within the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DatabaseVersion {
+    pub database_id: u64,
+    pub commit_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct DatabaseState {
+    pub has_session: bool,
+    pub commit_count: u64,
+    pub page_count: u32,
+    pub checksum: u64,
+    /// Derived from the pages on first use.
+    pub layout: Option<Layout>,
+    /// Derived from the pages on first use.
+    pub schema_key: Option<SchemaKey>,
+    pub counters: ChangeCounters,
+    pub snapshots: Vec<Weak<PreservedPages>>,
+}
+
+impl Database {
+    pub(crate) fn new(
+        pages: Arc<PageTable>,
+        source: Option<Arc<dyn PageSource>>,
+        page_count: u32,
+        checksum: u64,
+    ) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        let state = Mutex::new(DatabaseState { page_count, checksum, ..DatabaseState::default() });
+        Self(Arc::new(SharedDatabase { id, pages, source, is_damaged: AtomicBool::new(false), state }))
+    }
+
+    pub(crate) fn restore(pages: Arc<PageTable>, entity: &RestoredEntity) -> Result<Self> {
+        let metadata = &entity.metadata;
+        let source = match &entity.pages {
+            RestoredPages::OnDemand(source) => Some(source.clone()),
+            RestoredPages::Complete(image) => {
+                if image.len() as u64 != convert_to_bytes(metadata.page_count)
+                    || pages.write_pages(0, image.as_chunks().0, Origin::Local)? != metadata.checksum
+                {
+                    let message =
+                        format!("the restored image of {} does not match its size or checksum", entity.key);
+                    return Err(StorageError::Corrupt(message));
+                }
+                None
+            }
+        };
+        Ok(Self::new(pages, source, metadata.page_count, metadata.checksum))
+    }
+
+    /// The size of the SQLite file. Before the first session after a restore or replacement, an upper bound.
+    pub fn get_size_bytes(&self) -> u64 {
+        let state = self.lock_state();
+        convert_to_bytes(state.layout.map_or(state.page_count, |layout| layout.file_page_count))
+    }
+
+    /// The memory and spill space that dropping the database would free.
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.0.pages.get_cached_bytes()
+    }
+
+    /// Whether the local disk has lost a page, so that the database must be restored from the archive.
+    pub fn is_damaged(&self) -> bool {
+        self.0.is_damaged.load(Ordering::Relaxed)
+    }
+
+    /// Fetches the pages that are only in the object store, while sessions go on. It blocks until it is done,
+    /// the spill files are nearly full or `should_continue` returns false.
+    pub fn page_in(&self, should_continue: &dyn Fn() -> bool) -> Result<()> {
+        let Some(source) = &self.0.source else { return Ok(()) };
+        let stripe_pages = self.lock_state().page_count.div_ceil(PAGE_IN_CONCURRENCY);
+        let fetch_stripe = async |stripe_index: u32| {
+            for page_index in stripe_index * stripe_pages..(stripe_index + 1) * stripe_pages {
+                if self.0.pages.contains_page(page_index) {
+                    continue;
+                }
+                let page_count = self.lock_state().page_count;
+                if page_index >= page_count
+                    || !self.get_cache().can_spill_fetched_pages()
+                    || !should_continue()
+                {
+                    break;
+                }
+                self.store_fetched_pages(&source.read_pages(page_index).await?);
+            }
+            Ok(())
+        };
+        block_on(try_join_all((0..PAGE_IN_CONCURRENCY).map(fetch_stripe))).map(drop)
+    }
+
+    pub(crate) fn get_id(&self) -> u64 {
+        self.0.id
+    }
+
+    pub(crate) fn get_cache(&self) -> &Arc<Cache> {
+        &self.0.pages.cache
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, DatabaseState> {
+        self.0.state.lock()
+    }
+
+    /// Only the holder of the session may call this, so that no commit is published meanwhile.
+    pub(crate) fn load_layout(&self) -> Result<Layout> {
+        let state = self.lock_state();
+        if let Some(layout) = state.layout {
+            return Ok(layout);
+        }
+        let page_count = state.page_count;
+        drop(state);
+        let layout = Layout::read(self, page_count)?;
+        self.lock_state().layout = Some(layout);
+        Ok(layout)
+    }
+
+    pub(crate) fn list_snapshots(&self) -> Vec<Arc<PreservedPages>> {
+        let mut state = self.lock_state();
+        state.snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        state.snapshots.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Passes a committed page and its checksum to `reader`, which must not use this database.
+    pub(crate) fn read_page<T>(&self, page_index: u32, mut reader: impl FnMut(&Page, u64) -> T) -> Result<T> {
+        match self.0.pages.read_page(page_index, &mut reader) {
+            Ok(Some(result)) => Ok(result),
+            Ok(None) => {
+                let page = self.fetch_page(page_index)?;
+                Ok(reader(&page, pindb_protocol::page_delta::compute_page_checksum(page_index, &*page)))
+            }
+            Err(error) => {
+                self.0.is_damaged.store(true, Ordering::Relaxed);
+                Err(error)
+            }
+        }
+    }
+
+    #[cold]
+    fn fetch_page(&self, page_index: u32) -> Result<Box<Page>> {
+        let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
+        let source = self.0.source.as_ref().ok_or_else(create_error)?;
+        self.get_cache().run_blocking(|| {
+            metrics::counter!("pindb_cache_page_fetches_total").increment(1);
+            let pages = block_on(source.read_pages(page_index))?;
+            self.store_fetched_pages(&pages);
+            let (_, page) = pages.iter().find(|(index, _)| *index == page_index).ok_or_else(create_error)?;
+            page.to_vec().try_into().map_err(|_| create_error())
+        })
+    }
+
+    fn store_fetched_pages(&self, pages: &[(u32, Bytes)]) {
+        for run in pages.chunk_by(|left, right| left.0 + 1 == right.0).flat_map(|run| run.chunks(16)) {
+            let copies: Vec<Page> = run.iter().map_while(|(_, page)| page[..].try_into().ok()).collect();
+            // Pages for which there is no space are fetched again when they are needed.
+            if self.0.pages.write_pages(run[0].0, &copies, Origin::Fetched).is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Makes a commit visible. This does no I/O and cannot fail.
+    pub(crate) fn publish(&self, commit: StagedCommit) -> DatabaseVersion {
+        commit.pages.move_into(&self.0.pages);
+        let mut state = self.lock_state();
+        if commit.page_count < state.page_count {
+            self.0.pages.truncate(commit.page_count);
+        }
+        (state.page_count, state.checksum, state.layout) =
+            (commit.page_count, commit.checksum, commit.layout);
+        if commit.changes_schema {
+            state.schema_key = None;
+        }
+        state.commit_count += 1;
+        DatabaseVersion { database_id: self.0.id, commit_count: state.commit_count }
+    }
+}

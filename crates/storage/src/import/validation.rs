@@ -1,0 +1,49 @@
+//! Checks that an uploaded database is intact, and that its schema obeys the SQL guard.
+
+use rusqlite::Connection;
+
+use super::{SchemaObject, list_schema_objects, quote_identifier};
+use crate::error::{Result, StorageError};
+use crate::sqlite::{find_internal_name, is_internal_name};
+
+pub(super) fn validate_database(connection: &Connection) -> Result<()> {
+    // The schema key recognizes virtual tables by their root page, and SQLite does not verify that column.
+    let has_malformed_row = connection
+        .prepare(
+            "SELECT 1 FROM sqlite_schema
+             WHERE typeof(type) != 'text' OR typeof(name) != 'text' OR typeof(tbl_name) != 'text'
+                OR type NOT IN ('table', 'index', 'view', 'trigger')
+                OR (rootpage != 0 AND name COLLATE NOCASE IN (SELECT name FROM pragma_table_list() WHERE type = 'virtual'))
+                OR instr(CAST(name AS BLOB), CAST(char(0) AS BLOB)) > 0 AND length(CAST('a' AS BLOB)) = 1",
+        )?
+        .exists([])?;
+    if has_malformed_row {
+        return Err(StorageError::InvalidImport("its sqlite_schema table has a malformed row".into()));
+    }
+    for object in list_schema_objects(connection)? {
+        validate_object(connection, &object)?;
+    }
+    let report: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    if report != "ok" {
+        return Err(StorageError::InvalidImport(format!("its integrity check failed: {report}")));
+    }
+    Ok(())
+}
+
+fn validate_object(connection: &Connection, object: &SchemaObject) -> Result<()> {
+    let SchemaObject { kind, name, .. } = object;
+    // An export contains the internal tables and their indexes.
+    let is_internal = object.has_pages && is_internal_name(name) && is_internal_name(&object.table_name);
+    if !is_internal && let Some(reserved) = find_internal_name(&object.sql) {
+        return Err(StorageError::InvalidImport(format!(
+            "the {kind} {name} uses the reserved name {reserved}"
+        )));
+    }
+    if kind == "table" && !object.has_pages {
+        // Without its module, a virtual table could be neither read nor dropped.
+        connection.prepare(&format!("PRAGMA table_info({})", quote_identifier(name))).map_err(|error| {
+            StorageError::InvalidImport(format!("the virtual table {name} is unusable: {error}"))
+        })?;
+    }
+    Ok(())
+}

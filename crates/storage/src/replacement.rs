@@ -1,0 +1,170 @@
+//! Replaces a database of any size atomically, through ordinary commits of bounded size.
+//!
+//! The new file is written to page indexes that the old one does not use (see `layout`): at 0 if it fits before
+//! the old file, otherwise after it. The last commit changes page 0 and releases the old file's pages. So
+//! after any earlier commit the entity still has its old database, and a failover needs no recovery step.
+
+use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE};
+
+use crate::error::{Result, StorageError};
+use crate::layout::{Layout, Marker};
+use crate::pending_pages::PendingPages;
+use crate::transaction::{PreparedCommit, StagedCommit};
+use crate::{Database, Snapshot};
+
+pub(crate) struct Replacement {
+    source: Snapshot,
+    old_layout: Layout,
+    old_file_checksum: u64,
+    new_file_start: u32,
+    /// The pages that were read from `source` and are not published yet.
+    chunk: Option<bytes::Bytes>,
+    /// The first page of the new file.
+    header_page: Box<Page>,
+    published: Progress,
+    prepared: Progress,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    copied_page_count: u32,
+    /// The XOR of the checksums of the new file's pages that have been written.
+    new_file_checksum: u64,
+    /// The XOR of the checksums of the head's pages, without its marker.
+    head_region_checksum: u64,
+    is_complete: bool,
+}
+
+/// Collects the pages of one commit.
+struct CommitWriter<'a> {
+    database: &'a Database,
+    pages: PendingPages,
+}
+
+impl CommitWriter<'_> {
+    fn write_page(&mut self, page_index: u32, page: &Page) -> Result<u64> {
+        self.pages.write_page(self.database.get_cache(), page_index, page)
+    }
+
+    fn finish(self, page_count: u32, checksum: u64) -> Result<(PreparedCommit, StagedCommit)> {
+        let mut builder = DeltaBuilder::default();
+        self.pages.visit_pages(|page_index, page_checksum, page| {
+            builder.add_checksummed_page(page_index, None, page, page_checksum);
+            Ok(())
+        })?;
+        let staged =
+            StagedCommit { pages: self.pages, page_count, checksum, layout: None, changes_schema: true };
+        Ok((PreparedCommit { deltas: builder.finish(), page_count, checksum }, staged))
+    }
+}
+
+impl Replacement {
+    pub fn new(database: &Database, source: Snapshot) -> Result<Self> {
+        let limit_bytes = database.get_cache().config.max_database_bytes;
+        if source.get_size_bytes() > limit_bytes {
+            return Err(StorageError::DatabaseTooLarge { limit_bytes });
+        }
+        if !source.is_unread() {
+            return Err(StorageError::InvalidState("part of the snapshot has already been read"));
+        }
+        let old_layout = database.load_layout()?;
+        let fits_at_start = source.fits_in_one_chunk()
+            || source.page_count <= old_layout.file_start
+            || old_layout.file_page_count == 0;
+        let mut progress = Progress::default();
+        if old_layout.file_start > 0 {
+            progress.head_region_checksum =
+                old_layout.head_checksum ^ database.read_page(0, |_, checksum| checksum)?;
+        }
+        Ok(Self {
+            source,
+            old_layout,
+            old_file_checksum: database.lock_state().checksum
+                ^ old_layout.head_checksum
+                ^ old_layout.tail_checksum,
+            new_file_start: if fits_at_start { 0 } else { old_layout.get_file_end() },
+            chunk: None,
+            header_page: Box::new(ZERO_PAGE),
+            published: progress,
+            prepared: progress,
+        })
+    }
+
+    /// Returns the next commit, or `None` once the last one is published.
+    pub fn stage_commit(&mut self, database: &Database) -> Result<Option<(PreparedCommit, StagedCommit)>> {
+        if self.published.is_complete {
+            return Ok(None);
+        }
+        let mut writer = CommitWriter { database, pages: PendingPages::default() };
+        self.prepared = self.copy_chunk(&mut writer)?;
+        let Progress { copied_page_count, new_file_checksum, head_region_checksum, is_complete } =
+            self.prepared;
+        let copied_end = self.new_file_start + copied_page_count;
+        if is_complete {
+            let error =
+                StorageError::InvalidState("the database was replaced while its snapshot was being read");
+            database.list_snapshots().iter().for_each(|snapshot| snapshot.fail(error.clone()));
+        }
+
+        let (page_count, checksum) = if is_complete && self.new_file_start == 0 {
+            let header_checksum =
+                if copied_end == 0 { 0 } else { writer.write_page(0, &self.header_page)? };
+            (copied_end, new_file_checksum ^ header_checksum)
+        } else if is_complete {
+            for page_index in 1..self.new_file_start {
+                writer.write_page(page_index, &ZERO_PAGE)?;
+            }
+            let marker = Marker { file_start: self.new_file_start, region_checksum: 0 };
+            (copied_end, new_file_checksum ^ writer.write_page(0, &marker.encode())?)
+        } else if self.is_staged_in_head() {
+            let marker =
+                Marker { file_start: self.old_layout.file_start, region_checksum: head_region_checksum };
+            let head_checksum = head_region_checksum ^ writer.write_page(0, &marker.encode())?;
+            (self.old_layout.get_file_end(), head_checksum ^ self.old_file_checksum)
+        } else {
+            let marker = Marker { file_start: 0, region_checksum: new_file_checksum };
+            let tail_checksum = new_file_checksum ^ writer.write_page(copied_end, &marker.encode())?;
+            (copied_end + 1, self.old_layout.head_checksum ^ self.old_file_checksum ^ tail_checksum)
+        };
+        writer.finish(page_count, checksum).map(Some)
+    }
+
+    /// Records that the commit from the last `stage_commit` was published.
+    pub fn advance(&mut self) {
+        (self.published, self.chunk) = (self.prepared, None);
+    }
+
+    pub fn is_last_commit(&self) -> bool {
+        self.prepared.is_complete
+    }
+
+    fn is_staged_in_head(&self) -> bool {
+        self.new_file_start < self.old_layout.file_start
+    }
+
+    fn copy_chunk(&mut self, writer: &mut CommitWriter<'_>) -> Result<Progress> {
+        if self.chunk.is_none() {
+            self.chunk = self.source.read_chunk()?;
+        }
+        let pages: &[Page] = self.chunk.as_deref().unwrap_or_default().as_chunks().0;
+        let mut progress = self.published;
+        let first_index = self.new_file_start + progress.copied_page_count;
+        progress.copied_page_count += pages.len() as u32;
+        progress.is_complete = progress.copied_page_count == self.source.page_count;
+        for (page_index, page) in (first_index..).zip(pages) {
+            if page_index == 0 {
+                // Writing the header to page 0 switches to the new file, so it waits for the last commit.
+                *self.header_page = *page;
+                writer.write_page(0, &ZERO_PAGE)?;
+                continue;
+            }
+            let checksum = writer.write_page(page_index, page)?;
+            progress.new_file_checksum ^= checksum;
+            if self.is_staged_in_head() && !progress.is_complete {
+                progress.head_region_checksum ^=
+                    checksum ^ writer.database.read_page(page_index, |_, old| old)?;
+            }
+        }
+        Ok(progress)
+    }
+}

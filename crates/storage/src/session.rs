@@ -1,0 +1,311 @@
+//! Transactions on one database.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+
+use rusqlite::ffi;
+
+use crate::database::DatabaseVersion;
+use crate::error::{Result, StorageError};
+use crate::replacement::Replacement;
+use crate::schema_key::compute_schema_key;
+use crate::sqlite::{EntityConnection, InterruptCheck, create_sql_error, split_first_statement};
+use crate::transaction::{StagedCommit, Transaction};
+use crate::{Database, PreparedCommit, Snapshot, SqlPermissions, Statement, Storage};
+
+/// Exclusive access to one database. It is cheap to open, and holds a connection until it is dropped.
+///
+/// A transaction is `begin`, any SQL, and then `rollback` or `prepare_commit`. A prepared commit is followed by
+/// `publish` or `discard`. Dropping the session rolls back or discards.
+pub struct Session {
+    storage: Storage,
+    database: Database,
+    connection: RefCell<Option<Rc<EntityConnection>>>,
+    is_in_transaction: Cell<bool>,
+    staged_commit: RefCell<Option<StagedCommit>>,
+    replacement: RefCell<Option<Box<Replacement>>>,
+    permissions: Cell<SqlPermissions>,
+    /// The connection holds the check during a transaction.
+    interrupt_check: Cell<Option<InterruptCheck>>,
+}
+
+// SAFETY: The only other references to the connection are in `Statement`s, which borrow the session and are not
+// `Send`. So everything moves to another thread together, which SQLite's multi-thread mode allows.
+unsafe impl Send for Session {}
+
+impl Session {
+    pub(crate) fn open(storage: Storage, database: Database) -> Result<Self> {
+        if std::mem::replace(&mut database.lock_state().has_session, true) {
+            return Err(StorageError::InvalidState("the database already has a session"));
+        }
+        Ok(Self {
+            storage,
+            database,
+            connection: RefCell::default(),
+            is_in_transaction: Cell::new(false),
+            staged_commit: RefCell::default(),
+            replacement: RefCell::default(),
+            permissions: Cell::default(),
+            interrupt_check: Cell::default(),
+        })
+    }
+
+    /// Applies to application statements that are prepared from now on, cached ones included.
+    pub fn set_permissions(&self, permissions: SqlPermissions) {
+        self.permissions.set(permissions);
+    }
+
+    /// `check` is called regularly while an application statement runs, and interrupts it by returning true.
+    pub fn set_interrupt_check(&self, check: Option<Box<dyn FnMut() -> bool + Send>>) {
+        match self.get_active_connection() {
+            Ok(connection) => drop(connection.replace_interrupt_check(check)),
+            Err(_) => self.interrupt_check.set(check),
+        }
+    }
+
+    /// Starts a transaction, and abandons any unfinished replacement.
+    pub fn begin(&self) -> Result<()> {
+        self.check_idle()?;
+        self.replacement.take();
+        let (storage, database) = (&self.storage.0, &self.database);
+        let layout = database.load_layout()?;
+        let state = database.lock_state();
+        let version = DatabaseVersion { database_id: database.get_id(), commit_count: state.commit_count };
+        let (schema_key, counters) = (state.schema_key, state.counters);
+        let transaction = Transaction::new(database.clone(), layout, state.checksum);
+        drop(state);
+        let schema_key = match schema_key {
+            Some(schema_key) => schema_key,
+            None => {
+                let schema_key = compute_schema_key(database, layout, &storage.schema_hasher)?;
+                *database.lock_state().schema_key.insert(schema_key)
+            }
+        };
+
+        let held_connection =
+            self.connection.take().filter(|connection| connection.can_serve(schema_key, version));
+        let connection = match held_connection.or_else(|| storage.pool.take(schema_key, version)) {
+            Some(connection) => connection,
+            None => EntityConnection::open(&storage.cache, schema_key)?,
+        };
+        connection.begin(transaction, version, counters)?;
+        connection.replace_interrupt_check(self.interrupt_check.take());
+        self.connection.replace(Some(connection));
+        self.is_in_transaction.set(true);
+        Ok(())
+    }
+
+    /// Whether `begin` has been called, and neither `rollback` nor `prepare_commit` since.
+    pub fn is_in_transaction(&self) -> bool {
+        self.is_in_transaction.get()
+    }
+
+    /// Whether the transaction has changed a page, even if a savepoint was rolled back since.
+    pub fn has_writes(&self) -> bool {
+        self.get_active_connection().is_ok_and(|connection| connection.has_writes())
+    }
+
+    /// Why the transaction can no longer commit, whether or not the application handled the SQL error.
+    pub fn get_failure(&self) -> Option<StorageError> {
+        self.get_active_connection().ok()?.get_failure()
+    }
+
+    /// Does nothing outside a transaction.
+    pub fn rollback(&self) {
+        if let Ok(connection) = self.end_transaction() {
+            connection.rollback();
+        }
+    }
+
+    pub fn begin_savepoint(&self) -> Result<()> {
+        self.get_usable_connection()?.execute_internal("SAVEPOINT _pindb_savepoint")
+    }
+
+    pub fn release_savepoint(&self) -> Result<()> {
+        self.get_usable_connection()?.execute_internal("RELEASE _pindb_savepoint")
+    }
+
+    /// Undoes the changes since the innermost savepoint, and ends that savepoint.
+    pub fn rollback_savepoint(&self) -> Result<()> {
+        self.get_usable_connection()?.execute_internal("ROLLBACK TO _pindb_savepoint")?;
+        self.release_savepoint()
+    }
+
+    /// Ends the transaction. `None` means that it changed nothing, and an error that it was rolled back.
+    pub fn prepare_commit(&self) -> Result<Option<PreparedCommit>> {
+        let Some(transaction) = self.end_transaction()?.commit()? else { return Ok(None) };
+        Ok(self.hold_commit(transaction.stage_commit()?))
+    }
+
+    /// Makes the prepared commit visible to later transactions.
+    ///
+    /// # Panics
+    /// If no commit is prepared.
+    pub fn publish(&self) {
+        let commit = self.staged_commit.take().expect("publish requires a prepared commit");
+        if commit.changes_schema {
+            self.connection.take();
+        }
+        let version = self.database.publish(commit);
+        if let Some(connection) = &*self.connection.borrow() {
+            connection.confirm_commit(version);
+        }
+        if let Some(replacement) = &mut *self.replacement.borrow_mut() {
+            replacement.advance();
+        }
+    }
+
+    /// Drops the prepared commit, if there is one.
+    pub fn discard(&self) {
+        if self.staged_commit.take().is_some_and(|commit| !commit.changes_schema)
+            && let Some(connection) = &*self.connection.borrow()
+        {
+            connection.confirm_schema();
+        }
+    }
+
+    /// Prepares application SQL that consists of exactly one statement.
+    pub fn prepare(&self, sql: &str) -> rusqlite::Result<Statement<'_>> {
+        match self.prepare_first(sql)? {
+            None => Err(rusqlite::Error::Empty),
+            Some((_, tail)) if split_first_statement(tail).is_some() => {
+                Err(rusqlite::Error::MultipleStatement)
+            }
+            Some((statement, _)) => Ok(statement),
+        }
+    }
+
+    /// Prepares the first statement of application SQL, and returns it with the remaining text.
+    /// Returns `None` if `sql` has only white space, comments and semicolons.
+    pub fn prepare_first<'sql>(
+        &self,
+        sql: &'sql str,
+    ) -> rusqlite::Result<Option<(Statement<'_>, &'sql str)>> {
+        if sql.is_empty() {
+            return Ok(None);
+        }
+        self.get_usable_connection()
+            .map_err(convert_to_sql_error)?
+            .prepare_application(sql, self.permissions.get())
+    }
+
+    /// Runs each statement of application SQL, and ignores any rows.
+    pub fn execute_batch(&self, mut sql: &str) -> rusqlite::Result<()> {
+        while let Some((mut statement, tail)) = self.prepare_first(sql)? {
+            let mut rows = statement.query([])?;
+            while rows.next()?.is_some() {}
+            sql = tail;
+        }
+        Ok(())
+    }
+
+    /// Prepares one statement that may use the `_pindb_*` tables. `sql` must contain no application text.
+    pub fn prepare_internal(&self, sql: &str) -> rusqlite::Result<Statement<'_>> {
+        self.get_usable_connection().map_err(convert_to_sql_error)?.prepare_internal(sql)
+    }
+
+    pub fn get_last_insert_rowid(&self) -> i64 {
+        self.get_counters().last_insert_rowid
+    }
+
+    /// The number of rows that the latest INSERT, UPDATE or DELETE of the application changed.
+    pub fn get_changes(&self) -> u64 {
+        self.get_counters().changes
+    }
+
+    pub fn get_total_changes(&self) -> u64 {
+        self.get_counters().total_changes
+    }
+
+    /// The size of the SQLite file, with the changes of the transaction.
+    pub fn get_size_bytes(&self) -> u64 {
+        let read_page_count =
+            || self.prepare_internal("PRAGMA page_count")?.query_row([], |row| row.get::<_, u32>(0));
+        let page_count = self.has_writes().then(read_page_count).and_then(|result| result.ok());
+        page_count.map_or_else(|| self.database.get_size_bytes(), crate::cache::convert_to_bytes)
+    }
+
+    /// Captures the published state. No transaction or prepared commit may be open.
+    pub fn create_snapshot(&self) -> Result<Snapshot> {
+        self.check_idle()?;
+        Snapshot::create(&self.database)
+    }
+
+    /// Starts to replace the database with `source`. The session must stay open until that is complete.
+    pub fn begin_replacement(&self, source: Snapshot) -> Result<()> {
+        self.check_idle()?;
+        self.replacement.replace(Some(Box::new(Replacement::new(&self.database, source)?)));
+        Ok(())
+    }
+
+    /// Prepares the replacement's next commit, or the same one again after `discard` or an error. Returns `None`
+    /// once the last commit is published. Until then, the database keeps its old content.
+    pub fn prepare_replacement(&self) -> Result<Option<PreparedCommit>> {
+        self.check_idle()?;
+        let mut replacement = self.replacement.borrow_mut();
+        let replacement =
+            replacement.as_mut().ok_or(StorageError::InvalidState("no replacement is in progress"))?;
+        Ok(self.hold_commit(replacement.stage_commit(&self.database)?))
+    }
+
+    /// Whether the latest commit from `prepare_replacement` is the one that switches to the new content.
+    pub fn is_last_replacement_commit(&self) -> bool {
+        self.replacement.borrow().as_ref().is_some_and(|replacement| replacement.is_last_commit())
+    }
+
+    fn hold_commit(&self, commit: Option<(PreparedCommit, StagedCommit)>) -> Option<PreparedCommit> {
+        let (prepared, staged) = commit?;
+        self.staged_commit.replace(Some(staged));
+        Some(prepared)
+    }
+
+    fn get_counters(&self) -> crate::sqlite::ChangeCounters {
+        match self.get_active_connection() {
+            Ok(connection) => connection.get_counters(),
+            Err(_) => self.database.lock_state().counters,
+        }
+    }
+
+    fn check_idle(&self) -> Result<()> {
+        if self.is_in_transaction() || self.staged_commit.borrow().is_some() {
+            return Err(StorageError::InvalidState("a transaction or prepared commit is still open"));
+        }
+        Ok(())
+    }
+
+    fn get_active_connection(&self) -> Result<Ref<'_, Rc<EntityConnection>>> {
+        Ref::filter_map(self.connection.borrow(), |connection| {
+            connection.as_ref().filter(|_| self.is_in_transaction())
+        })
+        .map_err(|_| StorageError::InvalidState("no transaction is open"))
+    }
+
+    /// After SQLite has rolled a transaction back, a further statement would commit by itself.
+    fn get_usable_connection(&self) -> Result<Ref<'_, Rc<EntityConnection>>> {
+        let connection = self.get_active_connection()?;
+        connection.get_failure().map_or(Ok(connection), Err)
+    }
+
+    fn end_transaction(&self) -> Result<Ref<'_, Rc<EntityConnection>>> {
+        let connection = self.get_active_connection()?;
+        self.is_in_transaction.set(false);
+        self.interrupt_check.set(connection.replace_interrupt_check(None));
+        self.database.lock_state().counters = connection.get_counters();
+        Ok(connection)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.rollback();
+        self.discard();
+        if let Some(connection) = self.connection.take() {
+            self.storage.0.pool.put(self.database.get_id(), connection);
+        }
+        self.database.lock_state().has_session = false;
+    }
+}
+
+fn convert_to_sql_error(error: StorageError) -> rusqlite::Error {
+    create_sql_error(ffi::SQLITE_ABORT, error.to_string())
+}

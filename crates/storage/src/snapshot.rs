@@ -1,0 +1,117 @@
+//! A consistent copy of a database as an ordinary SQLite file, read while commits go on.
+//!
+//! Before a commit is appended to the log, it copies the pages that it replaces into each snapshot that has
+//! not read them yet. A snapshot reads a page from the database and **then** looks for such a copy. If there is
+//! none, no commit had changed the page when it was read.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use pindb_protocol::page_delta::{Page, ZERO_PAGE};
+
+use crate::Database;
+use crate::cache::{Origin, PageTable, convert_to_bytes};
+use crate::error::{Result, StorageError};
+
+const CHUNK_PAGES: u32 = 256;
+
+pub(crate) struct PreservedPages {
+    pages: Arc<PageTable>,
+    next_index: AtomicU32,
+    end_index: u32,
+    failure: OnceLock<StorageError>,
+}
+
+impl PreservedPages {
+    /// A failure ends the snapshot, not the commit.
+    pub fn preserve_page(&self, database: &Database, page_index: u32) {
+        let is_unread = (self.next_index.load(Ordering::Acquire)..self.end_index).contains(&page_index);
+        if is_unread && self.failure.get().is_none() && !self.pages.contains_page(page_index) {
+            let page = database.read_page(page_index, |page, _| *page);
+            if let Err(error) =
+                page.and_then(|page| self.pages.write_pages(page_index, &[page], Origin::Local))
+            {
+                self.fail(error);
+            }
+        }
+    }
+
+    pub fn fail(&self, error: StorageError) {
+        self.failure.get_or_init(|| error);
+    }
+}
+
+pub struct Snapshot {
+    database: Database,
+    preserved: Arc<PreservedPages>,
+    pub(crate) page_count: u32,
+    /// The XOR of the checksums of the unread pages.
+    remaining_checksum: u64,
+}
+
+impl Snapshot {
+    pub(crate) fn create(database: &Database) -> Result<Self> {
+        let layout = database.load_layout()?;
+        let preserved = Arc::new(PreservedPages {
+            pages: PageTable::new(database.get_cache()),
+            next_index: AtomicU32::new(layout.file_start),
+            end_index: layout.get_file_end(),
+            failure: OnceLock::new(),
+        });
+        let mut state = database.lock_state();
+        state.snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        state.snapshots.push(Arc::downgrade(&preserved));
+        let remaining_checksum = state.checksum ^ layout.head_checksum ^ layout.tail_checksum;
+        Ok(Self {
+            database: database.clone(),
+            preserved,
+            page_count: layout.file_page_count,
+            remaining_checksum,
+        })
+    }
+
+    /// The size of the whole file. It is 0 for an empty database, which SQLite accepts.
+    pub fn get_size_bytes(&self) -> u64 {
+        convert_to_bytes(self.page_count)
+    }
+
+    pub(crate) fn is_unread(&self) -> bool {
+        self.preserved.end_index - self.preserved.next_index.load(Ordering::Acquire) == self.page_count
+    }
+
+    pub(crate) fn fits_in_one_chunk(&self) -> bool {
+        self.page_count <= CHUNK_PAGES
+    }
+
+    /// Returns the next 1 MiB of the file, or `None` at its end. It blocks on page faults. The last chunk is
+    /// returned only if the whole file matches the rolling checksum. A failed call can be repeated.
+    pub fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let start = self.preserved.next_index.load(Ordering::Acquire);
+        let end = self.preserved.end_index.min(start + CHUNK_PAGES);
+        if start == end {
+            return Ok(None);
+        }
+        let mut pages = vec![ZERO_PAGE; (end - start) as usize];
+        let remaining_checksum =
+            (start..end).zip(&mut pages).try_fold(self.remaining_checksum, |sum, (index, page)| {
+                self.read_page(index, page).map(|checksum| sum ^ checksum)
+            });
+        let remaining_checksum = self.preserved.failure.get().cloned().map_or(remaining_checksum, Err)?;
+        if end == self.preserved.end_index && remaining_checksum != 0 {
+            return Err(StorageError::Corrupt("the snapshot does not match the rolling checksum".into()));
+        }
+        self.remaining_checksum = remaining_checksum;
+        self.preserved.next_index.store(end, Ordering::Release);
+        Ok(Some(pages.into_flattened().into()))
+    }
+
+    fn read_page(&self, page_index: u32, output: &mut Page) -> Result<u64> {
+        let mut copy = |page: &Page, checksum| {
+            *output = *page;
+            checksum
+        };
+        let current = self.database.read_page(page_index, &mut copy);
+        self.preserved.pages.read_page(page_index, copy)?.map_or(current, Ok)
+    }
+}

@@ -1,0 +1,348 @@
+//! A SQLite connection that serves one transaction at a time, on any database with its schema key.
+//!
+//! A connection keeps four kinds of state from one transaction to the next:
+//!
+//! - Cached pages, which are dropped unless the next transaction is on the same database version.
+//! - The parsed schema and compiled statements, which equal schema keys make interchangeable. A connection
+//!   that may have changed the schema is closed.
+//! - Change counters, which are replaced (see `counters`).
+//! - Settings and temporary objects, which the guard forbids.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use pindb_protocol::PAGE_BYTES;
+use rusqlite::config::DbConfig;
+use rusqlite::hooks::AuthContext;
+use rusqlite::{PrepFlags, ffi};
+
+use super::counters::CounterBaseline;
+use super::guard::{Guard, describe_reserved_name};
+use super::statement::{CompiledStatement, StatementCache};
+use super::{
+    ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile, VfsConnection,
+    create_sql_error, find_internal_name, split_first_statement,
+};
+use crate::cache::Cache;
+use crate::database::DatabaseVersion;
+use crate::error::{Result, StorageError};
+use crate::schema_key::SchemaKey;
+use crate::transaction::Transaction;
+
+/// The limit on a string, a blob or a row.
+pub const MAX_VALUE_BYTES: usize = 128 << 20;
+
+/// The size of SQLite's own page cache, and of the runs that its sorter keeps in memory.
+const CONNECTION_CACHE_PAGES: usize = 256;
+const INSTRUCTIONS_PER_INTERRUPT_CHECK: i32 = 1000;
+
+pub(crate) type InterruptCheck = Box<dyn FnMut() -> bool + Send>;
+
+pub(crate) struct EntityConnection {
+    // The caches are declared first, so that statements are finalized before the connection closes. They are
+    // separate so that application SQL never gets a statement that was authorized as internal.
+    application_statements: StatementCache,
+    internal_statements: StatementCache,
+    inner: VfsConnection,
+    guard: Arc<Guard>,
+    counters: Arc<CounterBaseline>,
+    interrupt_check: Arc<Mutex<Option<InterruptCheck>>>,
+    /// The numbers of open application statements and open internal statements.
+    open_statement_counts: Cell<[i32; 2]>,
+    schema_key: SchemaKey,
+    is_configured: Cell<bool>,
+    /// Whether the latest transaction is known to have ended cleanly, with the schema of `schema_key`.
+    is_reusable: Cell<bool>,
+    /// The database version to which SQLite's cached pages belong.
+    cached_version: Cell<Option<DatabaseVersion>>,
+    has_run_schema_statement: Cell<bool>,
+}
+
+impl EntityConnection {
+    pub fn open(cache: &Arc<Cache>, schema_key: SchemaKey) -> Result<Rc<Self>> {
+        metrics::counter!("pindb_sqlite_connections_opened_total").increment(1);
+        let mut inner = VfsConnection::open(cache, TemporaryFile::new(cache))?;
+        inner.sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
+        let guard = Arc::new(Guard::default());
+        let interrupt_check = Arc::new(Mutex::new(None::<InterruptCheck>));
+        let authorize = {
+            let guard = guard.clone();
+            move |context: AuthContext<'_>| guard.authorize(&context)
+        };
+        let should_interrupt = {
+            let (guard, interrupt_check) = (guard.clone(), interrupt_check.clone());
+            move || {
+                !guard.is_internal.load(Relaxed)
+                    && interrupt_check.lock().as_mut().is_some_and(|check| check())
+            }
+        };
+        inner.sqlite.authorizer(Some(authorize))?;
+        inner.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_interrupt))?;
+        Ok(Rc::new(Self {
+            application_statements: StatementCache::new(),
+            internal_statements: StatementCache::new(),
+            counters: CounterBaseline::install(&inner.sqlite)?,
+            inner,
+            guard,
+            interrupt_check,
+            open_statement_counts: Cell::default(),
+            schema_key,
+            is_configured: Cell::new(false),
+            is_reusable: Cell::new(false),
+            cached_version: Cell::new(None),
+            has_run_schema_statement: Cell::new(false),
+        }))
+    }
+
+    pub fn is_reusable(&self) -> bool {
+        self.is_reusable.get()
+    }
+
+    pub fn has_cached_version(&self, version: DatabaseVersion) -> bool {
+        self.cached_version.get() == Some(version)
+    }
+
+    pub fn can_serve(&self, schema_key: SchemaKey, version: DatabaseVersion) -> bool {
+        self.is_reusable()
+            && self.schema_key == schema_key
+            && (schema_key != SchemaKey::Dedicated || self.has_cached_version(version))
+    }
+
+    pub fn begin(
+        self: &Rc<Self>,
+        transaction: Transaction,
+        version: DatabaseVersion,
+        counters: ChangeCounters,
+    ) -> Result<()> {
+        let files = self.inner.get_files();
+        self.is_reusable.set(false);
+        self.has_run_schema_statement.set(false);
+        files.main.replace(MainFile::Entity(transaction));
+        files.journal.borrow_mut().was_written = false;
+        if self.cached_version.replace(Some(version)) != Some(version) {
+            self.drop_cached_pages();
+        }
+        if !self.is_configured.replace(true) {
+            self.configure().map_err(|error| files.explain_error(error))?;
+        }
+        self.counters.set_counters(&self.inner.sqlite, counters);
+        self.execute_internal("BEGIN")
+    }
+
+    /// These pragmas read the schema, so they wait for the first transaction.
+    fn configure(&self) -> rusqlite::Result<()> {
+        self.guard.is_internal.store(true, Relaxed);
+        self.inner.sqlite.execute_batch(&format!(
+            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA synchronous = OFF; PRAGMA temp_store = FILE;
+             PRAGMA cache_size = {CONNECTION_CACHE_PAGES}"
+        ))
+    }
+
+    fn drop_cached_pages(&self) {
+        // SAFETY: The handle belongs to an open connection, and the operation takes no argument.
+        unsafe {
+            let handle = self.inner.sqlite.handle();
+            // Inside a transaction, SQLite would silently keep the pages.
+            assert_eq!(ffi::sqlite3_txn_state(handle, std::ptr::null()), ffi::SQLITE_TXN_NONE);
+            let code = ffi::sqlite3_file_control(
+                handle,
+                std::ptr::null(),
+                ffi::SQLITE_FCNTL_RESET_CACHE,
+                std::ptr::null_mut(),
+            );
+            assert_eq!(code, ffi::SQLITE_OK);
+        }
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.inner.get_files().journal.borrow().was_written
+    }
+
+    pub fn get_failure(&self) -> Option<StorageError> {
+        let failure = self.inner.get_files().failure.get().cloned();
+        failure.or_else(|| self.inner.sqlite.is_autocommit().then_some(StorageError::TransactionAborted))
+    }
+
+    /// Commits in SQLite, and returns the transaction if it wrote. The connection is then reusable only after
+    /// `confirm_commit` or `confirm_schema`. After an error, the transaction has been rolled back.
+    pub fn commit(self: &Rc<Self>) -> Result<Option<Transaction>> {
+        let result = match self.get_failure() {
+            Some(failure) => Err(failure),
+            None if self.has_open_statements() => {
+                Err(StorageError::InvalidState("a statement is still open"))
+            }
+            None => self.execute_internal("COMMIT"),
+        };
+        // SQLite ignores the errors of a few file operations.
+        if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
+            self.rollback();
+            return Err(error);
+        }
+        match self.inner.get_files().main.take() {
+            MainFile::Entity(transaction) if self.has_writes() => {
+                self.cached_version.set(None);
+                Ok(Some(transaction))
+            }
+            _ => {
+                self.confirm_schema();
+                Ok(None)
+            }
+        }
+    }
+
+    /// Records that the latest commit did not change the schema.
+    pub fn confirm_schema(&self) {
+        self.is_reusable.set(!self.guard.has_changed_settings.load(Relaxed));
+    }
+
+    /// Records that the latest commit did not change the schema, and was published as `version`.
+    pub fn confirm_commit(&self, version: DatabaseVersion) {
+        self.confirm_schema();
+        self.cached_version.set(Some(version));
+    }
+
+    /// The pending pages are dropped in any case. SQLite's own rollback only makes the connection reusable.
+    pub fn rollback(self: &Rc<Self>) {
+        let files = self.inner.get_files();
+        let may_have_changed_schema = self.has_run_schema_statement.get() && self.has_writes();
+        // Playing back a long journal takes longer than opening a connection.
+        let is_large = files.journal.borrow().get_record_count() > CONNECTION_CACHE_PAGES;
+        if !(may_have_changed_schema
+            || is_large
+            || self.has_open_statements()
+            || files.failure.get().is_some())
+            && (self.inner.sqlite.is_autocommit() || self.execute_internal("ROLLBACK").is_ok())
+            && files.failure.get().is_none()
+        {
+            if self.has_writes() {
+                self.drop_cached_pages();
+            }
+            self.confirm_schema();
+        }
+        files.main.take();
+    }
+
+    pub fn replace_interrupt_check(&self, check: Option<InterruptCheck>) -> Option<InterruptCheck> {
+        std::mem::replace(&mut self.interrupt_check.lock(), check)
+    }
+
+    pub fn get_counters(&self) -> ChangeCounters {
+        self.counters.get_counters(&self.inner.sqlite)
+    }
+
+    pub fn execute_internal(self: &Rc<Self>, sql: &str) -> Result<()> {
+        let result = self.prepare_internal(sql).and_then(|mut statement| statement.raw_execute());
+        result.map(drop).map_err(|error| self.inner.get_files().explain_error(error))
+    }
+
+    pub fn prepare_internal<'session>(self: &Rc<Self>, sql: &str) -> rusqlite::Result<Statement<'session>> {
+        Ok(Statement::new(self, self.get_or_compile(sql, true)?, true))
+    }
+
+    pub fn prepare_application<'session, 'sql>(
+        self: &Rc<Self>,
+        sql: &'sql str,
+        permissions: SqlPermissions,
+    ) -> rusqlite::Result<Option<(Statement<'session>, &'sql str)>> {
+        let sql = sql.trim_ascii();
+        let (compiled, tail) = match self.application_statements.get(sql) {
+            Some(compiled) => (compiled, ""),
+            None => {
+                let Some((first, tail)) = split_first_statement(sql) else { return Ok(None) };
+                (self.get_or_compile(first, false)?, tail)
+            }
+        };
+        if !permissions.can_write && !compiled.is_read_only {
+            return Err(create_sql_error(
+                ffi::SQLITE_READONLY,
+                "the statement writes, but the access is read-only",
+            ));
+        }
+        if !permissions.can_use_savepoints && compiled.traits.is_savepoint {
+            return Err(create_sql_error(
+                ffi::SQLITE_AUTH,
+                "SAVEPOINT, RELEASE and ROLLBACK TO are not allowed here",
+            ));
+        }
+        Ok(Some((Statement::new(self, compiled, false), tail)))
+    }
+
+    fn get_or_compile(
+        self: &Rc<Self>,
+        sql: &str,
+        is_internal: bool,
+    ) -> rusqlite::Result<Rc<CompiledStatement>> {
+        let cache = if is_internal { &self.internal_statements } else { &self.application_statements };
+        if let Some(compiled) = cache.get(sql) {
+            return Ok(compiled);
+        }
+        if sql.contains('\0') {
+            return Err(create_sql_error(ffi::SQLITE_ERROR, "the SQL text contains a NUL character"));
+        }
+        // Tools that list the columns of every table pass internal names to pragmas, which show no rows of them.
+        let is_pragma = sql.get(..6).is_some_and(|keyword| keyword.eq_ignore_ascii_case("pragma"));
+        if !is_internal
+            && !is_pragma
+            && let Some(name) = find_internal_name(sql)
+        {
+            return Err(create_sql_error(ffi::SQLITE_AUTH, describe_reserved_name(name)));
+        }
+        let _heap_limit = self.limit_heap();
+        (*self.guard.traits.lock(), *self.guard.denial.lock()) = Default::default();
+        let was_internal = self.guard.is_internal.swap(is_internal, Relaxed);
+        let result = self.inner.sqlite.prepare_with_flags(sql, PrepFlags::SQLITE_PREPARE_PERSISTENT);
+        self.guard.is_internal.store(was_internal, Relaxed);
+        let denial = self.guard.denial.lock().take();
+        let statement = result
+            .map_err(|error| denial.map_or(error, |denial| create_sql_error(ffi::SQLITE_AUTH, denial)))?;
+        // SAFETY: The connection stays in its `Rc`. The result is held only by the caches, which are dropped
+        // before the connection, and by a `Statement`, which keeps the `Rc` alive.
+        let compiled = unsafe { CompiledStatement::new(statement, *self.guard.traits.lock()) };
+        cache.insert(sql, &compiled);
+        Ok(compiled)
+    }
+
+    pub(super) fn limit_heap(&self) -> HeapLimit {
+        HeapLimit::new(self.inner.get_files().cache.config.max_statement_memory_bytes)
+    }
+
+    fn has_open_statements(&self) -> bool {
+        self.open_statement_counts.get() != [0, 0]
+    }
+
+    /// SQLite authorizes a statement again when it recompiles it, which can happen in any step.
+    pub(super) fn count_open_statement(&self, is_internal: bool, difference: i32) {
+        let mut counts = self.open_statement_counts.get();
+        counts[usize::from(is_internal)] += difference;
+        self.open_statement_counts.set(counts);
+        let is_innermost_internal =
+            if difference > 0 { is_internal } else { counts[1] > 0 && counts[0] == 0 };
+        self.guard.is_internal.store(is_innermost_internal, Relaxed);
+    }
+
+    pub(super) fn finish_statement(
+        &self,
+        compiled: &CompiledStatement,
+        saved_counters: Option<ChangeCounters>,
+    ) {
+        let traits = compiled.traits;
+        match saved_counters {
+            _ if compiled.is_read_only => {}
+            Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),
+            None if traits.changes_rows && !traits.changes_schema => self.counters.clear_changes(),
+            None => {}
+        }
+        if traits.changes_schema {
+            self.has_run_schema_statement.set(true);
+        }
+        // SQLite recompiles a statement only when it runs, after a caller may have read its column names.
+        if traits.invalidates_statements
+            || (traits.is_savepoint_rollback && self.has_run_schema_statement.get())
+        {
+            self.application_statements.clear();
+        }
+    }
+}

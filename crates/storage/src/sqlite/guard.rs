@@ -1,0 +1,209 @@
+//! What application SQL may do.
+//!
+//! Two checks protect the internal tables. The authorizer sees accesses through views, triggers and virtual
+//! tables. It is not told the target of a rename or a foreign key, the columns of a `USING` join, or the source
+//! of an `INSERT ... SELECT *` that copies raw records, so the SQL text may not contain an internal name either.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization, TransactionOperation};
+
+const INTERNAL_PREFIX: &str = "_pindb_";
+
+/// Pragmas that may have an argument: they only inspect, or change only the transaction.
+const UNRESTRICTED_PRAGMAS: &[&str] = &[
+    "application_id",
+    "defer_foreign_keys",
+    "foreign_key_check",
+    "foreign_key_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "integrity_check",
+    "quick_check",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
+const READABLE_PRAGMAS: &[&str] = &[
+    "auto_vacuum",
+    "collation_list",
+    "compile_options",
+    "data_version",
+    "database_list",
+    "encoding",
+    "foreign_keys",
+    "freelist_count",
+    "function_list",
+    "journal_mode",
+    "module_list",
+    "page_count",
+    "page_size",
+    "pragma_list",
+    "recursive_triggers",
+    "schema_version",
+];
+const MODULES: &[&str] = &["fts3", "fts4", "fts4aux", "fts5", "fts5vocab", "rtree", "rtree_i32"];
+const FORBIDDEN_FUNCTIONS: &[&str] = &["fts3_tokenizer", "load_extension"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SqlPermissions {
+    pub can_write: bool,
+    /// Whether `SAVEPOINT`, `RELEASE` and `ROLLBACK TO` are allowed.
+    pub can_use_savepoints: bool,
+}
+
+impl Default for SqlPermissions {
+    fn default() -> Self {
+        Self { can_write: true, can_use_savepoints: false }
+    }
+}
+
+fn contains_name(names: &[&str], name: &str) -> bool {
+    names.iter().any(|candidate| candidate.eq_ignore_ascii_case(name))
+}
+
+pub(crate) fn is_internal_name(name: &str) -> bool {
+    name.get(..INTERNAL_PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(INTERNAL_PREFIX))
+}
+
+/// Finds a word that could name an internal object. String literals count, since SQLite accepts them as names.
+/// The bare prefix does not count, so patterns such as `'_pindb_%'` are allowed.
+pub(crate) fn find_internal_name(sql: &str) -> Option<&str> {
+    sql.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+        .find(|word| word.len() > INTERNAL_PREFIX.len() && is_internal_name(word))
+}
+
+pub(super) fn describe_reserved_name(name: &str) -> String {
+    format!(
+        "{name} is reserved: SQL cannot use names that start with {INTERNAL_PREFIX} (bind such text as a parameter)"
+    )
+}
+
+/// What the authorizer saw while SQLite compiled a statement.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StatementTraits {
+    pub is_savepoint: bool,
+    pub is_savepoint_rollback: bool,
+    pub changes_rows: bool,
+    pub changes_schema: bool,
+    /// Whether the result columns of other statements can change.
+    pub invalidates_statements: bool,
+}
+
+/// The authorizer of one connection. One thread at a time uses it.
+#[derive(Default)]
+pub(super) struct Guard {
+    /// Whether the statement that is being compiled or run is internal.
+    pub is_internal: AtomicBool,
+    /// Set by `defer_foreign_keys`. Statements compiled under it stay different after SQLite has reset it.
+    pub has_changed_settings: AtomicBool,
+    pub traits: Mutex<StatementTraits>,
+    pub denial: Mutex<Option<String>>,
+}
+
+impl Guard {
+    pub fn authorize(&self, context: &AuthContext<'_>) -> Authorization {
+        self.record_traits(&context.action);
+        // A trigger or view is application SQL, whichever statement uses it.
+        if self.is_internal.load(Relaxed) && context.accessor.is_none() {
+            return Authorization::Allow;
+        }
+        check_application_action(context).unwrap_or_else(|denial| {
+            *self.denial.lock() = Some(denial);
+            Authorization::Deny
+        })
+    }
+
+    fn record_traits(&self, action: &AuthAction<'_>) {
+        use AuthAction::*;
+        let mut traits = self.traits.lock();
+        match *action {
+            Pragma { pragma_name, pragma_value: Some(_) }
+                if pragma_name.eq_ignore_ascii_case("defer_foreign_keys") =>
+            {
+                self.has_changed_settings.store(true, Relaxed);
+            }
+            Savepoint { operation, .. } => {
+                traits.is_savepoint = true;
+                traits.is_savepoint_rollback = operation == TransactionOperation::Rollback;
+            }
+            AlterTable { .. } | DropTable { .. } | DropView { .. } | DropVtable { .. } => {
+                (traits.changes_schema, traits.invalidates_statements) = (true, true);
+            }
+            Insert { table_name: "sqlite_master" }
+            | Delete { table_name: "sqlite_master" }
+            | Analyze { .. } => {
+                traits.changes_schema = true;
+            }
+            // Connecting a virtual table compiles an update of the schema table, which never runs.
+            Update { table_name: "sqlite_master", .. } => {}
+            Insert { .. } | Update { .. } | Delete { .. } => traits.changes_rows = true,
+            _ => {}
+        }
+    }
+}
+
+fn check_application_action(context: &AuthContext<'_>) -> Result<Authorization, String> {
+    use AuthAction::*;
+    let check_names = |names: &[&str]| match names.iter().find(|name| is_internal_name(name)) {
+        Some(name) => Err(describe_reserved_name(name)),
+        None => Ok(Authorization::Allow),
+    };
+    match context.action {
+        // Every way to create a temporary object inserts into the temporary schema table.
+        Insert { .. } if context.database_name == Some("temp") => {
+            Err("temporary tables, views and triggers are not supported".into())
+        }
+        Attach { .. } | Detach { .. } => Err("ATTACH and DETACH are not allowed".into()),
+        Transaction { .. } => {
+            Err("BEGIN, COMMIT and ROLLBACK are not allowed, since SQL already runs in a transaction".into())
+        }
+        Pragma { pragma_name, pragma_value } => check_pragma(pragma_name, pragma_value.is_some()),
+        Function { function_name } if contains_name(FORBIDDEN_FUNCTIONS, function_name) => {
+            Err(format!("the function {function_name} is not allowed"))
+        }
+        CreateVtable { module_name, .. } if !contains_name(MODULES, module_name) => {
+            Err(format!("the virtual table module {module_name} is not allowed"))
+        }
+        // Statistics contain samples of index keys.
+        Analyze { table_name } if is_internal_name(table_name) => Ok(Authorization::Ignore),
+        Select | Recursive | Function { .. } | Analyze { .. } | Reindex { .. } => Ok(Authorization::Allow),
+        CreateIndex { index_name: name, table_name }
+        | DropIndex { index_name: name, table_name }
+        | CreateTrigger { trigger_name: name, table_name }
+        | DropTrigger { trigger_name: name, table_name } => check_names(&[name, table_name]),
+        Read { table_name: name, .. }
+        | Insert { table_name: name }
+        | Update { table_name: name, .. }
+        | Delete { table_name: name }
+        | CreateTable { table_name: name }
+        | AlterTable { table_name: name, .. }
+        | DropTable { table_name: name }
+        | CreateVtable { table_name: name, .. }
+        | DropVtable { table_name: name, .. }
+        | CreateView { view_name: name }
+        | DropView { view_name: name }
+        | Savepoint { savepoint_name: name, .. } => check_names(&[name]),
+        CreateTempTable { .. }
+        | CreateTempView { .. }
+        | CreateTempTrigger { .. }
+        | CreateTempIndex { .. } => Err("temporary tables, views and triggers are not supported".into()),
+        action => Err(format!("the operation {action:?} is not allowed")),
+    }
+}
+
+fn check_pragma(name: &str, has_argument: bool) -> Result<Authorization, String> {
+    if contains_name(UNRESTRICTED_PRAGMAS, name) || (!has_argument && contains_name(READABLE_PRAGMAS, name)) {
+        Ok(Authorization::Allow)
+    } else if name.eq_ignore_ascii_case("foreign_keys") {
+        // Migration tools emit this. SQLite defines it to do nothing inside a transaction.
+        Ok(Authorization::Ignore)
+    } else if contains_name(READABLE_PRAGMAS, name) {
+        Err(format!("PRAGMA {name} cannot be changed"))
+    } else {
+        Err(format!("PRAGMA {name} is not allowed"))
+    }
+}

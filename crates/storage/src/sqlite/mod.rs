@@ -1,0 +1,30 @@
+//! Everything that talks to SQLite: the VFS, connections, statements and the SQL guard.
+
+mod connection;
+mod counters;
+mod guard;
+mod heap;
+mod journal;
+mod pool;
+mod script;
+mod statement;
+mod temporary_file;
+mod vfs;
+mod virtual_file;
+
+pub use connection::MAX_VALUE_BYTES;
+pub(crate) use connection::{EntityConnection, InterruptCheck};
+pub(crate) use counters::ChangeCounters;
+pub use guard::SqlPermissions;
+pub(crate) use guard::{find_internal_name, is_internal_name};
+pub(crate) use heap::{HeapLimit, configure_library};
+pub(crate) use pool::ConnectionPool;
+pub(crate) use script::split_first_statement;
+pub use statement::Statement;
+pub(crate) use temporary_file::TemporaryFile;
+pub(crate) use vfs::VfsConnection;
+pub(crate) use virtual_file::{MainFile, VirtualFile, split_at_pages};
+
+pub(crate) fn create_sql_error(code: std::ffi::c_int, message: impl Into<String>) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), Some(message.into()))
+}

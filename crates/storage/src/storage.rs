@@ -1,0 +1,65 @@
+//! The entry point: one host's page cache and connection pool.
+
+use std::hash::RandomState;
+use std::io;
+use std::sync::Arc;
+
+use pindb_protocol::RestoredEntity;
+
+use crate::cache::{Cache, PageTable};
+use crate::error::Result;
+use crate::sqlite::{ConnectionPool, configure_library};
+use crate::{BlockingObserver, Database, Import, Session, StorageConfig};
+
+#[derive(Clone)]
+pub struct Storage(pub(crate) Arc<SharedStorage>);
+
+pub(crate) struct SharedStorage {
+    pub cache: Arc<Cache>,
+    pub pool: ConnectionPool,
+    /// The secret key of schema fingerprints, without which nobody can construct a collision.
+    pub schema_hasher: RandomState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StorageUsage {
+    pub memory_bytes: u64,
+    pub spill_bytes: u64,
+}
+
+impl Storage {
+    /// Creates the spill files and starts the eviction thread, which ends with the last `Database`.
+    pub fn new(config: StorageConfig, observer: Option<Arc<dyn BlockingObserver>>) -> io::Result<Self> {
+        configure_library();
+        let pool = ConnectionPool::new(config.max_idle_connections);
+        let cache = Cache::start(config, observer)?;
+        Ok(Self(Arc::new(SharedStorage { cache, pool, schema_hasher: RandomState::new() })))
+    }
+
+    pub fn create_empty(&self) -> Database {
+        Database::new(PageTable::new(&self.0.cache), None, 0, 0)
+    }
+
+    /// Takes a restored database into the cache. This writes to the spill files when memory is short.
+    pub fn install(&self, entity: &RestoredEntity) -> Result<Database> {
+        Database::restore(PageTable::new(&self.0.cache), entity)
+    }
+
+    /// Fails if `database` already has a session.
+    pub fn open(&self, database: &Database) -> Result<Session> {
+        Session::open(self.clone(), database.clone())
+    }
+
+    pub fn begin_import(&self) -> Import {
+        Import::new(&self.0.cache)
+    }
+
+    /// How many cached bytes the caller should free by dropping archived databases.
+    pub fn get_excess_bytes(&self) -> u64 {
+        self.0.cache.get_excess_bytes()
+    }
+
+    pub fn get_usage(&self) -> StorageUsage {
+        self.0.cache.get_usage()
+    }
+}
