@@ -154,3 +154,81 @@ pub fn scan_file(salt: u64, file: &[u8]) -> ScannedFile {
     scanned.previous_file_end_offset = find_header(0).map(|header| header.previous_file_end_offset);
     scanned
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    const SALT: u64 = 1;
+
+    fn encode_file(salt: u64, frames: &[Vec<Vec<u8>>]) -> (Vec<u8>, Vec<Entry>) {
+        let (mut file, mut entries, mut frame) = (Vec::new(), Vec::new(), Vec::new());
+        for payloads in frames {
+            let batches: Vec<_> = (entries.len() as u64..)
+                .zip(payloads)
+                .map(|(index, payload)| StoredBatch {
+                    log_id: LogId(7),
+                    index: BatchIndex(index),
+                    payload: payload.clone().into(),
+                })
+                .collect();
+            let position = FramePosition { salt, offset: file.len(), previous_file_end_offset: 0 };
+            entries.extend(encode_frame(position, &batches, &mut frame));
+            file.extend(&frame);
+        }
+        (file, entries)
+    }
+
+    fn generate_frames() -> impl Strategy<Value = Vec<Vec<Vec<u8>>>> {
+        vec(vec(vec(any::<u8>(), 0..700), 0..3), 1..6)
+    }
+
+    proptest! {
+        #[test]
+        fn old_frames_behind_new_ones_are_ignored(old_frames in generate_frames(), frames in generate_frames()) {
+            let (mut file, entries) = encode_file(SALT, &frames);
+            let end_offset = file.len();
+            file.extend(encode_file(SALT + 1, &old_frames).0.into_iter().skip(end_offset));
+            let scanned = scan_file(SALT, &file);
+            prop_assert_eq!((scanned.entries, scanned.end_offset, scanned.has_later_frame), (entries, end_offset, false));
+        }
+
+        #[test]
+        fn damage_before_the_last_frame_is_reported(
+            mut frames in generate_frames(),
+            changes in vec(any::<(Index, u8)>(), 1..8),
+        ) {
+            frames.push(Vec::new());
+            let (original, entries) = encode_file(SALT, &frames);
+            let mut file = original.clone();
+            for (index, byte) in changes {
+                file[index.index(original.len() - SECTOR_BYTES)] = byte;
+            }
+            let scanned = scan_file(SALT, &file);
+            prop_assert!(entries.starts_with(&scanned.entries));
+            prop_assert!(scanned.entries == entries || scanned.has_later_frame);
+            for Entry { offset, byte_count, .. } in scanned.entries {
+                prop_assert_eq!(&file[offset..][..byte_count], &original[offset..][..byte_count]);
+            }
+        }
+
+        #[test]
+        fn wrong_lengths_with_a_valid_checksum_stay_within_the_file(
+            frames in generate_frames(),
+            body_bytes in prop_oneof![0..4000_u32, any::<u32>()],
+            file_bytes in any::<Index>(),
+        ) {
+            let (mut file, entries) = encode_file(SALT, &frames);
+            file[CHECKSUM_BYTES..][..4].copy_from_slice(&body_bytes.to_le_bytes());
+            write_checksum(SALT, 0, &mut file[..FRAME_HEADER_BYTES]);
+            file.truncate(file_bytes.index(file.len() + 1));
+            let scanned = scan_file(SALT, &file);
+            prop_assert!(entries.starts_with(&scanned.entries));
+            prop_assert!(scanned.entries.iter().all(|entry| entry.offset + entry.byte_count <= file.len()));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+# The relay's disk log
+
+## Problem
+
+Every write waits for the third of five relays' fdatasync, so its latency and its CPU time are paid five times per
+batch. The same files must also answer a safety question after a crash: does this disk still hold everything that it
+acknowledged? A relay that wrongly says yes can make a recovery close a log too early.
+
+## Write method
+
+2,000 writes of 1,536 bytes, each followed by fdatasync, on ext4 and a virtio disk of a shared 32-core virtual machine
+that other builds were using. Three alternating runs; the ranges cover all three.
+
+| Method | p50 µs | p99 µs | CPU µs per sync |
+|---|---|---|---|
+| Space reserved by `fallocate` only | 174–217 | 526–4,283 | 76–90 |
+| **Pre-written file, buffered** | 117–140 | 241–335 | 50–61 |
+| Pre-written, `O_DIRECT` | 112–186 | 228–354 | 39–52 |
+| Pre-written, `O_DIRECT` and `O_DSYNC` in one call | 116–153 | 242–362 | 40–50 |
+
+Pre-writing matters, because the first write to a reserved block makes fdatasync commit the file system's journal.
+Direct I/O was expected to halve the CPU time. It saved 2 to 11 µs and no latency, and it needs aligned buffers and a
+fallback for file systems that refuse it, so the log is buffered.
+
+Pre-writing a whole ring at start-up would cost gigabytes per node, which rules out 200 nodes on a machine. So a relay
+starts with one file of 1 MiB, and each new file is an eighth of the total, up to 32 MiB. A second thread pre-writes it
+in 256 KiB pieces, and skips the rest when the flusher is about to run out of space. In a steady state no file is
+created: trimmed files are recycled.
+
+## Telling a torn write from corruption
+
+Only one frame is ever unsynced. So a valid frame header *after* a damaged frame proves that the damaged one had been
+synced. Three cases needed more than that:
+
+- **The last frame of a full file** has no successor in its file. An end marker would cost a second fdatasync on the
+  write path. Instead every frame carries the end offset of the previous file, and the catalog records it before that
+  next file can be recycled.
+- **A deleted file** leaves no damaged frame at all. The catalog lists the files.
+- **The very last frame** is ambiguous in principle. Calling it corruption would make all five relays *lost* after a
+  power loss under load, so it counts as torn. An idle relay appends an empty frame within half a second, which leaves
+  only a crash under load combined with corruption of exactly that frame. That case equals an old disk, which R7
+  tolerates on two members.
+
+The first design put a header with the salt at the start of each file. A header that is torn while its file is being
+recycled then looks the same as a damaged live file. The salts therefore live in the catalog, which has two copies that
+are overwritten in place: replacing it by a rename would need free space just when the disk is full.
+
+## Not built
+
+There is no compaction. One unarchived batch keeps its whole file, but owners upload early when credit is low, and an
+owner that cannot reach the object store has its log recovered.
