@@ -1,1 +1,31 @@
 //! Membership, partitions, routing, failover and site coordinators.
+//!
+//! Manifests in the object store are the only authority. Everything else here is soft state in the
+//! `directory`, which `membership` replicates and from which the other modules decide what to try.
+
+mod administration;
+mod cluster;
+mod config;
+mod directory;
+mod fact;
+mod failover;
+mod groups;
+mod membership;
+mod messages;
+mod node_record;
+mod ownership;
+mod placement;
+mod retry;
+mod routing;
+mod routing_table;
+mod service;
+mod shutdown;
+mod status;
+
+pub use administration::AdministrationError;
+pub use cluster::{Cluster, ClusterOptions};
+pub use config::ClusterConfig;
+pub use fact::{FailoverEvent, PinTarget};
+pub use node_record::{NodeDescription, NodeState, Role};
+pub use routing::{Route, RouteError};
+pub use status::{EntityLoad, HostLoad, NodeStatus};

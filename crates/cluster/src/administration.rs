@@ -1,0 +1,159 @@
+//! The operator's commands: drain a node, remove a node, pin an entity.
+
+use pindb_archive::{ArchiveError, UpdateError};
+use pindb_protocol::{BootId, EntityKey, NodeId, PlacementGroup, SiteId};
+use std::sync::Arc;
+
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::fact::{Fact, PinList, PinTarget};
+use crate::membership::registration::{Registration, format_registration_path};
+use crate::messages::{Ping, SetDrained, send_request};
+use crate::node_record::{NodeRecord, NodeState};
+
+const PINS_PATH: &str = "cluster/pins";
+/// Every node holds the list, and every change sends all of it.
+const MAX_PINS: usize = 2_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdministrationError {
+    #[error("node {0} is not part of this cluster")]
+    UnknownNode(NodeId),
+    #[error("node {0} is still running; stop its process before removing it")]
+    NodeRunning(NodeId),
+    #[error("node {0} does not answer; the change is recorded, and takes effect when the node next starts")]
+    NodeUnreachable(NodeId),
+    #[error("node {0} is not an active host")]
+    HostUnavailable(NodeId),
+    #[error("site {0} has no active host")]
+    SiteUnavailable(SiteId),
+    #[error("a cluster can have at most {MAX_PINS} pinned entities")]
+    TooManyPins,
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+}
+
+impl From<UpdateError<Self>> for AdministrationError {
+    fn from(error: UpdateError<Self>) -> Self {
+        match error {
+            UpdateError::Rejected(error) => error,
+            UpdateError::Archive(error) => error.into(),
+        }
+    }
+}
+
+impl Cluster {
+    /// A drained node gives up its partitions and ensembles in the background, and stays drained across restarts.
+    pub async fn set_node_drained(
+        &self,
+        node_id: &NodeId,
+        is_drained: bool,
+    ) -> Result<(), AdministrationError> {
+        self.change_registration(node_id, |registration| registration.is_drained = is_drained).await?;
+        let timeout = self.membership.config.get_node_timeout();
+        let reply = send_request(&self.membership.context, node_id, SetDrained { is_drained }, timeout).await;
+        let record = reply.map_err(|_| AdministrationError::NodeUnreachable(node_id.clone()))?;
+        self.membership.apply_facts(record.map(Fact::Node).into_iter().collect());
+        Ok(())
+    }
+
+    /// Removes a stopped node permanently. Recoveries stop waiting for its disk (R7), and its id cannot be reused.
+    pub async fn remove_node(&self, node_id: &NodeId) -> Result<(), AdministrationError> {
+        let membership = &self.membership;
+        let get_entry = || {
+            let directory = membership.read_directory();
+            directory.get_node(node_id).map(|entry| (entry.get_state(), entry.record.clone()))
+        };
+        let timeout = membership.config.get_node_timeout();
+        // A node that was killed a moment ago is given the time to be marked as down.
+        let is_down = |directory: &Directory| {
+            directory.get_node(node_id).is_none_or(|entry| !entry.get_state().is_running()).then_some(())
+        };
+        if send_request(&membership.context, node_id, Ping, timeout).await.is_ok()
+            || tokio::time::timeout(3 * timeout, membership.wait_for_directory(is_down)).await.is_err()
+        {
+            return Err(AdministrationError::NodeRunning(node_id.clone()));
+        }
+        let mark_removed = |registration: &mut Registration| {
+            (registration.is_removed, registration.boot_id) = (true, BootId(0));
+        };
+        let incarnation = self.change_registration(node_id, mark_removed).await?.incarnation + 1;
+        pindb_replication::remove_node(&self.archive, node_id).await?;
+        if let Some((_, record)) = get_entry() {
+            let record =
+                NodeRecord { incarnation, state: NodeState::Removed, ..Arc::unwrap_or_clone(record) };
+            membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
+        }
+        Ok(())
+    }
+
+    async fn change_registration(
+        &self,
+        node_id: &NodeId,
+        update: impl Fn(&mut Registration),
+    ) -> Result<Registration, AdministrationError> {
+        let change = |current: &Registration| {
+            let mut registration = current.clone();
+            update(&mut registration);
+            Ok::<_, AdministrationError>(registration)
+        };
+        match self.archive.update_manifest(&format_registration_path(node_id), change).await {
+            Err(UpdateError::Archive(ArchiveError::NotFound(_))) => {
+                Err(AdministrationError::UnknownNode(node_id.clone()))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Pins an entity to `target`, or unpins it. Its owner then moves it in the background. While the target is
+    /// unavailable, the entity is served elsewhere.
+    pub async fn set_entity_pin(
+        &self,
+        key: &EntityKey,
+        target: Option<PinTarget>,
+    ) -> Result<(), AdministrationError> {
+        let is_available = |target: &PinTarget| {
+            let directory = self.membership.read_directory();
+            directory.get_home_hosts(PlacementGroup::DEFAULT).iter().any(|host| target.matches(host))
+        };
+        match target.clone().filter(|target| !is_available(target)) {
+            Some(PinTarget::Node(node_id)) => return Err(AdministrationError::HostUnavailable(node_id)),
+            Some(PinTarget::Site(site)) => return Err(AdministrationError::SiteUnavailable(site)),
+            None => {}
+        }
+        self.archive.create_manifest(PINS_PATH, PinList::default()).await?;
+        let change = |current: &PinList| {
+            let others = current.pins.iter().filter(|(pinned, _)| pinned != key).cloned();
+            let pins: Vec<_> = others.chain(target.clone().map(|target| (key.clone(), target))).collect();
+            if pins.len() > MAX_PINS {
+                return Err(AdministrationError::TooManyPins);
+            }
+            Ok(PinList { version: current.version + 1, pins })
+        };
+        let pins = self.archive.update_manifest(PINS_PATH, change).await?;
+        self.membership.publish_facts(vec![Fact::Pins(Arc::new(pins))]);
+        Ok(())
+    }
+
+    pub fn list_pins(&self) -> Vec<(EntityKey, PinTarget)> {
+        self.membership.read_directory().pins().pins.clone()
+    }
+
+    /// Returns the entity's owner once that matches `target`.
+    pub async fn wait_until_placed(&self, key: &EntityKey, target: &PinTarget) -> NodeId {
+        let find_owner = |directory: &Directory| {
+            let entry = directory.routes().find_entry(key.placement_group(), key.partition_hash())?;
+            directory
+                .get_owner(&entry)
+                .filter(|owner| target.matches(owner))
+                .map(|owner| owner.node_id().clone())
+        };
+        self.membership.wait_for_directory(find_owner).await
+    }
+
+    pub(crate) async fn load_pins(&self) -> Result<(), ArchiveError> {
+        let pins: Option<Arc<PinList>> = self.archive.read_manifest(PINS_PATH).await?;
+        self.membership.apply_facts(pins.map(Fact::Pins).into_iter().collect());
+        Ok(())
+    }
+}

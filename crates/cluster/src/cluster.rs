@@ -1,0 +1,188 @@
+//! One node's membership in the cluster: its start-up, and the state that the other modules share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use pindb_archive::Archive;
+use pindb_protocol::{NodeId, PartitionHost, PlacementGroup};
+use pindb_replication::{LogConfig, RelayService};
+use pindb_transport::NodeContext;
+use tokio::sync::watch;
+
+use crate::config::ClusterConfig;
+use crate::fact::Fact;
+use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
+use crate::groups::{initialize_group, load_groups};
+use crate::membership::registration::register_node;
+use crate::membership::{Membership, run_membership};
+use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
+use crate::ownership::claim::WarmManifests;
+use crate::ownership::log_lifecycle::{recover_own_log, run_host};
+use crate::ownership::owned_log::OwnedLog;
+use crate::placement::rebalance::run_rebalancer;
+use crate::retry::retry_until_success;
+use crate::routing::RecentLookups;
+use crate::service::register_service;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
+
+pub struct ClusterOptions {
+    pub context: NodeContext,
+    pub archive: Archive,
+    pub description: NodeDescription,
+    /// Present if the node has the host role.
+    pub host: Option<Arc<dyn PartitionHost>>,
+    /// Present if the node has the relay role.
+    pub relay: Option<RelayService>,
+    pub config: ClusterConfig,
+    pub log_config: LogConfig,
+}
+
+/// Its methods are defined in the modules that implement them.
+pub struct Cluster {
+    pub(crate) membership: Arc<Membership>,
+    pub(crate) archive: Archive,
+    pub(crate) log_config: LogConfig,
+    pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
+    pub(crate) failover: FailoverState,
+    pub(crate) warm_manifests: WarmManifests,
+    pub(crate) recent_lookups: RecentLookups,
+    pub(crate) is_shutting_down: AtomicBool,
+}
+
+impl Cluster {
+    /// Joins the cluster in the background, retrying for as long as the object store fails.
+    pub fn start(options: ClusterOptions) -> Arc<Self> {
+        let ClusterOptions { context, archive, description, host, relay, config, log_config } = options;
+        let context = NodeContext { tasks: context.tasks.child(), ..context };
+        let cluster = Arc::new(Self {
+            membership: Arc::new(Membership::new(context, config)),
+            archive,
+            log_config,
+            owned_log: RwLock::default(),
+            failover: FailoverState::default(),
+            warm_manifests: WarmManifests::default(),
+            recent_lookups: RecentLookups::default(),
+            is_shutting_down: AtomicBool::new(false),
+        });
+        register_service(&cluster);
+        cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay));
+        cluster.membership.context.tasks.spawn(cluster.clone().stop_when_superseded());
+        cluster
+    }
+
+    async fn join(
+        self: Arc<Self>,
+        description: NodeDescription,
+        host: Option<Arc<dyn PartitionHost>>,
+        relay: Option<RelayService>,
+    ) {
+        let membership = &self.membership;
+        let NodeContext { instance, site, tasks, .. } = &membership.context;
+        let register = || register_node(membership, &self.archive);
+        let registration = retry_until_success(membership, "register this node", register).await;
+        if registration.is_removed {
+            return membership.mark_superseded();
+        }
+        membership.set_own_record(NodeRecord {
+            instance: instance.clone(),
+            incarnation: registration.incarnation,
+            version: 0,
+            state: if registration.is_drained { NodeState::Draining } else { NodeState::Active },
+            site: site.clone(),
+            is_host: host.is_some() && description.roles.contains(&Role::Host),
+            is_relay: relay.is_some() && description.roles.contains(&Role::Relay),
+            is_coordinator: false,
+            has_hot_entity: false,
+            url: description.url.into(),
+            peer_address: description.peer_address,
+            log_id: None,
+            relays: Vec::new(),
+        });
+        tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
+        if let Some(relay) = relay {
+            tasks.spawn(handle_relay_events(self.clone(), relay));
+        }
+        for site in [None, Some(site.clone())].into_iter().filter(|_| host.is_some()) {
+            let cluster = self.clone();
+            tasks.spawn(async move { initialize_group(&cluster, site.as_ref()).await });
+        }
+        membership.wait_for_directory(|directory| directory.site_view().is_complete.then_some(())).await;
+        for log_id in registration.log_ids {
+            tasks.spawn(recover_own_log(self.clone(), log_id));
+        }
+        if let Some(host) = host {
+            tasks.spawn(run_host(self.clone(), host));
+        }
+        tasks.spawn(sweep_logs(self.clone()));
+        tasks.spawn(run_rebalancer(self.clone()));
+        self.reload_stored_facts().await;
+    }
+
+    /// On a coordinator, reads the facts that no running node may have published.
+    async fn reload_stored_facts(&self) {
+        let membership = &self.membership;
+        loop {
+            while membership.get_coordinator().is_err() {
+                tokio::time::sleep(membership.config.get_node_timeout()).await;
+            }
+            let load = || futures::future::try_join(load_groups(self), self.load_pins());
+            retry_until_success(membership, "load the placement groups and pins", load).await;
+            membership.sleep_with_jitter(RELOAD_INTERVAL).await;
+        }
+    }
+
+    /// The other process recovers this one's log, so safety does not depend on stopping.
+    async fn stop_when_superseded(self: Arc<Self>) {
+        self.wait_until_superseded().await;
+        self.membership.context.tasks.cancel();
+        if let Some(owned) = self.owned_log.write().take() {
+            owned.discard_partitions();
+        }
+    }
+
+    /// Returns once another process has registered this node's id, or an operator has removed the node.
+    pub async fn wait_until_superseded(&self) {
+        self.membership.wait_until_superseded().await;
+    }
+
+    pub(crate) fn get_owned_log(&self) -> Option<Arc<OwnedLog>> {
+        self.owned_log.read().clone()
+    }
+
+    /// The open log, if this host takes on more partitions.
+    pub(crate) fn get_accepting_log(&self) -> Option<Arc<OwnedLog>> {
+        self.get_owned_log().filter(|_| self.membership.is_active())
+    }
+
+    /// Whether every partition of every known placement group has an owner.
+    pub fn is_ready(&self) -> bool {
+        let directory = self.membership.read_directory();
+        directory.site_view().is_complete
+            && directory.routes().get_group(PlacementGroup::DEFAULT).is_some()
+            && directory.count_unserved_routes() == 0
+    }
+
+    /// The relays of this host's log.
+    pub fn get_relays(&self) -> Vec<NodeId> {
+        self.get_relays_of(self.membership.node_id())
+    }
+
+    pub fn get_relays_of(&self, node_id: &NodeId) -> Vec<NodeId> {
+        let directory = self.membership.read_directory();
+        directory.get_node(node_id).map_or_else(Vec::new, |entry| entry.record.relays.clone())
+    }
+
+    /// Raises the cluster-wide maximum of `topic`. It is soft state, which a restart of all nodes resets to 0.
+    pub fn publish_version(&self, topic: &str, version: u64) {
+        if self.membership.read_directory().get_version(topic) < version {
+            self.membership.publish_facts(vec![Fact::Version { topic: topic.into(), version }]);
+        }
+    }
+
+    pub fn watch_version(&self, topic: &str) -> watch::Receiver<u64> {
+        self.membership.watch_version(topic)
+    }
+}

@@ -1,0 +1,326 @@
+//! One node's copy of the cluster's soft state: nodes, routes, pins and published versions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use pindb_protocol::{LogId, NodeId, PlacementGroup, SiteId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact};
+use crate::node_record::{NodeRecord, NodeState};
+use crate::routing_table::{RouteEntry, RoutingTable};
+
+const MAX_FAILOVER_EVENTS: usize = 200;
+
+/// How the other sites look from this node's site. It is measured by the coordinator, and stays in the site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SiteView {
+    /// Whether the coordinator has tried to synchronize with every other coordinator.
+    pub is_complete: bool,
+    pub round_trips: BTreeMap<SiteId, Duration>,
+    pub unreachable_sites: BTreeSet<SiteId>,
+}
+
+pub(crate) struct NodeEntry {
+    pub record: Arc<NodeRecord>,
+    /// The monotonic time at which the node last became available or opened a log.
+    pub available_since: Duration,
+    closed_log_id: Option<LogId>,
+    is_site_reachable: bool,
+}
+
+impl NodeEntry {
+    pub fn get_state(&self) -> NodeState {
+        let state = self.record.state;
+        if state.is_running() && !self.is_site_reachable { NodeState::Down } else { state }
+    }
+
+    pub fn get_open_log(&self) -> Option<LogId> {
+        self.record.log_id.filter(|&log_id| Some(log_id) != self.closed_log_id)
+    }
+
+    /// Whether the node can be given work. A node whose log was recovered by others has probably failed.
+    pub fn is_available(&self) -> bool {
+        self.get_state() == NodeState::Active && self.get_open_log() == self.record.log_id
+    }
+
+    pub fn is_available_host(&self) -> bool {
+        self.is_available() && self.record.log_id.is_some()
+    }
+}
+
+#[derive(Default)]
+struct LogEntry {
+    /// Present while this is the open log of a known node.
+    writer: Option<Arc<NodeRecord>>,
+    route_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    sites: BTreeMap<SiteId, BTreeSet<NodeId>>,
+    logs: FxHashMap<LogId, LogEntry>,
+    routes: RoutingTable,
+    /// The number of routes whose log has a writer.
+    served_route_count: usize,
+    open_log_count: usize,
+    versions: BTreeMap<String, u64>,
+    pins: Arc<PinList>,
+    /// The latest events. Several nodes can report one failover.
+    failovers: BTreeSet<Arc<FailoverEvent>>,
+    site_view: Arc<SiteView>,
+    last_join_time: Duration,
+    available_hosts: OnceLock<BTreeMap<PlacementGroup, Vec<Arc<NodeRecord>>>>,
+}
+
+impl Directory {
+    /// Returns whether `fact` changed the directory.
+    pub fn apply_fact(&mut self, fact: &Fact, now: Duration) -> bool {
+        match fact {
+            Fact::Node(record) => self.insert_node(record, now),
+            Fact::LogClosed { node_id, log_id } => self.close_log(node_id, *log_id),
+            Fact::Group { group, root_count } => self.routes.insert_group(*group, *root_count),
+            Fact::Route(route) => self.insert_route(route),
+            Fact::Version { topic, version } => {
+                let is_newer = *version > self.get_version(topic);
+                if is_newer {
+                    self.versions.insert(topic.clone(), *version);
+                }
+                is_newer
+            }
+            Fact::Failover(event) => {
+                self.failovers.insert(event.clone())
+                    && (self.failovers.len() <= MAX_FAILOVER_EVENTS
+                        || self.failovers.pop_first().as_ref() != Some(event))
+            }
+            Fact::Pins(pins) => {
+                let is_newer = pins.version > self.pins.version;
+                if is_newer {
+                    self.pins = pins.clone();
+                }
+                is_newer
+            }
+        }
+    }
+
+    fn insert_node(&mut self, record: &Arc<NodeRecord>, now: Duration) -> bool {
+        let node_id = record.node_id();
+        let previous = self.nodes.get(node_id);
+        if previous.is_some_and(|previous| previous.record.get_precedence() >= record.get_precedence()) {
+            return false;
+        }
+        let continued = previous.filter(|previous| {
+            previous.record.instance == record.instance && previous.record.log_id == record.log_id
+        });
+        if continued.is_none() {
+            self.last_join_time = now;
+        }
+        let entry = NodeEntry {
+            record: record.clone(),
+            available_since: continued
+                .filter(|previous| previous.is_available())
+                .map_or(now, |previous| previous.available_since),
+            closed_log_id: continued.and_then(|previous| previous.closed_log_id),
+            is_site_reachable: !self.site_view.unreachable_sites.contains(&record.site),
+        };
+        let open_log = entry.get_open_log();
+        if let Some(previous) = self.nodes.insert(node_id.clone(), entry) {
+            if let Some(log_id) = previous.get_open_log() {
+                self.update_log(log_id, |log| log.writer = None);
+            }
+            if let Some(members) = self.sites.get_mut(&previous.record.site) {
+                members.remove(node_id);
+            }
+        }
+        self.sites.entry(record.site.clone()).or_default().insert(node_id.clone());
+        if let Some(log_id) = open_log {
+            self.update_log(log_id, |log| log.writer = Some(record.clone()));
+        }
+        self.available_hosts.take();
+        true
+    }
+
+    fn close_log(&mut self, node_id: &NodeId, log_id: LogId) -> bool {
+        let Some(entry) = self.nodes.get_mut(node_id).filter(|entry| entry.get_open_log() == Some(log_id))
+        else {
+            return false;
+        };
+        entry.closed_log_id = Some(log_id);
+        self.update_log(log_id, |log| log.writer = None);
+        self.available_hosts.take();
+        true
+    }
+
+    fn insert_route(&mut self, route: &RouteFact) -> bool {
+        let Some(previous) = self.routes.insert_route(route) else { return false };
+        if let Some(log_id) = previous.log_id() {
+            self.update_log(log_id, |log| log.route_count -= 1);
+        }
+        if let Some(log_id) = route.log_id {
+            self.update_log(log_id, |log| log.route_count += 1);
+        }
+        true
+    }
+
+    fn update_log(&mut self, log_id: LogId, update: impl FnOnce(&mut LogEntry)) {
+        let count_served = |log: &LogEntry| if log.writer.is_some() { log.route_count } else { 0 };
+        let log = self.logs.entry(log_id).or_default();
+        self.served_route_count -= count_served(log);
+        self.open_log_count -= usize::from(log.writer.is_some());
+        update(log);
+        self.open_log_count += usize::from(log.writer.is_some());
+        self.served_route_count += count_served(log);
+        if log.writer.is_none() && log.route_count == 0 {
+            self.logs.remove(&log_id);
+        }
+    }
+
+    pub fn set_site_view(&mut self, view: Arc<SiteView>, now: Duration) {
+        for site in view.unreachable_sites.symmetric_difference(&self.site_view.unreachable_sites) {
+            for node_id in self.sites.get(site).into_iter().flatten() {
+                let entry = self.nodes.get_mut(node_id).expect("every member of a site has an entry");
+                entry.is_site_reachable = !view.unreachable_sites.contains(site);
+                entry.available_since = now;
+            }
+            self.available_hosts.take();
+        }
+        self.site_view = view;
+    }
+
+    pub fn site_view(&self) -> &Arc<SiteView> {
+        &self.site_view
+    }
+
+    pub fn routes(&self) -> &RoutingTable {
+        &self.routes
+    }
+
+    pub fn pins(&self) -> &Arc<PinList> {
+        &self.pins
+    }
+
+    /// The monotonic time at which a node last started or changed its log.
+    pub fn last_join_time(&self) -> Duration {
+        self.last_join_time
+    }
+
+    pub fn get_version(&self, topic: &str) -> u64 {
+        self.versions.get(topic).copied().unwrap_or(0)
+    }
+
+    pub fn get_node(&self, node_id: &NodeId) -> Option<&NodeEntry> {
+        self.nodes.get(node_id)
+    }
+
+    pub fn is_available_since(&self, node_id: &NodeId, time: Duration) -> bool {
+        self.nodes.get(node_id).is_some_and(|entry| entry.is_available() && entry.available_since <= time)
+    }
+
+    pub fn iter_failovers(&self) -> impl Iterator<Item = &FailoverEvent> {
+        self.failovers.iter().map(Arc::as_ref)
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.values()
+    }
+
+    pub fn iter_sites(&self) -> impl Iterator<Item = &SiteId> {
+        self.sites.keys()
+    }
+
+    pub fn iter_site_nodes(&self, site: &SiteId) -> impl Iterator<Item = &NodeEntry> {
+        self.sites.get(site).into_iter().flatten().map(|node_id| &self.nodes[node_id])
+    }
+
+    /// The node that serves `entry`, unless its log is closed or replaced.
+    pub fn get_owner(&self, entry: &RouteEntry) -> Option<&Arc<NodeRecord>> {
+        self.logs.get(&entry.log_id()?)?.writer.as_ref()
+    }
+
+    pub fn is_log_open(&self, log_id: LogId) -> bool {
+        self.logs.get(&log_id).is_some_and(|log| log.writer.is_some())
+    }
+
+    /// The node whose latest log, open or closed, is `log_id`.
+    pub fn find_writer(&self, log_id: LogId) -> Option<NodeId> {
+        self.nodes.iter().find(|(_, entry)| entry.record.log_id == Some(log_id)).map(|(id, _)| id.clone())
+    }
+
+    pub fn count_open_logs(&self) -> usize {
+        self.open_log_count
+    }
+
+    pub fn count_routes(&self, log_id: LogId) -> usize {
+        self.logs.get(&log_id).map_or(0, |log| log.route_count)
+    }
+
+    pub fn count_unserved_routes(&self) -> usize {
+        self.routes.count_entries() - self.served_route_count
+    }
+
+    /// The available hosts in which `group` is at home, ordered by id.
+    pub fn get_home_hosts(&self, group: PlacementGroup) -> &[Arc<NodeRecord>] {
+        let hosts = self.available_hosts.get_or_init(|| {
+            let mut hosts: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for entry in self.iter_nodes().filter(|entry| entry.is_available_host()) {
+                for group in [PlacementGroup::DEFAULT, PlacementGroup::for_site(entry.record.site.as_str())] {
+                    hosts.entry(group).or_default().push(entry.record.clone());
+                }
+            }
+            hosts
+        });
+        hosts.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    /// The home hosts of `group` or, if there are none, all available hosts.
+    pub fn get_candidate_hosts(&self, group: PlacementGroup) -> &[Arc<NodeRecord>] {
+        match self.get_home_hosts(group) {
+            [] => self.get_home_hosts(PlacementGroup::DEFAULT),
+            hosts => hosts,
+        }
+    }
+
+    /// The facts that another node needs to route `hash`.
+    pub fn describe_route(&self, group: PlacementGroup, hash: u64) -> Vec<Fact> {
+        let Some(table) = self.routes.get_group(group) else { return Vec::new() };
+        let entry = table.get_entry(table.find_index(hash));
+        let owner = self.get_owner(&entry).cloned().map(Fact::Node);
+        owner.into_iter().chain(table.build_fact(entry).map(Fact::Route)).collect()
+    }
+
+    /// Visits facts from which an equal directory can be built.
+    fn visit_facts(&self, mut visit: impl FnMut(Fact)) {
+        for (node_id, entry) in &self.nodes {
+            visit(Fact::Node(entry.record.clone()));
+            if let Some(log_id) = entry.closed_log_id {
+                visit(Fact::LogClosed { node_id: node_id.clone(), log_id });
+            }
+        }
+        for table in self.routes.iter_groups() {
+            visit(Fact::Group { group: table.group(), root_count: table.root_count() });
+            table.iter().filter_map(|entry| table.build_fact(entry)).map(Fact::Route).for_each(&mut visit);
+        }
+        for (topic, &version) in &self.versions {
+            visit(Fact::Version { topic: topic.clone(), version });
+        }
+        self.failovers.iter().cloned().map(Fact::Failover).for_each(&mut visit);
+        if self.pins.version > 0 {
+            visit(Fact::Pins(self.pins.clone()));
+        }
+    }
+
+    pub fn compute_digests(&self) -> Vec<u64> {
+        let mut digests = vec![0; BUCKET_COUNT];
+        self.visit_facts(|fact| digests[fact.get_bucket()] ^= fact.compute_digest());
+        digests
+    }
+
+    pub fn collect_facts(&self, mut is_included: impl FnMut(&Fact) -> bool) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        self.visit_facts(|fact| facts.extend(is_included(&fact).then_some(fact)));
+        facts
+    }
+}

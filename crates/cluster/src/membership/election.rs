@@ -1,0 +1,179 @@
+//! Follows the site's coordinator, and replaces it by conditional put when it does not answer.
+//!
+//! A node stays with its coordinator for as long as that answers, whatever the manifest says. So a split site
+//! has one coordinator in each part instead of repeated elections, and the lower term yields when they meet.
+
+use std::sync::Arc;
+
+use pindb_archive::{Archive, ArchiveError};
+use pindb_protocol::{NodeId, SiteId};
+use pindb_transport::{PeerAddress, RequestError};
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use super::change_feed::MAX_MESSAGE_FACTS;
+use super::coordinator::run_coordinator;
+use super::registration::update_registration;
+use super::subscription::{Subscription, SubscriptionError};
+use crate::fact::Fact;
+use crate::messages::{Publish, Subscriber, send_request};
+use crate::node_record::NodeState;
+use crate::retry::{into_archive_error, retry_until_success};
+
+const DIRECTORY: &str = "cluster/coordinators";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CoordinatorManifest {
+    pub term: u64,
+    pub node_id: NodeId,
+    incarnation: u64,
+    address: PeerAddress,
+}
+
+impl CoordinatorManifest {
+    fn register_address(&self, membership: &Membership) {
+        let directory = membership.read_directory();
+        if directory.get_node(&self.node_id).is_none_or(|entry| entry.record.incarnation < self.incarnation) {
+            membership.context.network.set_address(&self.node_id, self.address.clone());
+        }
+    }
+}
+
+/// The site is hexadecimal, so that a listing returns any name unchanged.
+fn format_path(site: &SiteId) -> String {
+    format!("{DIRECTORY}/{}", hex::encode(site.as_str()))
+}
+
+pub(super) async fn list_sites(archive: &Archive) -> Result<Vec<SiteId>, ArchiveError> {
+    let parse_site = |path: &String| {
+        let name = hex::decode(path.rsplit('/').next()?).ok()?;
+        str::from_utf8(&name).ok().map(SiteId::from)
+    };
+    Ok(archive.list_paths(DIRECTORY).await?.iter().filter_map(parse_site).collect())
+}
+
+pub(super) async fn read_coordinator(
+    membership: &Membership,
+    archive: &Archive,
+    site: &SiteId,
+) -> Result<Option<CoordinatorManifest>, ArchiveError> {
+    let manifest: Option<CoordinatorManifest> = archive.read_manifest(&format_path(site)).await?;
+    Ok(manifest.inspect(|manifest| manifest.register_address(membership)))
+}
+
+/// Keeps this registered node connected to the cluster, as a member or as a coordinator.
+pub(crate) async fn run_membership(membership: Arc<Membership>, archive: Archive) {
+    let mut failed_term = None;
+    while membership.get_own_record().is_some_and(|record| record.state != NodeState::Stopped) {
+        let find = || find_coordinator(&membership, &archive, failed_term);
+        let (manifest, predecessor) = retry_until_success(&membership, "find the coordinator", find).await;
+        if manifest.node_id == *membership.node_id() {
+            run_coordinator(&membership, &archive, manifest.term, predecessor).await;
+        } else {
+            let Err(error) = follow_coordinator(&membership, &manifest.node_id).await;
+            tracing::info!(coordinator = %manifest.node_id, %error, "lost the coordinator");
+            wait_for_turn(&membership, &manifest.node_id).await;
+        }
+        failed_term = Some(manifest.term);
+    }
+}
+
+/// Staggers the candidates, so that most of them find the successor elected and send no put.
+async fn wait_for_turn(membership: &Membership, failed_node: &NodeId) {
+    let rank = membership
+        .read_directory()
+        .iter_site_nodes(&membership.context.site)
+        .filter(|entry| entry.is_available() && entry.record.node_id() != failed_node)
+        .take_while(|entry| entry.record.node_id() != membership.node_id())
+        .count();
+    membership.sleep_with_jitter(membership.config.get_heartbeat_interval() / 2 * rank.min(3) as u32).await;
+}
+
+/// Returns the coordinator and the node that it replaced, if this call ran an election.
+async fn find_coordinator(
+    membership: &Membership,
+    archive: &Archive,
+    failed_term: Option<u64>,
+) -> Result<(CoordinatorManifest, Option<NodeId>), ArchiveError> {
+    let record = membership.get_own_record().expect("the node is registered");
+    let path = format_path(&record.site);
+    let build_manifest = |term| CoordinatorManifest {
+        term,
+        node_id: record.node_id().clone(),
+        incarnation: record.incarnation,
+        address: record.get_address(),
+    };
+    let (manifest, predecessor) = match read_coordinator(membership, archive, &record.site).await? {
+        None => (archive.create_manifest(&path, build_manifest(1)).await?, None),
+        Some(previous) if previous.node_id == *record.node_id() || Some(previous.term) == failed_term => {
+            // Peers stop talking to a process whose id was taken, which it must not mistake for their failure.
+            update_registration(membership, archive, |_| {}).await?;
+            let update = archive.update_manifest(&path, |current: &CoordinatorManifest| {
+                Ok(if *current == previous { build_manifest(previous.term + 1) } else { current.clone() })
+            });
+            (update.await.map_err(into_archive_error)?, Some(previous.node_id))
+        }
+        Some(current) => (current, None),
+    };
+    manifest.register_address(membership);
+    Ok((manifest, predecessor))
+}
+
+async fn follow_coordinator(
+    membership: &Membership,
+    coordinator: &NodeId,
+) -> Result<std::convert::Infallible, SubscriptionError> {
+    let receive_facts = async {
+        let mut subscription = Subscription::new(membership, coordinator, Subscriber::Member);
+        let mut reply_time = membership.get_time();
+        let mut failure_count = 0;
+        loop {
+            let result = match subscription.poll_facts().await {
+                Ok(_) if !subscription.is_synchronized() => subscription.synchronize().await,
+                result => result.map(drop),
+            };
+            let silence = membership.get_time().saturating_sub(reply_time);
+            let timeout = membership.config.get_node_timeout();
+            match result {
+                Ok(()) => (reply_time, failure_count) = (membership.get_time(), 0),
+                // A first timeout that fires this late means that this node was paused.
+                Err(SubscriptionError::Unreachable(RequestError::NoReply))
+                    if failure_count == 0 && silence > timeout + timeout / 4 =>
+                {
+                    failure_count += 1;
+                }
+                Err(SubscriptionError::Unreachable(_)) if silence < timeout / 4 => {
+                    failure_count += 1;
+                    tokio::time::sleep(timeout / 16).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = receive_facts => result,
+        never = send_outbox(membership, coordinator) => Ok(never),
+    }
+}
+
+/// Facts in flight when the coordinator is lost reach its successor by synchronization.
+async fn send_outbox(membership: &Membership, coordinator: &NodeId) -> std::convert::Infallible {
+    loop {
+        let facts: Vec<Fact> = {
+            let mut outbox = membership.outbox.lock();
+            let count = outbox.len().min(MAX_MESSAGE_FACTS);
+            outbox.drain(..count).collect()
+        };
+        if facts.is_empty() {
+            membership.outbox_changed.notified().await;
+            continue;
+        }
+        let timeout = membership.config.get_node_timeout();
+        let send =
+            || send_request(&membership.context, coordinator, Publish { facts: facts.clone() }, timeout);
+        while !matches!(send().await, Ok(Ok(()))) {
+            tokio::time::sleep(timeout / 16).await;
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Replication of the directory: from a node to its site's coordinator, to the other coordinators, to their
+//! nodes. A node talks to one coordinator, and a coordinator to its own site and to one node of each other site.
+
+mod change_feed;
+mod coordinator;
+mod election;
+mod peers;
+pub(crate) mod registration;
+mod subscription;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use pindb_protocol::NodeId;
+use pindb_transport::NodeContext;
+use tokio::sync::{Notify, watch};
+
+pub(crate) use self::coordinator::Coordinator;
+pub(crate) use self::election::run_membership;
+use crate::config::ClusterConfig;
+use crate::directory::{Directory, SiteView};
+use crate::fact::Fact;
+use crate::messages::NotCoordinator;
+use crate::node_record::{NodeRecord, NodeState};
+
+/// Older facts are dropped from a full outbox. They are still in the directory, so the next synchronization
+/// delivers them.
+const MAX_OUTBOX_FACTS: usize = 16_384;
+
+pub(crate) struct Membership {
+    pub context: NodeContext,
+    pub config: ClusterConfig,
+    directory: RwLock<Directory>,
+    directory_changes: Notify,
+    /// `None` until the node is registered.
+    own_record: Mutex<Option<Arc<NodeRecord>>>,
+    /// Facts that the coordinator has not acknowledged.
+    outbox: Mutex<VecDeque<Fact>>,
+    outbox_changed: Notify,
+    /// Present while this node is a coordinator.
+    coordinator: Mutex<Option<Arc<Coordinator>>>,
+    version_watchers: Mutex<BTreeMap<String, watch::Sender<u64>>>,
+    is_superseded: watch::Sender<bool>,
+}
+
+impl Membership {
+    pub fn new(context: NodeContext, config: ClusterConfig) -> Self {
+        Self {
+            context,
+            config,
+            directory: RwLock::default(),
+            directory_changes: Notify::new(),
+            own_record: Mutex::default(),
+            outbox: Mutex::default(),
+            outbox_changed: Notify::new(),
+            coordinator: Mutex::default(),
+            version_watchers: Mutex::default(),
+            is_superseded: watch::Sender::new(false),
+        }
+    }
+
+    pub fn node_id(&self) -> &NodeId {
+        &self.context.instance.node_id
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.context.environment.get_monotonic_time()
+    }
+
+    /// Sleeps for 0.75 to 1.25 times `duration`.
+    pub async fn sleep_with_jitter(&self, duration: Duration) {
+        let permille = 750 + (self.context.environment.generate_random() % 500) as u32;
+        tokio::time::sleep(duration * permille / 1000).await;
+    }
+
+    pub fn read_directory(&self) -> RwLockReadGuard<'_, Directory> {
+        self.directory.read()
+    }
+
+    /// Evaluates `check` after each change of the directory, until it returns a value.
+    pub async fn wait_for_directory<T>(&self, mut check: impl FnMut(&Directory) -> Option<T>) -> T {
+        loop {
+            let change = self.directory_changes.notified();
+            if let Some(value) = check(&self.directory.read()) {
+                return value;
+            }
+            change.await;
+        }
+    }
+
+    pub fn get_coordinator(&self) -> Result<Arc<Coordinator>, NotCoordinator> {
+        self.coordinator.lock().clone().ok_or(NotCoordinator)
+    }
+
+    pub fn get_own_record(&self) -> Option<Arc<NodeRecord>> {
+        self.own_record.lock().clone()
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.get_own_record().is_some_and(|record| record.state == NodeState::Active)
+    }
+
+    pub fn set_own_record(&self, record: NodeRecord) {
+        *self.own_record.lock() = Some(Arc::new(record));
+        self.publish_own_record();
+    }
+
+    /// Publishes the node's record if `update` changes it.
+    pub fn update_own_record(&self, update: impl FnOnce(&mut NodeRecord)) {
+        let is_changed = self.own_record.lock().as_mut().is_some_and(|record| {
+            let previous = record.clone();
+            update(Arc::make_mut(record));
+            *record != previous
+        });
+        if is_changed {
+            self.publish_own_record();
+        }
+    }
+
+    fn publish_own_record(&self) {
+        let fact = self.own_record.lock().as_mut().map(|record| {
+            Arc::make_mut(record).version += 1;
+            Fact::Node(record.clone())
+        });
+        self.publish_facts(fact.into_iter().collect());
+    }
+
+    /// Applies facts and sends them to the whole cluster.
+    pub fn publish_facts(&self, facts: Vec<Fact>) {
+        self.merge_facts(facts.clone());
+        let coordinator = self.coordinator.lock();
+        if let Some(coordinator) = &*coordinator {
+            coordinator.feed.append_facts(facts, true);
+        } else {
+            let mut outbox = self.outbox.lock();
+            outbox.extend(facts);
+            let excess_count = outbox.len().saturating_sub(MAX_OUTBOX_FACTS);
+            outbox.drain(..excess_count);
+            self.outbox_changed.notify_one();
+        }
+    }
+
+    /// Applies facts that another node published.
+    pub fn apply_facts(&self, facts: Vec<Fact>) {
+        let new_facts = self.merge_facts(facts);
+        if let Ok(coordinator) = self.get_coordinator() {
+            coordinator.feed.append_facts(new_facts, false);
+        }
+    }
+
+    /// Applies facts that other nodes need not learn.
+    pub fn apply_private_facts(&self, facts: Vec<Fact>) {
+        self.merge_facts(facts);
+    }
+
+    /// Publishes that this node has stopped, and gives up the coordinator role.
+    pub async fn leave_cluster(&self) {
+        self.update_own_record(|record| record.state = NodeState::Stopped);
+        if let Ok(coordinator) = self.get_coordinator() {
+            coordinator.resign(self, self.get_own_record().map(Fact::Node).as_slice());
+        }
+        // Lets the record leave the send queue. If it is lost, the node is shown as down instead.
+        tokio::time::sleep(self.config.get_heartbeat_interval() / 5).await;
+    }
+
+    /// Returns the facts that changed the directory.
+    fn merge_facts(&self, mut facts: Vec<Fact>) -> Vec<Fact> {
+        if facts.is_empty() {
+            return facts;
+        }
+        let now = self.get_time();
+        let mut directory = self.directory.write();
+        facts.retain(|fact| {
+            let is_new = directory.apply_fact(fact, now);
+            // Under the lock, so that an older address cannot overwrite a newer one.
+            if is_new && let Fact::Node(record) = fact {
+                self.context.network.set_address(record.node_id(), record.get_address());
+            }
+            is_new
+        });
+        drop(directory);
+        for fact in &facts {
+            match fact {
+                Fact::Node(record) if record.node_id() == self.node_id() => self.check_own_record(record),
+                Fact::Version { topic, version } => self.raise_version(topic, *version),
+                _ => {}
+            }
+        }
+        if !facts.is_empty() {
+            self.directory_changes.notify_waiters();
+        }
+        facts
+    }
+
+    fn check_own_record(&self, record: &NodeRecord) {
+        if self.get_own_record().is_some_and(|own| own.incarnation < record.incarnation) {
+            self.mark_superseded();
+        } else if record.state == NodeState::Down {
+            self.publish_own_record();
+        }
+    }
+
+    fn raise_version(&self, topic: &str, version: u64) {
+        let mut watchers = self.version_watchers.lock();
+        watchers.entry(topic.into()).or_default().send_modify(|current| *current = version.max(*current));
+    }
+
+    pub fn watch_version(&self, topic: &str) -> watch::Receiver<u64> {
+        self.version_watchers.lock().entry(topic.into()).or_default().subscribe()
+    }
+
+    fn set_site_view(&self, view: Arc<SiteView>) {
+        self.directory.write().set_site_view(view, self.get_time());
+        self.directory_changes.notify_waiters();
+    }
+
+    pub fn mark_superseded(&self) {
+        if !self.is_superseded.send_replace(true) {
+            tracing::error!(node = %self.node_id(), "another process registered this id, or the node was removed");
+        }
+    }
+
+    pub async fn wait_until_superseded(&self) {
+        let mut is_superseded = self.is_superseded.subscribe();
+        is_superseded.wait_for(|&is_superseded| is_superseded).await.expect("self holds the sender");
+    }
+
+    /// The time within which a running node answers a request that needs no I/O.
+    pub fn get_reply_timeout(&self, node_id: &NodeId) -> Duration {
+        let directory = self.directory.read();
+        let site = directory.get_node(node_id).map(|entry| &entry.record.site);
+        let round_trip = site.and_then(|site| directory.site_view().round_trips.get(site));
+        // A first request also waits for the TCP and TLS handshakes.
+        Duration::from_millis(250) + 4 * round_trip.copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,194 @@
+//! The requests that nodes send to each other's cluster service, each with its reply type.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{
+    LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned, encode_versioned,
+};
+use pindb_transport::{Lane, NodeContext, RequestError, Service};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::SiteView;
+use crate::fact::Fact;
+use crate::node_record::NodeRecord;
+use crate::status::HostLoad;
+
+pub(crate) const MESSAGE_VERSION: u8 = 1;
+
+pub(crate) trait RequestBody: Into<Request> {
+    type Reply: Serialize + DeserializeOwned;
+    const LANE: Lane;
+}
+
+macro_rules! define_requests {
+    ($($name:ident on $lane:ident -> $reply:ty;)*) => {
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum Request {
+            $($name($name),)*
+        }
+
+        $(
+            impl From<$name> for Request {
+                fn from(body: $name) -> Self {
+                    Self::$name(body)
+                }
+            }
+
+            impl RequestBody for $name {
+                type Reply = $reply;
+                const LANE: Lane = Lane::$lane;
+            }
+        )*
+    };
+}
+
+// New requests go at the end, since the index is encoded.
+define_requests! {
+    Ping on Control -> Option<Arc<NodeRecord>>;
+    Poll on Control -> Result<PollReply, NotCoordinator>;
+    Synchronize on Bulk -> Result<SynchronizeReply, NotCoordinator>;
+    Publish on Control -> Result<(), NotCoordinator>;
+    Notify on Control -> ();
+    Locate on Control -> Vec<Fact>;
+    WarmUp on Control -> Result<(), NotAccepting>;
+    Claim on Control -> Result<(), NotAccepting>;
+    PrepareMove on Control -> Result<(), NotAccepting>;
+    Donate on Control -> ();
+    SetDrained on Control -> Option<Arc<NodeRecord>>;
+    GetLoad on Control -> HostLoad;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NotCoordinator;
+
+/// The node has no open log, or is draining.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NotAccepting;
+
+/// Asks for the recipient's own record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+/// A position in the change feed of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub feed_id: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Subscriber {
+    /// A node of the coordinator's site. It is sent every fact.
+    Member,
+    /// Another coordinator. It is sent the facts that originate in this site.
+    Coordinator { site: SiteId, term: u64 },
+}
+
+/// Asks for the facts after `cursor`. The reply is held until there are some, or for a heartbeat interval.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Poll {
+    pub subscriber: Subscriber,
+    pub cursor: Option<Cursor>,
+    pub site_view_hash: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollReply {
+    /// `None` if the feed does not contain the request's cursor, so that the subscriber must synchronize.
+    pub cursor: Option<Cursor>,
+    pub facts: Vec<Fact>,
+    /// Present if it differs from the member's.
+    pub site_view: Option<Arc<SiteView>>,
+    pub held_for: Duration,
+}
+
+/// Asks for the facts in every bucket whose digest differs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Synchronize {
+    pub digests: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SynchronizeReply {
+    pub cursor: Cursor,
+    pub is_bucket_different: Vec<bool>,
+    pub facts: Vec<Fact>,
+}
+
+/// Gives facts to the sender's coordinator, for the whole cluster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Publish {
+    pub facts: Vec<Fact>,
+}
+
+/// Gives facts to one node, ahead of their publication.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Notify {
+    pub facts: Vec<Fact>,
+}
+
+/// Asks for the recipient's route to a hash.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Locate {
+    pub group: PlacementGroup,
+    pub hash: u64,
+}
+
+/// Asks a likely successor to read the partitions' manifests and indexes. The reply does not wait for that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WarmUp {
+    pub partitions: Vec<PartitionId>,
+}
+
+/// Asks a host to claim partitions. The reply does not wait for that; the new routes follow in a `Notify`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub partitions: Vec<PartitionId>,
+    /// The previous owner's log, which saves the host from reading it.
+    pub closed_log: Option<Arc<LogManifest>>,
+}
+
+/// Asks the successor in a planned move to warm up. The reply follows when it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PrepareMove {
+    pub partitions: Vec<PartitionId>,
+}
+
+/// Asks a host to move one partition of `group` to each receiver. The reply follows the moves.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Donate {
+    pub group: PlacementGroup,
+    /// Each receiver with its share of the group before that move.
+    pub receivers: Vec<(NodeId, f64)>,
+}
+
+/// The reply is the recipient's new record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetDrained {
+    pub is_drained: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetLoad;
+
+pub(crate) async fn send_request<R: RequestBody>(
+    context: &NodeContext,
+    recipient: &NodeId,
+    body: R,
+    timeout: Duration,
+) -> Result<R::Reply, RequestError> {
+    let payload = encode_versioned(MESSAGE_VERSION, &body.into());
+    let reply = context.network.request(recipient, Service::Cluster, R::LANE, payload, timeout).await?;
+    decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
+        tracing::warn!(%recipient, %error, "cannot decode a reply of the cluster service");
+        RequestError::NoReply
+    })
+}
+
+/// Sends a request whose reply is not needed.
+pub(crate) fn send_message<R: RequestBody>(context: &NodeContext, recipient: &NodeId, body: R) {
+    let payload = encode_versioned(MESSAGE_VERSION, &body.into());
+    context.network.send(recipient, Service::Cluster, R::LANE, payload);
+}

@@ -1,0 +1,304 @@
+//! Takes over partitions (R9).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use pindb_archive::{ArchiveError, UpdateError};
+use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
+use pindb_protocol::{BatchIndex, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup};
+use tokio::sync::OnceCell;
+
+use super::owned_log::{OwnedLog, ServedPartition};
+use crate::Cluster;
+use crate::fact::{Fact, RouteFact};
+use crate::failover::close_if_silent;
+use crate::groups::read_group;
+use crate::messages::{Claim, Notify, send_message};
+use crate::retry::retry_until_success;
+use crate::routing_table;
+
+const WARM_MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The manifests that were read at the first suspicion, with the time of that. `None` means still being read.
+#[derive(Default)]
+pub(crate) struct WarmManifests(Mutex<BTreeMap<PartitionId, (Duration, Option<PartitionManifest>)>>);
+
+/// Reads what a claim of `partitions` will need.
+pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions: Vec<PartitionId>) {
+    let now = cluster.membership.get_time();
+    let mut manifests = cluster.warm_manifests.0.lock();
+    manifests.retain(|_, (read_time, _)| now < *read_time + WARM_MANIFEST_LIFETIME);
+    for partition in partitions {
+        manifests.entry(partition).or_insert_with(|| {
+            let cluster = cluster.clone();
+            owned.tasks.spawn(async move { warm_up_partition(&cluster, partition).await });
+            (now, None)
+        });
+    }
+}
+
+pub(crate) async fn warm_up_partition(cluster: &Cluster, partition: PartitionId) {
+    let Ok(Some(manifest)) = cluster.archive.read_partition_manifest(partition).await else { return };
+    if let Some((_, slot)) = cluster.warm_manifests.0.lock().get_mut(&partition) {
+        *slot = Some(manifest.clone());
+    }
+    // A failure only leaves more for the claim to read.
+    let _ = cluster.archive.warm_up_partition(&manifest, &[]).await;
+}
+
+/// Claims each of `partitions` that is released or on a closed log, in parallel. `requester` is sent the routes.
+pub(crate) fn start_claims(
+    cluster: &Arc<Cluster>,
+    owned: &Arc<OwnedLog>,
+    Claim { partitions, closed_log }: Claim,
+    requester: Option<NodeId>,
+) {
+    let batch = Arc::new(ClaimBatch {
+        cluster: cluster.clone(),
+        owned: owned.clone(),
+        closed_log,
+        requester,
+        split_children: Vec::new(),
+        is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
+    });
+    for partition in partitions {
+        if owned.lock_for_claim(partition) {
+            let batch = batch.clone();
+            owned.tasks.spawn(async move { batch.claim_partition(partition).await });
+        } else if let Some(epoch) = owned.get_served_epoch(partition) {
+            // The request shows that some node lacks the route.
+            batch.announce_route(partition, epoch);
+        }
+    }
+}
+
+/// Claims the children of a partition that this host has split, with the puts that create their manifests.
+pub(crate) async fn claim_children(
+    cluster: &Arc<Cluster>,
+    owned: &Arc<OwnedLog>,
+    children: Vec<PartitionManifest>,
+) {
+    let partitions = children.iter().map(|child| child.partition);
+    let partitions: Vec<_> = partitions.filter(|&partition| owned.lock_for_claim(partition)).collect();
+    publish_children(cluster, &children);
+    let batch = ClaimBatch {
+        cluster: cluster.clone(),
+        owned: owned.clone(),
+        closed_log: None,
+        requester: None,
+        split_children: children,
+        is_group_initialized: BTreeMap::new(),
+    };
+    join_all(partitions.into_iter().map(|partition| batch.claim_partition(partition))).await;
+}
+
+/// Returns `None` if the partition's group is not in the directory.
+pub(crate) fn build_route_fact(
+    cluster: &Cluster,
+    partition: PartitionId,
+    epoch: Epoch,
+    log_id: Option<LogId>,
+) -> Option<Fact> {
+    let root_count = cluster.membership.read_directory().routes().get_group(partition.group)?.root_count();
+    Some(Fact::Route(RouteFact { partition, root_count, epoch, log_id }))
+}
+
+/// Creates the manifests of a split partition's children, and publishes the children.
+async fn create_children(cluster: &Cluster, children: &[PartitionManifest]) -> Result<(), ArchiveError> {
+    try_join_all(children.iter().map(|child| cluster.archive.create_partition_manifest(child.clone())))
+        .await?;
+    publish_children(cluster, children);
+    Ok(())
+}
+
+fn publish_children(cluster: &Cluster, children: &[PartitionManifest]) {
+    let routes =
+        children.iter().filter_map(|child| build_route_fact(cluster, child.partition, child.epoch, None));
+    cluster.membership.publish_facts(routes.collect());
+}
+
+struct ClaimBatch {
+    cluster: Arc<Cluster>,
+    owned: Arc<OwnedLog>,
+    closed_log: Option<Arc<LogManifest>>,
+    requester: Option<NodeId>,
+    /// First manifests that may not exist yet.
+    split_children: Vec<PartitionManifest>,
+    is_group_initialized: BTreeMap<PlacementGroup, OnceCell<bool>>,
+}
+
+impl ClaimBatch {
+    async fn claim_partition(&self, partition: PartitionId) {
+        let Self { cluster, owned, .. } = self;
+        let membership = &cluster.membership;
+        let start_time = membership.get_time();
+        // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
+        let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
+        let Some(manifest) = claim.await else { return owned.unlock_partition(partition) };
+        let claim_time = membership.get_time();
+        let open = || cluster.archive.open_partition(&manifest, self.get_known_logs());
+        let source = retry_until_success(membership, "open a claimed partition", open).await;
+        if owned.serve_partition(ServedPartition { partition, epoch: manifest.epoch, source, claim_time }) {
+            self.announce_route(partition, manifest.epoch);
+            let (claim_duration, open_duration) =
+                (claim_time - start_time, membership.get_time() - claim_time);
+            tracing::debug!(%partition, epoch = %manifest.epoch, ?claim_duration, ?open_duration, "claimed");
+            metrics::histogram!("pindb_cluster_claim_seconds").record(claim_duration + open_duration);
+        }
+    }
+
+    fn announce_route(&self, partition: PartitionId, epoch: Epoch) {
+        let membership = &self.cluster.membership;
+        let route = build_route_fact(&self.cluster, partition, epoch, Some(self.owned.log_id()));
+        membership.publish_facts(route.clone().into_iter().collect());
+        // Nodes that cannot reach the previous owner ask its relays, which works without a coordinator.
+        let relays =
+            self.closed_log.iter().flat_map(|log| &log.ensemble.members).map(|member| &member.node_id);
+        let facts: Vec<Fact> = membership.get_own_record().map(Fact::Node).into_iter().chain(route).collect();
+        for node_id in relays.filter(|&relay| Some(relay) != self.requester.as_ref()).chain(&self.requester) {
+            send_message(&membership.context, node_id, Notify { facts: facts.clone() });
+        }
+    }
+
+    fn build_claim(&self, previous_epoch: Epoch, previous_log_end: Option<BatchIndex>) -> PartitionChange {
+        PartitionChange::Claim {
+            previous_epoch,
+            previous_log_end,
+            node_id: self.cluster.membership.node_id().clone(),
+            log_id: self.owned.log_id(),
+            first_batch: self.cluster.archive.get_archived_index(self.owned.log_id()).next(),
+        }
+    }
+
+    /// Returns the manifest once it names this host's log, or `None` if the partition cannot be claimed now.
+    async fn record_claim(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
+        let cluster = &self.cluster;
+        loop {
+            let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
+            let previous_log_end = match &manifest.ownership {
+                Ownership::Released => None,
+                Ownership::Split { children } => {
+                    return create_children(cluster, children).await.map(|()| None);
+                }
+                Ownership::Owned { log_id, .. } if *log_id == self.owned.log_id() => {
+                    return Ok(Some(manifest));
+                }
+                Ownership::Owned { node_id, log_id } => {
+                    let Some(end_index) = self.find_log_end(*log_id).await else {
+                        // The owner appears to be alive. This makes it publish its route again.
+                        let claim = Claim { partitions: vec![partition], closed_log: None };
+                        if node_id != cluster.membership.node_id() && self.requester.as_ref() != Some(node_id)
+                        {
+                            send_message(&cluster.membership.context, node_id, claim);
+                        }
+                        return Ok(None);
+                    };
+                    Some(end_index)
+                }
+            };
+            let claim = self.build_claim(manifest.epoch, previous_log_end);
+            self.start_index_reads(manifest);
+            match cluster.archive.change_partition_manifest(partition, claim).await {
+                Ok(manifest) => return Ok(Some(manifest)),
+                Err(UpdateError::Rejected(_)) => {}
+                Err(UpdateError::Archive(error)) => return Err(error),
+            }
+        }
+    }
+
+    fn get_known_logs(&self) -> &[LogManifest] {
+        self.closed_log.as_deref().map_or(&[], std::slice::from_ref)
+    }
+
+    /// Reads the indexes of the last segments while the claim's put is in flight.
+    fn start_index_reads(&self, manifest: PartitionManifest) {
+        let (archive, known_logs) = (self.cluster.archive.clone(), self.get_known_logs().to_vec());
+        self.owned.tasks.spawn(async move { archive.warm_up_partition(&manifest, &known_logs).await });
+    }
+
+    fn get_known_log_end(&self, log_id: LogId) -> Option<BatchIndex> {
+        self.closed_log.as_ref().filter(|log| log.log_id == log_id)?.end_index
+    }
+
+    async fn find_log_end(&self, log_id: LogId) -> Option<BatchIndex> {
+        match self.get_known_log_end(log_id) {
+            Some(end_index) => Some(end_index),
+            None => close_if_silent(&self.cluster, log_id).await?.end_index,
+        }
+    }
+
+    /// Returns `None` if `partition` is a range of the routing table that turns out not to be a partition.
+    async fn load_manifest(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
+        let archive = &self.cluster.archive;
+        if let Some(child) = self.split_children.iter().find(|child| child.partition == partition) {
+            return self.create_claimed(child).await.map(Some);
+        }
+        // A stale manifest is harmless as the base of a conditional put, and is used for nothing else.
+        let warm_manifest = self.cluster.warm_manifests.0.lock().remove(&partition);
+        let (root, has_route) = self.find_root(partition).await?;
+        if let Some((_, Some(manifest))) = warm_manifest
+            && let Ownership::Owned { log_id, .. } = manifest.ownership
+            && self.get_known_log_end(log_id).is_some()
+        {
+            return Ok(Some(manifest));
+        }
+        if partition == root && !has_route && !self.is_group_initialized(partition.group).await? {
+            return self.create_claimed(&PartitionManifest::new(partition)).await.map(Some);
+        }
+        if let Some(manifest) = archive.read_partition_manifest(partition).await? {
+            return Ok(Some(manifest));
+        }
+        let leaf = self.descend_splits(root, partition.first_hash).await?;
+        Ok((leaf.partition == partition).then_some(leaf))
+    }
+
+    /// Creates and claims a partition with one put. Returns the current manifest if it exists.
+    async fn create_claimed(&self, first: &PartitionManifest) -> Result<PartitionManifest, ArchiveError> {
+        let claimed = self.build_claim(first.epoch, None).apply(first).expect("a first manifest is released");
+        self.cluster.archive.create_partition_manifest(claimed).await
+    }
+
+    /// Returns the root above `partition`, and whether the directory has a route for the partition.
+    async fn find_root(&self, partition: PartitionId) -> Result<(PartitionId, bool), ArchiveError> {
+        loop {
+            if let Some(table) = self.cluster.membership.read_directory().routes().get_group(partition.group)
+            {
+                let entry = table.get_entry(table.find_index(partition.first_hash));
+                let has_route = entry.ownership != routing_table::Ownership::Unknown;
+                return Ok((table.find_root(partition.first_hash), has_route));
+            }
+            self.is_group_initialized(partition.group).await?;
+        }
+    }
+
+    async fn is_group_initialized(&self, group: PlacementGroup) -> Result<bool, ArchiveError> {
+        let read = || async {
+            let manifest = read_group(&self.cluster, group).await?;
+            let missing = || ArchiveError::NotFound(format!("of placement group {:016x}", group.0));
+            Ok(manifest.ok_or_else(missing)?.is_initialized)
+        };
+        self.is_group_initialized[&group].get_or_try_init(read).await.copied()
+    }
+
+    /// Follows tombstones from `partition` to the partition that contains `hash`, completing each split.
+    async fn descend_splits(
+        &self,
+        mut partition: PartitionId,
+        hash: u64,
+    ) -> Result<PartitionManifest, ArchiveError> {
+        loop {
+            let manifest = self.cluster.archive.read_partition_manifest(partition).await?;
+            let manifest =
+                manifest.ok_or_else(|| ArchiveError::NotFound(format!("partitions/{partition}")))?;
+            let Ownership::Split { children } = &manifest.ownership else { return Ok(manifest) };
+            create_children(&self.cluster, children).await?;
+            let child = children.iter().rfind(|child| child.partition.first_hash <= hash);
+            let invalid =
+                || ArchiveError::Corrupt(format!("no child of partition {partition} has hash {hash:x}"));
+            partition = child.ok_or_else(invalid)?.partition;
+        }
+    }
+}

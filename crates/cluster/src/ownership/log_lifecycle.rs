@@ -1,0 +1,114 @@
+//! Opens the host's log, and replaces it whenever it ends (R3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{ENSEMBLE_SIZE, LogId, PartitionHost};
+use pindb_replication::{HostLog, RecoveryError, RelaySelector, recover_log};
+
+use super::owned_log::OwnedLog;
+use super::sweep::sweep_partitions;
+use crate::Cluster;
+use crate::failover::fail_over;
+use crate::membership::registration::update_registration;
+use crate::placement::host_policy::run_host_policy;
+use crate::placement::relay_selection::DirectorySelector;
+use crate::retry::retry_until_success;
+
+pub(crate) async fn run_host(cluster: Arc<Cluster>, host: Arc<dyn PartitionHost>) {
+    let membership = &cluster.membership;
+    wait_for_relays(&cluster).await;
+    while !cluster.is_shutting_down() {
+        let log = retry_until_success(membership, "open a log", || open_log(&cluster)).await;
+        let owned = Arc::new(OwnedLog::new(log, host.clone(), membership.context.tasks.child()));
+        let log_id = owned.log_id();
+        tracing::info!(%log_id, "opened a log");
+        *cluster.owned_log.write() = Some(owned.clone());
+        owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
+        tokio::select! {
+            biased;
+            () = owned.log.wait_until_ended() => {}
+            () = publish_ensembles(&cluster, &owned) => {}
+        }
+        *cluster.owned_log.write() = None;
+        owned.discard_partitions();
+        membership.update_own_record(|record| (record.log_id, record.relays) = (None, Vec::new()));
+        if !cluster.is_shutting_down() {
+            tracing::warn!(%log_id, "the log was sealed; its partitions are discarded");
+            metrics::counter!("pindb_cluster_lost_logs_total").increment(1);
+            membership.context.tasks.spawn(recover_own_log(cluster.clone(), log_id));
+        }
+    }
+}
+
+/// Gives the other nodes of a starting cluster time to join, so that the first ensemble is a good one.
+async fn wait_for_relays(cluster: &Cluster) {
+    let membership = &cluster.membership;
+    let selector = DirectorySelector(membership.clone());
+    let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
+    let deadline = membership.get_time() + startup_wait;
+    loop {
+        let (host_count, last_join_time) = {
+            let directory = membership.read_directory();
+            (directory.iter_nodes().filter(|entry| entry.record.is_host).count(), directory.last_join_time())
+        };
+        let now = membership.get_time();
+        let is_cluster_complete = host_count >= membership.config.initial_hosts
+            && (now >= last_join_time + startup_wait / 6
+                || selector.select_relays(&[], &[]).len() == ENSEMBLE_SIZE);
+        if is_cluster_complete || now >= deadline {
+            return;
+        }
+        tokio::time::sleep(startup_wait / 30).await;
+    }
+}
+
+async fn open_log(cluster: &Cluster) -> Result<Arc<HostLog>, pindb_archive::ArchiveError> {
+    let membership = &cluster.membership;
+    let log_id = LogId(membership.context.environment.generate_random());
+    update_registration(membership, &cluster.archive, |registration| {
+        if !registration.log_ids.contains(&log_id) {
+            registration.log_ids.push(log_id);
+        }
+    })
+    .await?;
+    let (context, archive) = (membership.context.clone(), cluster.archive.clone());
+    let selector = Arc::new(DirectorySelector(membership.clone()));
+    HostLog::open(context, archive, cluster.log_config.clone(), selector, log_id).await
+}
+
+async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
+    let mut ensembles = owned.log.watch_ensemble();
+    loop {
+        let relays =
+            ensembles.borrow_and_update().members.iter().map(|member| member.node_id.clone()).collect();
+        let log_id = Some(owned.log_id());
+        cluster.membership.update_own_record(|record| (record.log_id, record.relays) = (log_id, relays));
+        if ensembles.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Closes a log that this node or an earlier process with its id wrote, and spreads the log's partitions.
+pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) {
+    let membership = &cluster.membership;
+    let manifest = retry_until_success(membership, "recover this node's previous log", || async {
+        match recover_log(&membership.context, &cluster.archive, log_id).await {
+            // The process ended between registering the log and creating it.
+            Err(RecoveryError::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
+    })
+    .await;
+    if let Some(manifest) = manifest {
+        fail_over(cluster.clone(), Arc::new(manifest)).await;
+    }
+    retry_until_success(membership, "unregister a closed log", || {
+        update_registration(membership, &cluster.archive, |registration| {
+            registration.log_ids.retain(|&registered| registered != log_id);
+        })
+    })
+    .await;
+}

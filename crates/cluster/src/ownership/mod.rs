@@ -1,0 +1,7 @@
+//! The host's side of ownership: its log, and the claims and releases of partitions.
+
+pub(crate) mod claim;
+pub(crate) mod log_lifecycle;
+pub(crate) mod owned_log;
+pub(crate) mod release;
+pub(crate) mod sweep;

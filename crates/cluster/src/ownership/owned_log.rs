@@ -1,0 +1,115 @@
+//! One open log of this host, with the partitions that are claimed on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_archive::PartitionArchive;
+use pindb_protocol::{CommitLog, Epoch, LogId, OwnedPartition, PartitionHost, PartitionId};
+use pindb_replication::HostLog;
+use pindb_transport::TaskScope;
+
+/// A partition that is not `Serving` is locked: only one task acts on its manifest.
+enum PartitionState {
+    Claiming,
+    Serving(ServedPartition),
+    Releasing(ServedPartition),
+}
+
+impl PartitionState {
+    fn as_served(&self) -> Option<&ServedPartition> {
+        if let Self::Serving(served) = self { Some(served) } else { None }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ServedPartition {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub source: Arc<PartitionArchive>,
+    /// On the monotonic clock.
+    pub claim_time: Duration,
+}
+
+pub(crate) struct OwnedLog {
+    pub log: Arc<HostLog>,
+    pub host: Arc<dyn PartitionHost>,
+    /// Runs claims and releases. It is cancelled when the log ends.
+    pub tasks: TaskScope,
+    /// Held while partitions are donated, so that each donation sees the host's current share.
+    pub donation_lock: tokio::sync::Mutex<()>,
+    partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
+}
+
+impl OwnedLog {
+    pub fn new(log: Arc<HostLog>, host: Arc<dyn PartitionHost>, tasks: TaskScope) -> Self {
+        Self { log, host, tasks, donation_lock: tokio::sync::Mutex::default(), partitions: Mutex::default() }
+    }
+
+    pub fn log_id(&self) -> LogId {
+        self.log.log_id()
+    }
+
+    /// Returns `false` if the partition is already served or locked.
+    pub fn lock_for_claim(&self, partition: PartitionId) -> bool {
+        let mut partitions = self.partitions.lock();
+        !partitions.contains_key(&partition)
+            && partitions.insert(partition, PartitionState::Claiming).is_none()
+    }
+
+    /// Returns `None` unless the partition was being served.
+    pub fn lock_for_release(&self, partition: PartitionId) -> Option<ServedPartition> {
+        let mut partitions = self.partitions.lock();
+        let served = partitions.get(&partition)?.as_served()?.clone();
+        partitions.insert(partition, PartitionState::Releasing(served.clone()));
+        Some(served)
+    }
+
+    /// Ends a claim that failed or a release that is recorded.
+    pub fn unlock_partition(&self, partition: PartitionId) {
+        self.partitions.lock().remove(&partition);
+    }
+
+    /// Ends a claim that succeeded. Returns `false` if the log has ended meanwhile.
+    pub fn serve_partition(&self, served: ServedPartition) -> bool {
+        let mut partitions = self.partitions.lock();
+        if self.tasks.is_cancelled() {
+            served.source.stop();
+            return false;
+        }
+        let ServedPartition { partition, epoch, source, .. } = served.clone();
+        self.host.open_partition(OwnedPartition { partition, epoch, log: self.log.clone(), source });
+        partitions.insert(partition, PartitionState::Serving(served));
+        true
+    }
+
+    pub fn get_served_epoch(&self, partition: PartitionId) -> Option<Epoch> {
+        Some(self.partitions.lock().get(&partition)?.as_served()?.epoch)
+    }
+
+    pub fn list_served_partitions(&self) -> Vec<PartitionId> {
+        self.partitions.lock().values().filter_map(|state| Some(state.as_served()?.partition)).collect()
+    }
+
+    pub fn get_last_claim_time(&self) -> Duration {
+        let partitions = self.partitions.lock();
+        partitions.values().filter_map(|state| Some(state.as_served()?.claim_time)).max().unwrap_or_default()
+    }
+
+    pub fn count_locked_partitions(&self) -> usize {
+        self.partitions.lock().values().filter(|state| state.as_served().is_none()).count()
+    }
+
+    /// Drops every partition with its unconfirmed state (R3).
+    pub fn discard_partitions(&self) {
+        let mut partitions = self.partitions.lock();
+        self.tasks.cancel();
+        self.host.discard_partitions(self.log_id());
+        for state in std::mem::take(&mut *partitions).into_values() {
+            if let PartitionState::Serving(served) | PartitionState::Releasing(served) = state {
+                served.source.stop();
+            }
+        }
+    }
+}

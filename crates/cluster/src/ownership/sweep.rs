@@ -1,0 +1,90 @@
+//! Claims the partitions that have no owner: new ones, and those that a failover or a move left behind.
+//!
+//! Entry `i` of a group is assigned to available host `i % host_count`, so hosts with equal directories divide
+//! the work without a message. The assignment rotates while no partition gains an owner.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{Epoch, NodeId, PartitionId};
+
+use super::claim::start_claims;
+use super::owned_log::OwnedLog;
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::messages::Claim;
+use crate::routing_table::{Ownership, RouteEntry};
+
+/// The time that a failover or a move in progress is given to claim a partition itself.
+const GRACE_PERIOD: Duration = Duration::from_millis(1_500);
+/// The interval between two attempts at one partition, and between rotations.
+const RETRY_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_CONCURRENT_CLAIMS: usize = 64;
+
+pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+    let membership = &cluster.membership;
+    wait_for_hosts(&cluster).await;
+    let mut due_times: BTreeMap<(PartitionId, Epoch), Duration> = BTreeMap::new();
+    let (mut previous_count, mut progress_time) = (0, membership.get_time());
+    loop {
+        let now = membership.get_time();
+        let entries = {
+            let directory = membership.read_directory();
+            let unserved_count = directory.count_unserved_routes();
+            if unserved_count != previous_count {
+                (previous_count, progress_time) = (unserved_count, now);
+            }
+            let rotation = (now - progress_time).div_duration_f64(RETRY_INTERVAL) as usize;
+            match unserved_count {
+                0 => Vec::new(),
+                _ => list_assigned_entries(&directory, membership.node_id(), rotation),
+            }
+        };
+        let previous_due_times = std::mem::take(&mut due_times);
+        let capacity = MAX_CONCURRENT_CLAIMS.saturating_sub(owned.count_locked_partitions());
+        let mut partitions = Vec::new();
+        for entry in entries {
+            let key = (entry.partition, entry.epoch);
+            let delay = if entry.ownership == Ownership::Unknown { Duration::ZERO } else { GRACE_PERIOD };
+            let mut due_time = previous_due_times.get(&key).copied().unwrap_or(now + delay);
+            if due_time <= now && partitions.len() < capacity {
+                partitions.push(entry.partition);
+                due_time = now + RETRY_INTERVAL / 2;
+            }
+            due_times.insert(key, due_time);
+        }
+        if !partitions.is_empty() {
+            start_claims(&cluster, &owned, Claim { partitions, closed_log: None }, None);
+        }
+        tokio::time::sleep(membership.config.get_heartbeat_interval()).await;
+    }
+}
+
+/// Keeps the first hosts of a starting cluster from claiming everything.
+async fn wait_for_hosts(cluster: &Cluster) {
+    let membership = &cluster.membership;
+    let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
+    let is_settled = || {
+        let directory = membership.read_directory();
+        directory.count_open_logs() >= membership.config.initial_hosts
+            || membership.get_time() >= directory.last_join_time() + startup_wait
+            || directory.count_unserved_routes() < directory.routes().count_entries() / 2
+    };
+    while !is_settled() {
+        tokio::time::sleep(startup_wait / 30).await;
+    }
+}
+
+fn list_assigned_entries(directory: &Directory, node_id: &NodeId, rotation: usize) -> Vec<RouteEntry> {
+    let mut entries = Vec::new();
+    for table in directory.routes().iter_groups() {
+        let hosts = directory.get_candidate_hosts(table.group());
+        let Ok(rank) = hosts.binary_search_by(|host| host.node_id().cmp(node_id)) else { continue };
+        let first_index = (rank + rotation + table.group().0 as u32 as usize) % hosts.len();
+        let assigned =
+            (first_index..table.entry_count()).step_by(hosts.len()).map(|index| table.get_entry(index));
+        entries.extend(assigned.filter(|entry| directory.get_owner(entry).is_none()));
+    }
+    entries
+}

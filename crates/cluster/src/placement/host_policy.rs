@@ -1,0 +1,225 @@
+//! The moves and splits that a host decides on for its own partitions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
+
+use super::successors::{Assignment, assign_successors};
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::fact::compute_hash;
+use crate::node_record::NodeRecord;
+use crate::ownership::owned_log::OwnedLog;
+use crate::ownership::release::{move_partitions, split_partition};
+use crate::routing_table::compute_share;
+
+const MAX_ACTIONS_PER_ROUND: usize = 8;
+
+#[derive(Debug, PartialEq, Eq)]
+enum Action {
+    Move(NodeId),
+    Split(Vec<u64>),
+}
+
+struct HotEntity {
+    partition: PartitionId,
+    key: EntityKey,
+    calls_per_second: f64,
+}
+
+pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+    let membership = &cluster.membership;
+    let config = &membership.config;
+    // The last time at which this host had fewer than two hot entities.
+    let mut separated_time = membership.get_time();
+    loop {
+        let now = membership.get_time();
+        let record = membership.get_own_record().expect("a host is registered before it opens a log");
+        let hot_entities = list_hot_entities(&owned, config.hot_entity_calls_per_second);
+        if hot_entities.len() < 2 {
+            separated_time = now;
+        }
+        // The flag clears at half the rate at which it is set, since each change is sent to every node.
+        let has_hot_entity = !hot_entities.is_empty()
+            || record.has_hot_entity
+                && !list_hot_entities(&owned, config.hot_entity_calls_per_second / 2.0).is_empty();
+        membership.update_own_record(|record| record.has_hot_entity = has_hot_entity);
+        let pin_version = membership.read_directory().pins().version;
+        let is_active = membership.is_active();
+        let mut has_split = false;
+        if is_active {
+            let stable_time = now.saturating_sub(config.get_rebalance_delay());
+            let partitions = owned.list_served_partitions();
+            let actions = Policy {
+                directory: &membership.read_directory(),
+                host: &record,
+                stable_time,
+                group_partitions_per_host: config.group_partitions_per_host,
+                hot_entities: if separated_time < stable_time { &hot_entities } else { &[] },
+            }
+            .plan_actions(&partitions);
+            has_split = actions.values().any(|action| matches!(action, Action::Split(_)));
+            execute_actions(&cluster, &owned, actions).await;
+        } else if !cluster.is_shutting_down() {
+            hand_off_partitions(&cluster, &owned).await;
+        }
+        let is_changed = |directory: &Directory| {
+            let own_entry = directory.get_node(membership.node_id())?;
+            (directory.pins().version != pin_version || own_entry.record.state != record.state).then_some(())
+        };
+        // A split is often the first step of a move.
+        let interval =
+            if has_split { config.get_heartbeat_interval() } else { config.get_rebalance_interval() };
+        tokio::select! {
+            biased;
+            () = membership.wait_for_directory(is_changed) => {}
+            () = membership.sleep_with_jitter(interval) => {}
+        }
+    }
+}
+
+/// Moves every partition away, for as long as some host accepts them.
+pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<OwnedLog>) {
+    let membership = &cluster.membership;
+    let mut excluded = vec![membership.node_id().clone()];
+    while !owned.tasks.is_cancelled() {
+        let has_locked_partitions = owned.count_locked_partitions() > 0;
+        let partitions = owned.list_served_partitions();
+        let is_eligible = |host: &NodeRecord| !excluded.contains(host.node_id());
+        let assignment =
+            assign_successors(&membership.read_directory(), membership.node_id(), &partitions, is_eligible);
+        if assignment.is_empty() && !has_locked_partitions {
+            return;
+        }
+        excluded.extend(move_partitions(cluster, owned, assignment).await);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// The hottest comes first.
+fn list_hot_entities(owned: &OwnedLog, min_calls_per_second: f64) -> Vec<HotEntity> {
+    let mut entities = Vec::new();
+    for load in owned.host.get_partition_loads() {
+        let hot = load.hot_entities.into_iter().filter(|&(_, rate)| rate >= min_calls_per_second);
+        entities.extend(hot.map(|(key, calls_per_second)| HotEntity {
+            partition: load.partition,
+            key,
+            calls_per_second,
+        }));
+    }
+    entities.sort_by(|left, right| right.calls_per_second.total_cmp(&left.calls_per_second));
+    entities
+}
+
+async fn execute_actions(
+    cluster: &Arc<Cluster>,
+    owned: &Arc<OwnedLog>,
+    actions: BTreeMap<PartitionId, Action>,
+) {
+    let (mut assignment, mut splits) = (Assignment::new(), Vec::new());
+    for (partition, action) in actions {
+        match action {
+            Action::Move(successor) => assignment.entry(successor).or_default().push(partition),
+            Action::Split(hashes) => splits.push(split_partition(cluster, owned, partition, hashes)),
+        }
+    }
+    futures::join!(move_partitions(cluster, owned, assignment), join_all(splits));
+}
+
+struct Policy<'a> {
+    directory: &'a Directory,
+    host: &'a NodeRecord,
+    /// Hosts that became available later are given only pinned partitions.
+    stable_time: Duration,
+    group_partitions_per_host: usize,
+    /// Entities that have shared this host for long enough to be separated.
+    hot_entities: &'a [HotEntity],
+}
+
+impl Policy<'_> {
+    fn plan_actions(&self, partitions: &[PartitionId]) -> BTreeMap<PartitionId, Action> {
+        let plan_action = |partition: &PartitionId| match self.directory.pins().find_pin(partition) {
+            Some(_) => self.apply_pin(partition),
+            None => self
+                .return_home(partition)
+                .or_else(|| self.separate_hot_entity(partition))
+                .or_else(|| self.split_wide_partition(partition)),
+        };
+        let actions = partitions.iter().filter_map(|partition| Some((*partition, plan_action(partition)?)));
+        actions.take(MAX_ACTIONS_PER_ROUND).collect()
+    }
+
+    /// Splits a pinned entity's hash from its neighbours, then moves it.
+    fn apply_pin(&self, partition: &PartitionId) -> Option<Action> {
+        let (key, target) = self.directory.pins().find_pin(partition)?;
+        let hash = key.partition_hash();
+        if partition.first_hash < partition.last_hash {
+            let bounds = [
+                (partition.first_hash < hash).then_some(hash),
+                (hash < partition.last_hash).then(|| hash + 1),
+            ];
+            return Some(Action::Split(bounds.into_iter().flatten().collect()));
+        }
+        if target.matches(self.host) {
+            return None;
+        }
+        let hosts = self.directory.get_home_hosts(PlacementGroup::DEFAULT).iter();
+        let successor = hosts
+            .filter(|host| target.matches(host))
+            .min_by_key(|host| (host.has_hot_entity, compute_hash((hash, host.node_id()))))?;
+        Some(Action::Move(successor.node_id().clone()))
+    }
+
+    fn list_stable_hosts(&self, group: PlacementGroup) -> Vec<&Arc<NodeRecord>> {
+        let hosts = self.directory.get_home_hosts(group).iter();
+        hosts.filter(|host| self.directory.is_available_since(host.node_id(), self.stable_time)).collect()
+    }
+
+    fn is_at_home(&self, partition: &PartitionId) -> bool {
+        [PlacementGroup::DEFAULT, PlacementGroup::for_site(self.host.site.as_str())]
+            .contains(&partition.group)
+    }
+
+    fn return_home(&self, partition: &PartitionId) -> Option<Action> {
+        if self.is_at_home(partition) {
+            return None;
+        }
+        let hosts = self.list_stable_hosts(partition.group);
+        // While a site is coming back, its first hosts would otherwise be given everything.
+        if 2 * hosts.len() <= self.directory.get_home_hosts(partition.group).len() {
+            return None;
+        }
+        let index = self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
+        Some(Action::Move(hosts[index % hosts.len()].node_id().clone()))
+    }
+
+    /// Moves the least hot entity that is not pinned to a host without one, after a split if it has a hot neighbour.
+    fn separate_hot_entity(&self, partition: &PartitionId) -> Option<Action> {
+        let is_movable = |entity: &&HotEntity| self.directory.pins().find_pin(&entity.partition).is_none();
+        let entity =
+            self.hot_entities.iter().rfind(is_movable).filter(|entity| entity.partition == *partition)?;
+        let hash = entity.key.partition_hash();
+        let hosts = self.list_stable_hosts(partition.group).into_iter();
+        let successor = hosts
+            .filter(|host| !host.has_hot_entity && host.node_id() != self.host.node_id())
+            .min_by_key(|host| compute_hash((hash, host.node_id())))?;
+        let neighbours = self.hot_entities.iter().filter(|other| other.partition == *partition);
+        Some(
+            match neighbours.map(|other| other.key.partition_hash()).find(|&other_hash| other_hash != hash) {
+                Some(other_hash) => Action::Split(vec![hash.midpoint(other_hash) + 1]),
+                None => Action::Move(successor.node_id().clone()),
+            },
+        )
+    }
+
+    /// Halves a partition that is about twice as wide as the number of hosts calls for.
+    fn split_wide_partition(&self, partition: &PartitionId) -> Option<Action> {
+        let target_count =
+            self.directory.get_home_hosts(partition.group).len() * self.group_partitions_per_host;
+        (compute_share(partition) * target_count as f64 > 1.9)
+            .then(|| Action::Split(vec![partition.first_hash.midpoint(partition.last_hash) + 1]))
+    }
+}

@@ -1,0 +1,136 @@
+//! Evens out the hosts' shares of each placement group.
+//!
+//! A coordinator fills only the hosts of its own site, so no host is filled twice. A donor can be asked by
+//! several coordinators, and checks each request against its own current share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pindb_protocol::{LogId, NodeId, PlacementGroup, SiteId};
+use rustc_hash::FxHashMap;
+
+use super::successors::Assignment;
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::fact::compute_hash;
+use crate::messages::{Donate, send_request};
+use crate::ownership::release::move_partitions;
+use crate::routing_table::compute_share;
+
+const MAX_MOVES_PER_RECEIVER: usize = 8;
+const MAX_MOVES_PER_ROUND: usize = 64;
+const DONATE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A partition moves if the two shares differ by this multiple of its own, so a move always narrows the gap.
+const MIN_GAP_FACTOR: f64 = 1.5;
+
+pub(crate) async fn run_rebalancer(cluster: Arc<Cluster>) {
+    let membership = &cluster.membership;
+    let context = &membership.context;
+    loop {
+        membership.sleep_with_jitter(membership.config.get_rebalance_interval()).await;
+        if membership.get_coordinator().is_err() {
+            continue;
+        }
+        let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
+        let seed = context.environment.generate_random();
+        let requests =
+            [PlacementGroup::DEFAULT, PlacementGroup::for_site(context.site.as_str())]
+                .into_iter()
+                .flat_map(|group| {
+                    plan_donations(&membership.read_directory(), group, &context.site, stable_time, seed)
+                })
+                .map(|(donor, request)| async move {
+                    send_request(context, &donor, request, DONATE_TIMEOUT).await
+                });
+        join_all(requests.collect::<Vec<_>>()).await;
+    }
+}
+
+struct HostShare<'a> {
+    node_id: &'a NodeId,
+    share: f64,
+    /// The number of partitions that the host can still receive in this round.
+    capacity: usize,
+}
+
+fn plan_donations(
+    directory: &Directory,
+    group: PlacementGroup,
+    site: &SiteId,
+    stable_time: Duration,
+    seed: u64,
+) -> BTreeMap<NodeId, Donate> {
+    let mut requests = BTreeMap::new();
+    let Some(table) = directory.routes().get_group(group) else { return requests };
+    let mut log_shares: FxHashMap<Option<LogId>, f64> = FxHashMap::default();
+    for entry in table.iter() {
+        *log_shares.entry(entry.log_id()).or_default() += compute_share(&entry.partition);
+    }
+    let hosts = directory.get_home_hosts(group).iter().map(|host| {
+        let is_receiver = host.site == *site && directory.is_available_since(host.node_id(), stable_time);
+        HostShare {
+            node_id: host.node_id(),
+            share: log_shares.get(&host.log_id).copied().unwrap_or(0.0),
+            capacity: if is_receiver { MAX_MOVES_PER_RECEIVER } else { 0 },
+        }
+    });
+    let mut hosts: Vec<HostShare> = hosts.collect();
+    hosts.sort_by_cached_key(|host| compute_hash((seed, host.node_id)));
+    let partition_share = 1.0 / table.entry_count() as f64;
+    // Shares are compared in eighths of a partition, so that the random order breaks ties, not rounding errors.
+    let get_rank = |host: &HostShare| (8.0 * host.share / partition_share).round() as i64;
+    let mean_share = 1.0 / hosts.len() as f64;
+    for _ in 0..MAX_MOVES_PER_ROUND {
+        let receivers =
+            (0..hosts.len()).filter(|&index| hosts[index].capacity > 0 && hosts[index].share < mean_share);
+        let receiver = receivers.min_by_key(|&index| get_rank(&hosts[index]));
+        let donor = receiver.and_then(|_| (0..hosts.len()).max_by_key(|&index| get_rank(&hosts[index])));
+        let Some((receiver, donor)) = receiver.zip(donor) else { break };
+        if hosts[donor].share - hosts[receiver].share < MIN_GAP_FACTOR * partition_share {
+            break;
+        }
+        let request =
+            requests.entry(hosts[donor].node_id.clone()).or_insert(Donate { group, receivers: Vec::new() });
+        request.receivers.push((hosts[receiver].node_id.clone(), hosts[receiver].share));
+        hosts[donor].share -= partition_share;
+        hosts[receiver].share += partition_share;
+        hosts[receiver].capacity -= 1;
+    }
+    requests
+}
+
+/// Moves this host's least busy partitions to the receivers whose share is lower by a sufficient gap.
+pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
+    let membership = &cluster.membership;
+    let Some(owned) = cluster.get_accepting_log() else { return };
+    let Ok(_guard) = owned.donation_lock.try_lock() else { return };
+    // The partitions of a host that just failed stay where they are, since it may soon be back.
+    if membership.get_time() < owned.get_last_claim_time() + membership.config.get_rebalance_delay() {
+        return;
+    }
+    let loads = owned.host.get_partition_loads();
+    let rates: BTreeMap<_, _> = loads.iter().map(|load| (load.partition, load.calls_per_second)).collect();
+    let get_rate = |partition| rates.get(&partition).copied().unwrap_or(0.0);
+    let mut partitions = owned.list_served_partitions();
+    partitions.retain(|partition| partition.group == request.group);
+    let mut own_share: f64 = partitions.iter().map(compute_share).sum();
+    let pins = membership.read_directory().pins().clone();
+    partitions.retain(|partition| {
+        partition.first_hash < partition.last_hash
+            && pins.find_pin(partition).is_none()
+            && get_rate(*partition) < membership.config.hot_entity_calls_per_second
+    });
+    partitions.sort_by(|&left, &right| get_rate(left).total_cmp(&get_rate(right)));
+    let mut assignment = Assignment::new();
+    for (receiver, receiver_share) in request.receivers {
+        let narrows_gap = |partition| own_share - receiver_share >= MIN_GAP_FACTOR * compute_share(partition);
+        if let Some(index) = partitions.iter().position(narrows_gap) {
+            let partition = partitions.remove(index);
+            own_share -= compute_share(&partition);
+            assignment.entry(receiver).or_default().push(partition);
+        }
+    }
+    move_partitions(cluster, &owned, assignment).await;
+}

@@ -1,0 +1,166 @@
+//! Chooses a host's relays by site, round trip and load.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{ENSEMBLE_SIZE, NodeId, NodeInstance, SiteId, WRITE_QUORUM};
+use pindb_replication::RelaySelector;
+
+use crate::directory::{Directory, NodeEntry};
+use crate::fact::compute_hash;
+use crate::membership::Membership;
+use crate::node_record::NodeState;
+
+/// Sites whose round trips differ by less than this, or by less than a fifth, are equally near.
+const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(3);
+/// The least loaded of this many relays of a site is chosen.
+const LOAD_CHOICE_COUNT: usize = 3;
+
+pub(crate) struct DirectorySelector(pub Arc<Membership>);
+
+impl RelaySelector for DirectorySelector {
+    fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance> {
+        let membership = &self.0;
+        let selection = Selection {
+            directory: &membership.read_directory(),
+            host: membership.node_id(),
+            host_site: &membership.context.site,
+            current,
+            excluded,
+        };
+        selection.select_relays(membership.get_time().saturating_sub(membership.config.get_rebalance_delay()))
+    }
+}
+
+pub(crate) struct Selection<'a> {
+    pub directory: &'a Directory,
+    pub host: &'a NodeId,
+    pub host_site: &'a SiteId,
+    pub current: &'a [NodeInstance],
+    pub excluded: &'a [NodeInstance],
+}
+
+struct SiteOption<'a> {
+    site: &'a SiteId,
+    round_trip: Duration,
+    /// Current members that are not selected yet.
+    members: Vec<&'a NodeInstance>,
+    /// Other eligible relays that are not selected yet, up to `ENSEMBLE_SIZE`.
+    candidate_count: usize,
+    selected_count: usize,
+}
+
+impl<'a> Selection<'a> {
+    /// A relay that became available after `stable_time` fills a vacancy, but displaces no member.
+    pub fn select_relays(&self, stable_time: Duration) -> Vec<NodeInstance> {
+        let has_vacancy = self.iter_retained_members().count() < ENSEMBLE_SIZE;
+        let mut relays = self.select_by_site(if has_vacancy { Duration::MAX } else { stable_time });
+        // Draining members stay until they can be replaced without losing the quorum.
+        for member in self.current {
+            if relays.len() < WRITE_QUORUM && !relays.contains(member) {
+                relays.push(member.clone());
+            }
+        }
+        relays
+    }
+
+    /// The log's writer knows better than the directory whether a member is alive, so `Down` is ignored.
+    fn iter_retained_members(&self) -> impl Iterator<Item = (&'a NodeInstance, &'a SiteId)> {
+        self.current.iter().filter_map(|member| {
+            let record = &self.directory.get_node(&member.node_id)?.record;
+            (record.is_relay && matches!(record.state, NodeState::Active | NodeState::Down))
+                .then_some((member, &record.site))
+        })
+    }
+
+    fn iter_candidates(&self, site: &SiteId, stable_time: Duration) -> impl Iterator<Item = &'a NodeEntry> {
+        self.directory.iter_site_nodes(site).filter(move |entry| {
+            let record = &entry.record;
+            record.is_relay
+                && entry.is_available()
+                && entry.available_since <= stable_time
+                && record.node_id() != self.host
+                && !self.excluded.contains(&record.instance)
+                && self.current.iter().all(|member| member.node_id != *record.node_id())
+        })
+    }
+
+    /// Lists the sites with a relay, starting after the host's own, so that equally near sites share the load.
+    fn list_site_options(&self, stable_time: Duration) -> Vec<SiteOption<'a>> {
+        let retained: Vec<_> = self.iter_retained_members().collect();
+        let mut sites: Vec<&SiteId> = self.directory.iter_sites().collect();
+        let own_end = sites.partition_point(|&site| site <= self.host_site);
+        sites.rotate_left(own_end);
+        let options = sites.into_iter().map(|site| SiteOption {
+            site,
+            // A site that is not measured yet is assumed to be far.
+            round_trip: *self.directory.site_view().round_trips.get(site).unwrap_or(&Duration::from_secs(1)),
+            members: retained.iter().filter(|member| member.1 == site).map(|member| member.0).collect(),
+            candidate_count: self.iter_candidates(site, stable_time).take(ENSEMBLE_SIZE).count(),
+            selected_count: 0,
+        });
+        options.filter(|option| option.members.len() + option.candidate_count > 0).collect()
+    }
+
+    /// Takes one relay from each site, nearest first and the host's own last, before any site gets another.
+    fn select_by_site(&self, stable_time: Duration) -> Vec<NodeInstance> {
+        let mut options = self.list_site_options(stable_time);
+        let other_site_count = options.iter().filter(|option| option.site != self.host_site).count();
+        let site_limit = if other_site_count >= 2 { 2 } else { ENSEMBLE_SIZE };
+        let get_tier = |option: &SiteOption| (option.selected_count, option.site == self.host_site);
+        let mut relays = Vec::new();
+        while relays.len() < ENSEMBLE_SIZE {
+            options.retain(|option| {
+                option.selected_count < site_limit && option.members.len() + option.candidate_count > 0
+            });
+            let Some((tier, nearest)) =
+                options.iter().map(|option| (get_tier(option), option.round_trip)).min()
+            else {
+                break;
+            };
+            // A site with a member has twice the tolerance, so that noise never changes an ensemble.
+            let tolerance = ROUND_TRIP_TOLERANCE.max(nearest / 5);
+            let option = options
+                .iter_mut()
+                .filter(|option| {
+                    let margin = if option.members.is_empty() { tolerance / 2 } else { tolerance };
+                    get_tier(option) == tier && option.round_trip <= nearest + margin
+                })
+                .min_by_key(|option| option.members.is_empty())
+                .expect("the nearest option passes the filter");
+            option.selected_count += 1;
+            let relay = option.members.pop().cloned().unwrap_or_else(|| {
+                option.candidate_count -= 1;
+                self.choose_in_site(option.site, stable_time, &relays)
+            });
+            relays.push(relay);
+        }
+        relays
+    }
+
+    /// The hosts of one site start at consecutive relays, which spreads them evenly even when all choose at once.
+    fn choose_in_site(
+        &self,
+        site: &SiteId,
+        stable_time: Duration,
+        selected: &[NodeInstance],
+    ) -> NodeInstance {
+        let candidates: Vec<&NodeInstance> = self
+            .iter_candidates(site, stable_time)
+            .map(|entry| &entry.record.instance)
+            .filter(|instance| !selected.contains(instance))
+            .collect();
+        let site_hosts = self.directory.iter_site_nodes(self.host_site).filter(|entry| entry.record.is_host);
+        let host_rank = site_hosts.take_while(|entry| entry.record.node_id() < self.host).count();
+        let start = (compute_hash(self.host_site) as u32 as usize + host_rank) % candidates.len();
+        let choices = candidates.iter().cycle().skip(start).take(LOAD_CHOICE_COUNT.min(candidates.len()));
+        let relay = choices.min_by_key(|relay| count_relayed_logs(self.directory, &relay.node_id));
+        (*relay.expect("the site has a candidate")).clone()
+    }
+}
+
+/// The number of open logs of running hosts that name `relay` in their ensemble.
+pub(crate) fn count_relayed_logs(directory: &Directory, relay: &NodeId) -> usize {
+    let writers = directory.iter_nodes().filter(|entry| entry.get_open_log().is_some());
+    writers.filter(|entry| entry.get_state().is_running() && entry.record.relays.contains(relay)).count()
+}

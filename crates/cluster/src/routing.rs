@@ -1,0 +1,157 @@
+//! Finds the owner of an entity: from memory, then from other nodes, and last from the partition's manifest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_protocol::partition_manifest::Ownership;
+use pindb_protocol::{EntityKey, Epoch, NodeId, PartitionId, PlacementGroup};
+
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::groups::read_group;
+use crate::messages::{Claim, Locate, send_message, send_request};
+use crate::routing_table::RouteEntry;
+
+/// The longest wait of `refresh_route`, and the shortest interval between lookups of one partition.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+/// Every this many lookups in a row, the manifest is read. A normal failover ends before the first.
+const MANIFEST_LOOKUP_PERIOD: u64 = 6;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Route {
+    Local { epoch: Epoch },
+    Remote { node_id: NodeId, url: Arc<str>, epoch: Epoch },
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RouteError {
+    #[error("the entity's home site {site:?} has never had a host")]
+    UnknownSite { site: String },
+}
+
+/// For each partition that was looked up recently, the time of the last lookup and the count in a row.
+#[derive(Default)]
+pub(crate) struct RecentLookups(Mutex<BTreeMap<PartitionId, (Duration, u64)>>);
+
+impl Cluster {
+    /// Answers from memory.
+    pub fn get_route(&self, key: &EntityKey) -> Route {
+        self.find_route(&self.membership.read_directory(), key)
+    }
+
+    /// The partition that contains `key`, from memory.
+    pub fn get_partition(&self, key: &EntityKey) -> Option<PartitionId> {
+        let directory = self.membership.read_directory();
+        Some(directory.routes().find_entry(key.placement_group(), key.partition_hash())?.partition)
+    }
+
+    fn find_route(&self, directory: &Directory, key: &EntityKey) -> Route {
+        let entry = directory.routes().find_entry(key.placement_group(), key.partition_hash());
+        match entry.and_then(|entry| Some((directory.get_owner(&entry)?, entry.epoch))) {
+            Some((owner, epoch)) if owner.instance == self.membership.context.instance => {
+                Route::Local { epoch }
+            }
+            Some((owner, epoch)) if owner.node_id() != self.membership.node_id() => {
+                Route::Remote { node_id: owner.node_id().clone(), url: owner.url.clone(), epoch }
+            }
+            _ => Route::Unknown,
+        }
+    }
+
+    /// Returns once the route in memory differs from `stale`.
+    pub async fn wait_until_route_changes(&self, key: &EntityKey, stale: &Route) {
+        let check = |directory: &Directory| (self.find_route(directory, key) != *stale).then_some(());
+        self.membership.wait_for_directory(check).await;
+    }
+
+    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms.
+    pub async fn refresh_route(
+        self: &Arc<Self>,
+        key: &EntityKey,
+        stale: &Route,
+    ) -> Result<Route, RouteError> {
+        let (group, hash) = (key.placement_group(), key.partition_hash());
+        let refresh = async {
+            let entry = self.membership.read_directory().routes().find_entry(group, hash);
+            match (entry, key.home_site()) {
+                (Some(entry), _) if self.get_route(key) == *stale => self.start_lookup(entry, hash),
+                (None, Some(site)) if matches!(read_group(self, group).await, Ok(None)) => {
+                    return Err(RouteError::UnknownSite { site: site.into() });
+                }
+                _ => {}
+            }
+            let _ = tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale)).await;
+            Ok(())
+        };
+        refresh.await.map(|()| self.get_route(key))
+    }
+
+    fn start_lookup(self: &Arc<Self>, entry: RouteEntry, hash: u64) {
+        let now = self.membership.get_time();
+        let mut lookups = self.recent_lookups.0.lock();
+        if lookups.get(&entry.partition).is_some_and(|&(time, _)| now < time + LOOKUP_INTERVAL) {
+            return;
+        }
+        lookups.retain(|_, (time, _)| now < *time + 12 * LOOKUP_INTERVAL);
+        let attempt = lookups.get(&entry.partition).map_or(1, |(_, count)| count + 1);
+        lookups.insert(entry.partition, (now, attempt));
+        let cluster = self.clone();
+        self.membership.context.tasks.spawn(async move {
+            if attempt.is_multiple_of(MANIFEST_LOOKUP_PERIOD) {
+                return cluster.look_up_manifest(entry.partition, hash).await;
+            }
+            let writer =
+                entry.log_id().and_then(|log_id| cluster.membership.read_directory().find_writer(log_id));
+            if let Some(writer) = writer {
+                cluster.ask_host_and_relay(&writer, entry.partition.group, hash).await;
+            }
+        });
+    }
+
+    /// A host knows where it moved a partition, and its relays know who took over after its failure.
+    async fn ask_host_and_relay(&self, host: &NodeId, group: PlacementGroup, hash: u64) {
+        let membership = &self.membership;
+        let relays = self.get_relays_of(host);
+        let relay =
+            relays.get(membership.context.environment.generate_random() as usize % relays.len().max(1));
+        let requests = [host].into_iter().chain(relay).map(|node_id| async move {
+            let timeout = membership.get_reply_timeout(node_id);
+            if let Ok(facts) =
+                send_request(&membership.context, node_id, Locate { group, hash }, timeout).await
+            {
+                membership.apply_facts(facts);
+            }
+        });
+        futures::future::join_all(requests).await;
+    }
+
+    async fn look_up_manifest(&self, partition: PartitionId, hash: u64) {
+        let membership = &self.membership;
+        metrics::counter!("pindb_cluster_manifest_lookups_total").increment(1);
+        let Ok(manifest) = self.archive.read_partition_manifest(partition).await else { return };
+        // A partition that was never claimed is left to the sweep, which waits for the cluster's hosts.
+        let Some(manifest) = manifest else { return };
+        let find_entry = || membership.read_directory().routes().find_entry(partition.group, hash);
+        let stale_entry = find_entry();
+        if let Ownership::Owned { node_id, .. } = &manifest.ownership {
+            self.ask_host_and_relay(node_id, partition.group, hash).await;
+        }
+        if find_entry() != stale_entry {
+            return;
+        }
+        // The host claims the partition if it is released, or if its log is closed or silent (R9).
+        let directory = membership.read_directory();
+        let hosts = directory.get_candidate_hosts(partition.group);
+        let index = membership.context.environment.generate_random() as usize % hosts.len().max(1);
+        if let Some(host) = hosts.get(index) {
+            send_message(
+                &membership.context,
+                host.node_id(),
+                Claim { partitions: vec![partition], closed_log: None },
+            );
+        }
+    }
+}

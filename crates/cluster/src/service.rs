@@ -1,0 +1,103 @@
+//! Dispatches the requests of other nodes.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use pindb_protocol::{NodeId, NodeInstance, decode_versioned, encode_versioned};
+use pindb_transport::{Responder, Service};
+
+use crate::Cluster;
+use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody};
+use crate::node_record::NodeState;
+use crate::ownership::claim::{start_claims, start_warm_up, warm_up_partition};
+use crate::placement::rebalance::donate_partitions;
+
+pub(crate) fn register_service(cluster: &Arc<Cluster>) {
+    let weak_cluster = Arc::downgrade(cluster);
+    let handler = move |sender: &NodeInstance, payload: bytes::Bytes, responder: Option<Responder>| {
+        let Some(cluster) = weak_cluster.upgrade() else { return };
+        match decode_versioned(MESSAGE_VERSION, &payload) {
+            Ok(_) if cluster.membership.context.tasks.is_cancelled() => {}
+            Ok(request) => handle_request(cluster, sender.node_id.clone(), request, responder),
+            Err(error) => tracing::warn!(sender = %sender.node_id, %error, "cannot decode a cluster request"),
+        }
+    };
+    cluster.membership.context.network.register_handler(Service::Cluster, Arc::new(handler));
+}
+
+fn send_reply<R: RequestBody>(responder: Option<Responder>, reply: R::Reply) {
+    if let Some(responder) = responder {
+        responder(encode_versioned(MESSAGE_VERSION, &reply));
+    }
+}
+
+fn handle_request(cluster: Arc<Cluster>, sender: NodeId, request: Request, responder: Option<Responder>) {
+    let membership = cluster.membership.clone();
+    let tasks = &membership.context.tasks;
+    match request {
+        Request::Ping(_) => send_reply::<messages::Ping>(responder, membership.get_own_record()),
+        Request::Poll(poll) => match membership.get_coordinator() {
+            Ok(coordinator) => drop(tasks.spawn(async move {
+                let reply = coordinator.handle_poll(&cluster.membership, &sender, poll).await;
+                send_reply::<messages::Poll>(responder, Ok(reply));
+            })),
+            Err(error) => send_reply::<messages::Poll>(responder, Err(error)),
+        },
+        Request::Synchronize(request) => drop(tasks.spawn(async move {
+            let membership = cluster.membership.clone();
+            let work = move || {
+                let coordinator = membership.get_coordinator();
+                let reply =
+                    coordinator.map(|coordinator| coordinator.handle_synchronize(&membership, &request));
+                send_reply::<messages::Synchronize>(responder, reply);
+            };
+            cluster.membership.context.tasks.run_blocking(work).await;
+        })),
+        Request::Publish(request) => {
+            let reply = membership.get_coordinator().map(|_| membership.publish_facts(request.facts));
+            send_reply::<messages::Publish>(responder, reply);
+        }
+        Request::Notify(request) => {
+            membership.apply_facts(request.facts);
+            send_reply::<messages::Notify>(responder, ());
+        }
+        Request::Locate(request) => {
+            let facts = membership.read_directory().describe_route(request.group, request.hash);
+            send_reply::<messages::Locate>(responder, facts);
+        }
+        Request::WarmUp(request) => {
+            let reply =
+                cluster.get_accepting_log().map(|owned| start_warm_up(&cluster, &owned, request.partitions));
+            send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
+        }
+        Request::Claim(claim) => {
+            let reply =
+                cluster.get_accepting_log().map(|owned| start_claims(&cluster, &owned, claim, Some(sender)));
+            send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
+        }
+        Request::PrepareMove(request) => drop(tasks.spawn(async move {
+            if cluster.get_accepting_log().is_some() {
+                join_all(request.partitions.iter().map(|&partition| warm_up_partition(&cluster, partition)))
+                    .await;
+            }
+            send_reply::<messages::PrepareMove>(
+                responder,
+                cluster.get_accepting_log().map(drop).ok_or(NotAccepting),
+            );
+        })),
+        Request::Donate(request) => drop(tasks.spawn(async move {
+            donate_partitions(&cluster, request).await;
+            send_reply::<messages::Donate>(responder, ());
+        })),
+        Request::SetDrained(request) => {
+            let state = if request.is_drained { NodeState::Draining } else { NodeState::Active };
+            membership.update_own_record(|record| {
+                if !cluster.is_shutting_down() {
+                    record.state = state;
+                }
+            });
+            send_reply::<messages::SetDrained>(responder, membership.get_own_record());
+        }
+        Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
+    }
+}

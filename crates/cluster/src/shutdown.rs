@@ -1,0 +1,52 @@
+//! Hands off a node's partitions, ensembles and coordinator role before its process exits.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use crate::Cluster;
+use crate::directory::Directory;
+use crate::failover::fail_over;
+use crate::node_record::NodeState;
+use crate::placement::host_policy::hand_off_partitions;
+use crate::placement::relay_selection::count_relayed_logs;
+
+/// A host that has no other relay to choose never lets go of this one.
+const RELAY_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Cluster {
+    /// Returns when no other node depends on this one, or after `cluster.shutdown_timeout_ms`. The node should
+    /// go on serving and forwarding calls until then.
+    pub async fn shut_down(self: &Arc<Self>) {
+        let membership = &self.membership;
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+        if membership.context.tasks.is_cancelled() {
+            return;
+        }
+        membership.update_own_record(|record| record.state = NodeState::Draining);
+        let timeout = Duration::from_millis(membership.config.shutdown_timeout_ms);
+        if tokio::time::timeout(timeout, self.hand_off_roles()).await.is_err() {
+            tracing::warn!(?timeout, "the hand-off timed out; other nodes will recover this node's log");
+        }
+        membership.leave_cluster().await;
+    }
+
+    pub(crate) fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    async fn hand_off_roles(self: &Arc<Self>) {
+        let membership = &self.membership;
+        if let Some(owned) = self.get_owned_log() {
+            hand_off_partitions(self, &owned).await;
+            match owned.log.close().await {
+                Ok(log) => fail_over(self.clone(), Arc::new(log)).await,
+                Err(error) => tracing::warn!(%error, "cannot close this node's log"),
+            }
+        }
+        let is_unused =
+            |directory: &Directory| (count_relayed_logs(directory, membership.node_id()) == 0).then_some(());
+        let _ =
+            tokio::time::timeout(RELAY_REPLACEMENT_TIMEOUT, membership.wait_for_directory(is_unused)).await;
+    }
+}

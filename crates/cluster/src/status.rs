@@ -1,0 +1,133 @@
+//! The cluster as operators see it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use pindb_protocol::{NodeId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::Cluster;
+use crate::fact::FailoverEvent;
+use crate::messages::{GetLoad, send_request};
+use crate::node_record::{NodeState, Role};
+
+const MAX_HOT_ENTITIES: usize = 10;
+const CONCURRENT_LOAD_REQUESTS: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub site: SiteId,
+    pub roles: Vec<Role>,
+    pub url: String,
+    pub state: NodeState,
+    pub is_coordinator: bool,
+    /// The number of partitions that the node serves.
+    pub partition_count: usize,
+    /// The relays of the node's log.
+    pub relays: Vec<NodeId>,
+    /// The number of hosts that use the node as a relay.
+    pub relayed_log_count: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostLoad {
+    pub calls_per_second: f64,
+    /// The busiest entities, in descending order.
+    pub hot_entities: Vec<EntityLoad>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EntityLoad {
+    pub class: String,
+    pub name: String,
+    pub calls_per_second: f64,
+}
+
+impl Cluster {
+    /// Recent failovers, newest first.
+    pub fn list_failovers(&self) -> Vec<FailoverEvent> {
+        let mut events: Vec<FailoverEvent> =
+            self.membership.read_directory().iter_failovers().cloned().collect();
+        // Of several reports about one log, the longest started nearest to the failure.
+        events.sort_by_key(|event| (event.log.clone(), Reverse(event.duration_ms)));
+        events.dedup_by(|event, previous| event.log == previous.log);
+        events.sort_by_key(|event| Reverse(event.end_time_ms));
+        events
+    }
+
+    /// The measured round trip from this node's site to each other site.
+    pub fn get_site_round_trips(&self) -> BTreeMap<SiteId, Duration> {
+        self.membership.read_directory().site_view().round_trips.clone()
+    }
+
+    pub fn count_partitions(&self) -> usize {
+        self.membership.read_directory().routes().count_entries()
+    }
+
+    pub fn count_unowned_partitions(&self) -> usize {
+        self.membership.read_directory().count_unserved_routes()
+    }
+
+    /// This host's recent traffic.
+    pub fn get_load(&self) -> HostLoad {
+        let mut load = HostLoad::default();
+        for partition in self.get_owned_log().into_iter().flat_map(|owned| owned.host.get_partition_loads()) {
+            load.calls_per_second += partition.calls_per_second;
+            load.hot_entities.extend(partition.hot_entities.iter().map(|(key, calls_per_second)| {
+                EntityLoad {
+                    class: key.class().into(),
+                    name: key.name().into(),
+                    calls_per_second: *calls_per_second,
+                }
+            }));
+        }
+        load.hot_entities.sort_by(|left, right| right.calls_per_second.total_cmp(&left.calls_per_second));
+        load.hot_entities.truncate(MAX_HOT_ENTITIES);
+        load
+    }
+
+    /// Asks every running host for its load. Hosts that do not answer are left out.
+    pub async fn collect_loads(&self) -> BTreeMap<NodeId, HostLoad> {
+        let membership = &self.membership;
+        let nodes = self.list_nodes().into_iter();
+        let hosts: Vec<NodeStatus> =
+            nodes.filter(|node| node.state.is_running() && node.partition_count > 0).collect();
+        let requests = futures::stream::iter(hosts).map(|host| async move {
+            let timeout = membership.get_reply_timeout(&host.id);
+            let load = send_request(&membership.context, &host.id, GetLoad, timeout).await.ok()?;
+            Some((host.id, load))
+        });
+        requests.buffer_unordered(CONCURRENT_LOAD_REQUESTS).filter_map(std::future::ready).collect().await
+    }
+
+    /// Every node that was not removed, ordered by id, from memory.
+    pub fn list_nodes(&self) -> Vec<NodeStatus> {
+        let directory = self.membership.read_directory();
+        let mut relayed_log_counts: BTreeMap<&NodeId, usize> = BTreeMap::new();
+        for entry in directory.iter_nodes().filter(|entry| entry.get_open_log().is_some()) {
+            for relay in &entry.record.relays {
+                *relayed_log_counts.entry(relay).or_default() += 1;
+            }
+        }
+        let entries = directory.iter_nodes().filter(|entry| entry.get_state() != NodeState::Removed);
+        let statuses = entries.map(|entry| {
+            let record = &entry.record;
+            let roles = [record.is_host.then_some(Role::Host), record.is_relay.then_some(Role::Relay)];
+            NodeStatus {
+                id: record.node_id().clone(),
+                site: record.site.clone(),
+                roles: roles.into_iter().flatten().collect(),
+                url: record.url.to_string(),
+                state: entry.get_state(),
+                is_coordinator: record.is_coordinator && entry.get_state().is_running(),
+                partition_count: entry.get_open_log().map_or(0, |log_id| directory.count_routes(log_id)),
+                relays: entry.get_open_log().map_or_else(Vec::new, |_| record.relays.clone()),
+                relayed_log_count: relayed_log_counts.get(record.node_id()).copied().unwrap_or(0),
+            }
+        });
+        statuses.collect()
+    }
+}
