@@ -6,6 +6,8 @@
 
 pub mod block;
 pub mod frame;
+#[cfg(test)]
+mod fuzz_tests;
 pub mod paths;
 pub mod run;
 pub mod segment;

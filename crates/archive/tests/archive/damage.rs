@@ -1,0 +1,91 @@
+//! Missing and corrupt objects are reported, and never yield wrong data.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use object_store::ObjectStoreExt;
+use pindb_archive::{ArchiveConfig, RestoreTarget};
+use pindb_protocol::{PartitionSource, RestoreError};
+use rand::RngExt;
+
+use crate::faulty_store::FaultyStore;
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, create_key};
+
+/// An archive in which the current state or the retention window needs every object.
+async fn create_archive() -> (Arc<FaultyStore>, TestCluster, Model) {
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig { checkpoint_age_seconds: 100, ..create_eager_config(1000) };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    for index in 0..45 {
+        (0..3).for_each(|offset| host.append_commit(&mut model, &create_key((index + offset) % 5), 10));
+        host.archive_tail().await;
+        sleep_seconds(6).await;
+    }
+    (store, cluster, model)
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_any_object_is_reported() {
+    let (store, cluster, mut model) = create_archive().await;
+    assert_eq!(cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+    assert!(store.list_objects("layers").await.len() > 1);
+    for path in store.list_objects("").await.into_iter().map(|object| object.location) {
+        let original = store.read_object(&path).await;
+        let mut corrupt = original.to_vec();
+        // The first half of a manifest holds nonces, on which no data depends.
+        let first_offset = if original[0] == b'{' { original.len() - 100 } else { 0 };
+        corrupt[model.random.random_range(first_offset..original.len())] ^= 1;
+        let is_deletable = !path.as_ref().starts_with("partitions");
+        let replacements = [Some(corrupt), Some(original[..original.len() - 1].to_vec())];
+        for replacement in replacements.into_iter().chain(is_deletable.then_some(None)) {
+            match replacement {
+                Some(content) => drop(store.objects.put(&path, content.into()).await.unwrap()),
+                None => store.objects.delete(&path).await.unwrap(),
+            }
+            let archive = cluster.create_archive();
+            assert!(!archive.verify_contents(|_, _| {}).await.unwrap().problems.is_empty(), "{path}");
+            for key in model.entities.keys() {
+                if let Ok(restored) =
+                    archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Latest).await
+                {
+                    model.assert_current(&restored).await;
+                }
+            }
+        }
+        store.objects.put(&path, original.into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_partition_manifest_is_reported() {
+    let store = FaultyStore::new(1);
+    let host = TestCluster::new(store.clone(), ArchiveConfig::default(), 1).start_first_host(4).await;
+    store.objects.delete(&store.list_objects("partitions").await[3].location).await.unwrap();
+    let problems = host.archive.verify_contents(|_, _| {}).await.unwrap().problems;
+    assert!(matches!(&problems[..], [problem] if problem.contains("hash c000000000000000")), "{problems:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_block_fails_only_its_entity() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    (0..5).for_each(|index| host.append_commit(&mut model, &create_key(index), 200));
+    host.archive_tail().await;
+    let path = &store.list_objects("segments").await[0].location;
+    let mut content = store.read_object(path).await.to_vec();
+    content[100] ^= 1;
+    store.objects.put(path, content.into()).await.unwrap();
+
+    let host = cluster.fail_over(host).await;
+    let mut results: Vec<_> = host.partitions[&ROOT_PARTITION].1.prefetch_entities().collect().await;
+    assert!(
+        matches!(results.remove(0), Err(RestoreError::Corrupt(message)) if message.contains(path.as_ref()))
+    );
+    assert_eq!(results.len(), 4);
+    for restored in results {
+        model.assert_current(&restored.unwrap()).await;
+    }
+}

@@ -1,0 +1,166 @@
+//! An in-memory object store with latency, faults and request counts.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::*;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+#[derive(Clone, Copy, Debug)]
+pub enum PutFault {
+    Refused,
+    LostResponse,
+    /// The request fails at once, and is applied after this delay.
+    AppliedLate(Duration),
+}
+
+#[derive(Debug, Default)]
+pub struct StoreState {
+    pub max_latency_ms: u64,
+    pub fault_fraction: f64,
+    pub next_put_faults: VecDeque<PutFault>,
+    pub ignores_if_none_match: bool,
+    pub ignores_if_match: bool,
+    pub ignores_ranges: bool,
+    pub get_count: u64,
+    pub get_bytes: u64,
+    pub put_count: u64,
+    pub put_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct FaultyStore {
+    pub objects: Arc<InMemory>,
+    pub state: Mutex<StoreState>,
+    random: Mutex<StdRng>,
+}
+
+fn create_error() -> Error {
+    Error::Generic { store: "faulty", source: "injected fault".into() }
+}
+
+impl FaultyStore {
+    pub fn new(seed: u64) -> Arc<Self> {
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        Arc::new(Self { objects: Arc::default(), state: Mutex::default(), random })
+    }
+
+    pub async fn list_objects(&self, directory: &str) -> Vec<ObjectMeta> {
+        self.objects.list(Some(&directory.into())).try_collect().await.unwrap()
+    }
+
+    pub async fn get_stored_bytes(&self) -> u64 {
+        self.list_objects("").await.iter().map(|object| object.size).sum()
+    }
+
+    pub async fn read_object(&self, path: &Path) -> Bytes {
+        self.objects.get(path).await.unwrap().bytes().await.unwrap()
+    }
+
+    fn sample_latency(&self) -> Duration {
+        Duration::from_millis(self.random.lock().random_range(0..=self.state.lock().max_latency_ms / 2))
+    }
+
+    fn sample_fault(&self) -> Option<PutFault> {
+        let mut random = self.random.lock();
+        let delay = Duration::from_millis(random.random_range(0..20_000));
+        let fault = [PutFault::Refused, PutFault::LostResponse, PutFault::AppliedLate(delay)]
+            [random.random_range(0..3)];
+        random.random_bool(self.state.lock().fault_fraction).then_some(fault)
+    }
+}
+
+impl fmt::Display for FaultyStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("FaultyStore")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyStore {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        let scripted_fault = {
+            let mut state = self.state.lock();
+            state.put_count += 1;
+            state.put_bytes += payload.content_length() as u64;
+            if if options.mode == PutMode::Create {
+                state.ignores_if_none_match
+            } else {
+                state.ignores_if_match
+            } {
+                options.mode = PutMode::Overwrite;
+            }
+            state.next_put_faults.pop_front()
+        };
+        let fault = scripted_fault.or_else(|| self.sample_fault());
+        let delay = match fault {
+            Some(PutFault::Refused) => return Err(create_error()),
+            Some(PutFault::AppliedLate(delay)) => delay,
+            _ => self.sample_latency(),
+        };
+        // A request that was sent is applied even if its sender stops.
+        let (objects, path) = (self.objects.clone(), path.clone());
+        let request = tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            objects.put_opts(&path, payload, options).await
+        });
+        if let Some(PutFault::AppliedLate(_)) = fault {
+            return Err(create_error());
+        }
+        let result = request.await.unwrap();
+        tokio::time::sleep(self.sample_latency()).await;
+        if fault.is_some() { Err(create_error()) } else { result }
+    }
+
+    async fn get_opts(&self, path: &Path, mut options: GetOptions) -> Result<GetResult> {
+        self.state.lock().get_count += 1;
+        tokio::time::sleep(self.sample_latency()).await;
+        if self.sample_fault().is_some() {
+            return Err(create_error());
+        }
+        options.range.take_if(|_| self.state.lock().ignores_ranges);
+        let result = self.objects.get_opts(path, options).await?;
+        tokio::time::sleep(self.sample_latency()).await;
+        self.state.lock().get_bytes += result.range.end - result.range.start;
+        Ok(result)
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let latency = self.sample_latency();
+        let delay_path = move |path| async move {
+            tokio::time::sleep(latency).await;
+            path
+        };
+        self.objects.delete_stream(paths.then(delay_path).boxed())
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}

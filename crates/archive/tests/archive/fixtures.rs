@@ -1,0 +1,108 @@
+//! Buckets that released versions wrote, which every later version must read.
+//!
+//! A fixture is never changed. After a format change, add one with
+//! `PINDB_NEW_FIXTURE=format-2 cargo test -p pindb-archive -- --ignored write_fixture`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use pindb_archive::RestoreTarget;
+use pindb_protocol::partition_manifest::Ownership;
+use pindb_protocol::{EntityKey, EntityMetadata, PartitionSource};
+
+use crate::faulty_store::FaultyStore;
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, assert_commit, create_key};
+
+/// The metadata of every commit, by entity name.
+type Histories = BTreeMap<String, Vec<EntityMetadata>>;
+
+fn get_fixtures_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// A file's name is its object's path with `+` for `/`.
+async fn load_bucket(directory: &Path) -> Arc<FaultyStore> {
+    let store = FaultyStore::new(1);
+    for file in directory.read_dir().unwrap().map(Result::unwrap) {
+        let path = file.file_name().into_string().unwrap().replace('+', "/");
+        store
+            .objects
+            .put(&path.into(), Bytes::from(std::fs::read(file.path()).unwrap()).into())
+            .await
+            .unwrap();
+    }
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_commit_of_every_fixture_is_restored() {
+    let fixtures: Vec<_> =
+        get_fixtures_directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!fixtures.is_empty());
+    for fixture in fixtures {
+        let histories: Histories =
+            serde_json::from_slice(&std::fs::read(fixture.join("commits.json")).unwrap()).unwrap();
+        let archive = TestCluster::new(load_bucket(&fixture.join("bucket")).await, Default::default(), 1)
+            .create_archive();
+        assert_eq!(archive.verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+        let mut manifests = archive.list_partition_manifests().await.unwrap();
+        manifests.retain(|manifest| !matches!(manifest.ownership, Ownership::Split { .. }));
+        for (name, history) in histories {
+            let key = EntityKey::new("Flight", &name).unwrap();
+            let manifest = manifests.iter().find(|manifest| manifest.partition.contains(&key)).unwrap();
+            let source = archive.open_partition(manifest, &[]).await.unwrap();
+            assert_commit(&source.restore_entity(&key).await.unwrap(), history.last().unwrap()).await;
+            for commit in history {
+                let target = RestoreTarget::Sequence(commit.sequence);
+                assert_commit(
+                    &archive.restore_entity_at(ROOT_PARTITION, &key, target).await.unwrap(),
+                    &commit,
+                )
+                .await;
+            }
+        }
+    }
+}
+
+/// The bucket has fragments, deletions, merged and pruned segments, compactions, a closed log and a split.
+#[tokio::test(start_paused = true)]
+#[ignore = "writes a new fixture"]
+async fn write_fixture() {
+    let directory = get_fixtures_directory().join(std::env::var("PINDB_NEW_FIXTURE").unwrap());
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::create_dir(directory.join("bucket")).unwrap();
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    for step in 0..36 {
+        let key = create_key(step % 5);
+        host.start_commit(&mut model, &key, if step % 5 == 0 { 70 } else { step % 4 });
+        host.append_fragment(&mut model, &key, 150);
+        host.archive_tail().await;
+        if step == 10 {
+            host = cluster.fail_over(host).await;
+        } else if !host.incomplete_commits.is_empty() {
+            host.append_fragment(&mut model, &key, usize::MAX);
+        }
+        if step == 30 {
+            for child in host.release_partition(&mut model, ROOT_PARTITION, true).await {
+                assert!(child.compaction_count > 0);
+                host.claim_partition(child.partition, child.epoch, None).await;
+            }
+        }
+        host.archive_tail().await;
+        sleep_seconds(3).await;
+    }
+    drop(host);
+    for object in store.list_objects("").await {
+        let file = directory.join("bucket").join(object.location.as_ref().replace('/', "+"));
+        std::fs::write(file, store.read_object(&object.location).await).unwrap();
+    }
+    let histories: Histories =
+        model.entities.into_iter().map(|(key, entity)| (key.name().into(), entity.history)).collect();
+    std::fs::write(directory.join("commits.json"), serde_json::to_vec_pretty(&histories).unwrap()).unwrap();
+}

@@ -1,0 +1,12 @@
+//! Tests of the archive through its public interface. All but those in `s3` run in virtual time.
+
+mod damage;
+mod faulty_store;
+mod fixtures;
+mod host;
+mod maintenance;
+mod manifests;
+mod model;
+mod randomized;
+mod restore;
+mod s3;

@@ -1,0 +1,69 @@
+//! The bounds that checkpoints, merges and garbage collection keep.
+
+use pindb_archive::ArchiveConfig;
+use rand::RngExt;
+
+use crate::faulty_store::{FaultyStore, StoreState};
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, create_key};
+
+#[tokio::test(start_paused = true)]
+async fn the_data_of_deleted_entities_leaves_the_object_store() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(60), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    (0..4).for_each(|index| host.append_commit(&mut model, &create_key(index), 1000));
+    host.archive_tail().await;
+    sleep_seconds(200).await;
+    let initial_bytes = store.get_stored_bytes().await;
+
+    (1..4).for_each(|index| host.append_commit(&mut model, &create_key(index), 0));
+    host.archive_tail().await;
+    sleep_seconds(200).await;
+    assert!(store.get_stored_bytes().await < initial_bytes / 3);
+    let entities = host.archive.list_entities(ROOT_PARTITION).await.unwrap();
+    assert_eq!(entities, [(create_key(0), model.entities[&create_key(0)].history[0])]);
+    cluster.fail_over(host).await.assert_contents(&model).await;
+}
+
+/// A host with 30,000 entities at 208 writes/s and default thresholds, for `PINDB_ARCHIVE_HOURS` virtual hours.
+#[tokio::test(start_paused = true)]
+async fn costs_stay_bounded_after_hours_of_segments() {
+    let hour_count: u64 = std::env::var("PINDB_ARCHIVE_HOURS").map_or(1, |count| count.parse().unwrap());
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig {
+        retention_seconds: 1800,
+        garbage_collection_interval_seconds: 1800,
+        ..ArchiveConfig::default()
+    };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(32).await, Model::new(1));
+    let keys: Vec<_> = (0..30_000).map(create_key).collect();
+    for hour in 1..=hour_count {
+        let (mut write_count, mut log_bytes) = (0, 0);
+        for _ in 0..360 {
+            for _ in 0..2080 {
+                let key = &keys[model.random.random_range(0..keys.len())];
+                host.append_commit(&mut model, key, 4);
+            }
+            write_count += host.tail.len();
+            log_bytes += host.tail.iter().map(|batch| batch.payload.len()).sum::<usize>();
+            host.archive_tail().await;
+            sleep_seconds(10).await;
+        }
+        let StoreState { put_count, put_bytes, .. } = std::mem::take(&mut *store.state.lock());
+        let puts_per_1000_writes = put_count as f64 * 1000.0 / write_count as f64;
+        let write_amplification = put_bytes as f64 / log_bytes as f64;
+        let manifests = [store.list_objects("logs").await, store.list_objects("partitions").await].concat();
+        let manifest_bytes = manifests.iter().map(|object| object.size).max().unwrap();
+        let stored_mib = store.get_stored_bytes().await >> 20;
+        println!(
+            "hour {hour}: {puts_per_1000_writes:.2} PUTs per 1,000 writes, write amplification {write_amplification:.1}, largest manifest {manifest_bytes} B, {stored_mib} MiB stored"
+        );
+        assert!(puts_per_1000_writes <= 2.0 && write_amplification <= 7.0 && manifest_bytes <= 16_384);
+    }
+    cluster.fail_over(host).await.assert_contents(&model).await;
+    let StoreState { get_count, get_bytes, .. } = *store.state.lock();
+    println!("failover: {get_count} GETs, {} MiB", get_bytes >> 20);
+    assert!(get_count <= 3000);
+}

@@ -1,0 +1,115 @@
+//! Restores after a failover, and their cost in requests.
+
+use futures::future::join_all;
+use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
+use pindb_protocol::{EntityMetadata, RestoredPages, Sequence};
+
+use crate::faulty_store::{FaultyStore, StoreState};
+use crate::host::{LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, assert_commit, create_key};
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_without_its_last_fragment_never_happened() {
+    let cluster = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    host.append_commit(&mut model, &key, 5);
+    for key in [&key, &create_key(1)] {
+        host.start_commit(&mut model, key, 50);
+        host.append_fragment(&mut model, key, 1000);
+    }
+    let mut host = cluster.fail_over(host).await;
+    host.assert_contents(&model).await;
+    assert_commit(&host.restore_entity(&create_key(1)).await.unwrap(), &EntityMetadata::default()).await;
+
+    host.append_commit(&mut model, &key, 7);
+    cluster.fail_over(host).await.assert_contents(&model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_keep_the_fragments_of_an_incomplete_commit() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(0), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    host.start_commit(&mut model, &key, 500);
+    while !host.incomplete_commits.is_empty() {
+        host.append_commit(&mut model, &create_key(1), 9);
+        host.archive_tail().await;
+        host.append_fragment(&mut model, &key, 5000);
+        sleep_seconds(5).await;
+    }
+    assert!(
+        host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap().checkpoint_count > 0
+    );
+    cluster.fail_over(host).await.assert_contents(&model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_restores_share_a_few_reads() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let keys: Vec<_> = (0..2000).map(create_key).collect();
+    for _ in 0..3 {
+        keys.iter().for_each(|key| host.append_commit(&mut model, key, 6));
+        host.archive_tail().await;
+    }
+    let host = cluster.fail_over(host).await;
+    *store.state.lock() = StoreState::default();
+    for restored in join_all(keys.iter().map(|key| host.restore_entity(key))).await {
+        model.assert_current(&restored.unwrap()).await;
+    }
+    assert!(store.state.lock().get_count <= 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_database_is_paged_in_while_its_objects_are_replaced() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(0), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    host.append_commit(&mut model, &key, LARGE_PAGE_COUNT);
+    host.archive_tail().await;
+    sleep_seconds(30).await;
+    host.append_commit(&mut model, &key, LARGE_PAGE_COUNT + 1);
+    host.archive_tail().await;
+    sleep_seconds(1).await;
+
+    *store.state.lock() = StoreState::default();
+    let restored = host.restore_entity(&key).await.unwrap();
+    assert!(matches!(restored.pages, RestoredPages::OnDemand(_)));
+    let read_bytes = store.state.lock().get_bytes;
+    assert!(read_bytes < store.get_stored_bytes().await / 2);
+
+    let old_layers = store.list_objects("layers").await;
+    for index in 1..10 {
+        host.append_commit(&mut model, &create_key(index), 1000);
+        host.archive_tail().await;
+        sleep_seconds(15).await;
+    }
+    assert!(store.list_objects("layers").await.iter().all(|layer| !old_layers.contains(layer)));
+    model.assert_current(&restored).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_commit_in_the_retention_window_can_be_restored() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(200), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    for index in 0..100 {
+        host.append_commit(&mut model, &key, [20, 150, 0, LARGE_PAGE_COUNT, 70][index / 3 % 5]);
+        host.archive_tail().await;
+        sleep_seconds(5).await;
+    }
+    let archive = cluster.create_archive();
+    for commit in &model.entities[&key].history[61..] {
+        for target in
+            [RestoreTarget::Sequence(commit.sequence), RestoreTarget::TimeMs(commit.commit_time_ms + 1)]
+        {
+            assert_commit(&archive.restore_entity_at(ROOT_PARTITION, &key, target).await.unwrap(), commit)
+                .await;
+        }
+    }
+    for (sequence, cause) in [(5, "precedes the retention window"), (101, "has no sequence 101")] {
+        let result = archive
+            .restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::Sequence(Sequence(sequence)))
+            .await;
+        assert!(matches!(result, Err(ArchiveError::Invalid(message)) if message.contains(cause)));
+    }
+}
