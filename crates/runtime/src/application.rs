@@ -1,10 +1,11 @@
 //! A set of entity classes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pindb_protocol::EntityKey;
 
-use crate::{Entity, EntityError};
+use crate::{CallError, Entity, EntityError, ErrorCode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClassDefinition {
@@ -21,4 +22,39 @@ pub trait Application: Send + Sync + 'static {
     /// Creates the in-memory instance for `key`, whose class is one of `list_classes`. The instance has no
     /// access to its database before its first event.
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
+}
+
+/// One class of one deployment.
+pub(crate) struct Class {
+    pub definition: ClassDefinition,
+    pub application: Arc<dyn Application>,
+}
+
+impl Class {
+    pub fn check_method(&self, method: &str) -> Result<(), CallError> {
+        if self.definition.methods.contains(method) {
+            return Ok(());
+        }
+        let message = format!("class {} has no method {method:?}", self.definition.name);
+        Err(CallError::not_applied(ErrorCode::UnknownMethod, message))
+    }
+}
+
+/// An application with its classes indexed by name.
+pub(crate) struct Deployment(BTreeMap<String, Arc<Class>>);
+
+impl Deployment {
+    pub fn new(application: &Arc<dyn Application>) -> Self {
+        let classes = application.list_classes().iter().map(|definition| {
+            let class = Class { definition: definition.clone(), application: application.clone() };
+            (definition.name.clone(), Arc::new(class))
+        });
+        Self(classes.collect())
+    }
+
+    pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
+        self.0.get(name).cloned().ok_or_else(|| {
+            CallError::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
+        })
+    }
 }

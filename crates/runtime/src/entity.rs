@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pindb_protocol::EntityKey;
-use rusqlite::Connection;
+use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 
 use crate::{CallError, EntityError, Interrupt};
@@ -97,7 +97,11 @@ pub trait Turn {
     fn get_interrupt(&self) -> &Interrupt;
 
     /// Begins a transaction if none is open. Call it for each statement, and leave no statement unfinished.
-    fn get_connection(&mut self) -> Result<&Connection, EntityError>;
+    /// Transactions are controlled through the turn, never through the session.
+    fn get_session(&mut self) -> Result<&Session, EntityError>;
+
+    /// Commits the open transaction. If that fails, so does the rest of the turn.
+    fn commit(&mut self);
 
     /// Commits the open transaction, whatever `result` is, and answers the call.
     fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>);

@@ -2,17 +2,28 @@
 
 use std::fmt;
 
+use pindb_protocol::{AppendRefusal, RestoreError};
+use pindb_storage::StorageError;
 use serde::{Deserialize, Serialize};
+
+use crate::admission::RETRY_AFTER_MS;
 
 /// A failure of application code. Any standard error converts into it with `?`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EntityError {
+    pub code: ErrorCode,
     pub message: String,
 }
 
 impl EntityError {
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into() }
+        Self { code: ErrorCode::ApplicationError, message: message.into() }
+    }
+
+    /// Selects the code that the caller receives.
+    #[must_use]
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code, ..self }
     }
 }
 
@@ -123,5 +134,79 @@ impl CallError {
     #[must_use]
     pub fn with_retry_after_ms(self, retry_after_ms: u64) -> Self {
         Self { retry_after_ms: Some(retry_after_ms), ..self }
+    }
+}
+
+impl CallError {
+    pub(crate) fn not_owner() -> Self {
+        Self::not_applied(ErrorCode::NotOwner, "this node does not own the entity")
+    }
+
+    pub(crate) fn deadline_exceeded() -> Self {
+        Self::not_applied(ErrorCode::DeadlineExceeded, "the request's deadline passed")
+    }
+
+    pub(crate) fn bad_request(message: impl Into<String>) -> Self {
+        Self::not_applied(ErrorCode::BadRequest, message)
+    }
+
+    /// The same failure for a request that may already have had an effect.
+    pub(crate) fn into_unknown(self) -> Self {
+        match self.code {
+            ErrorCode::NotOwner => {
+                Self::unknown(ErrorCode::NoOwner, "the entity changed its owner during the request")
+            }
+            _ => Self { outcome: Outcome::Unknown, ..self },
+        }
+    }
+}
+
+impl From<EntityError> for CallError {
+    fn from(error: EntityError) -> Self {
+        let retry_after_ms = (error.code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
+        Self { retry_after_ms, ..Self::not_applied(error.code, error.message) }
+    }
+}
+
+impl From<rusqlite::Error> for CallError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::not_applied(ErrorCode::SqlError, error.to_string())
+    }
+}
+
+impl From<StorageError> for CallError {
+    fn from(error: StorageError) -> Self {
+        let code = match error {
+            StorageError::DatabaseTooLarge { .. } | StorageError::CommitTooLarge { .. } => ErrorCode::TooLarge,
+            StorageError::Sql(_) | StorageError::TransactionAborted => ErrorCode::SqlError,
+            StorageError::InvalidImport(_) => ErrorCode::BadRequest,
+            StorageError::Corrupt(_) | StorageError::InvalidState(_) => ErrorCode::Internal,
+            _ => ErrorCode::Unavailable,
+        };
+        Self::not_applied(code, error.to_string())
+    }
+}
+
+impl From<RestoreError> for CallError {
+    fn from(error: RestoreError) -> Self {
+        let code = match error {
+            RestoreError::Unavailable(_) => ErrorCode::Unavailable,
+            RestoreError::Corrupt(_) => ErrorCode::Internal,
+        };
+        Self::not_applied(code, error.to_string())
+    }
+}
+
+impl From<AppendRefusal> for CallError {
+    fn from(refusal: AppendRefusal) -> Self {
+        let create_error = |code| Self::not_applied(code, refusal.to_string());
+        match refusal {
+            AppendRefusal::TooLarge { .. } => create_error(ErrorCode::TooLarge),
+            AppendRefusal::Backlog { retry_after } => {
+                create_error(ErrorCode::ArchiveBacklog).with_retry_after_ms(retry_after.as_millis() as u64)
+            }
+            AppendRefusal::NoQuorum => create_error(ErrorCode::NoQuorum),
+            AppendRefusal::Ended(_) => Self::not_owner(),
+        }
     }
 }

@@ -1,21 +1,62 @@
 //! The signal that stops a turn.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use crate::partition::Partition;
+use crate::{CallError, ErrorCode, scheduler};
+
+struct Limits {
+    partition: Arc<Partition>,
+    cpu_time: Duration,
+    deadline: Option<Instant>,
+}
+
+#[derive(Default)]
+struct InterruptState {
+    limits: Option<Limits>,
+    reason: OnceLock<CallError>,
+}
 
 /// Tells long-running entity code to stop. A handle is valid for the turn that returned it.
-#[derive(Clone, Debug, Default)]
-pub struct Interrupt(Arc<AtomicBool>);
+#[derive(Clone, Default)]
+pub struct Interrupt(Arc<InterruptState>);
 
 impl Interrupt {
+    pub(crate) fn new(partition: Arc<Partition>, cpu_time: Duration, deadline: Option<Instant>) -> Self {
+        let limits = Some(Limits { partition, cpu_time, deadline });
+        Self(Arc::new(InterruptState { limits, reason: OnceLock::new() }))
+    }
+
     /// Whether the turn must end with an error. Code that may run for long calls this every 100 µs or so, on
     /// the turn's thread. The call may block while other entities run, so the caller must hold no lock that
     /// they need.
     pub fn should_stop(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        if self.0.reason.get().is_none()
+            && let Some(limits) = &self.0.limits
+            && let Some(cpu_time) = scheduler::yield_if_long()
+        {
+            if cpu_time > limits.cpu_time {
+                let message = format!("the code passed its CPU time limit of {} ms", limits.cpu_time.as_millis());
+                self.stop(CallError::not_applied(ErrorCode::LimitExceeded, message));
+            } else if limits.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                self.stop(CallError::deadline_exceeded());
+            } else if limits.partition.is_closed() {
+                self.stop(CallError::not_owner());
+            }
+        }
+        self.0.reason.get().is_some()
     }
 
     pub fn request_stop(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.stop(CallError::not_applied(ErrorCode::LimitExceeded, "the code was stopped"));
+    }
+
+    fn stop(&self, reason: CallError) {
+        _ = self.0.reason.set(reason);
+    }
+
+    pub(crate) fn get_reason(&self) -> Option<&CallError> {
+        self.0.reason.get()
     }
 }

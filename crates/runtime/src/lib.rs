@@ -1,14 +1,52 @@
 //! The Entity trait, the scheduler and the output gate.
+//!
+//! A request passes `admission` into its entity's `slot`. A worker of the `scheduler` hands it to the entity's
+//! `state`, which runs a `turn` on the `store`. The commit goes to the log, and the response waits at the `gate`.
 
+mod activation;
+mod admission;
+mod alarms;
 mod application;
+mod config;
 mod entity;
 mod error;
+mod events;
+mod gate;
+mod host;
+mod host_metrics;
+mod idempotency;
+mod instance;
+mod instance_cache;
 mod interrupt;
+mod job;
+mod maintenance;
+mod migrations;
+mod native;
+mod panic_guard;
+mod partition;
 mod request;
+mod responder;
+mod runtime;
+mod scheduler;
+mod slot;
+mod sql;
+mod state;
+mod store;
+pub mod testing;
+mod turn;
+mod web_socket;
 
 pub use application::{Application, ClassDefinition};
+pub use config::HostConfig;
 pub use entity::*;
 pub use error::{CallError, EntityError, ErrorCode, Outcome};
+pub use host::Router;
 pub use interrupt::Interrupt;
+pub use native::{NativeApplication, NativeClass};
+pub use panic_guard::is_in_entity_code;
+pub use pindb_storage::Session;
 pub use request::{Operation, Request, Response};
+pub use runtime::Runtime;
 pub use rusqlite;
+pub use sql::{SqlStatement, SqlValue};
+pub use web_socket::{RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};

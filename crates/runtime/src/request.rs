@@ -14,6 +14,14 @@ pub enum Operation {
     Sql { body: Bytes, read_only: bool },
 }
 
+impl Operation {
+    pub(crate) fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Call { arguments: body, .. } | Self::Sql { body, .. } => body.len(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Request {

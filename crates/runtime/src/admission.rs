@@ -1,0 +1,83 @@
+//! Bounds on the requests that one entity and one host hold.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use crate::slot::Slot;
+use crate::{CallError, ErrorCode};
+
+/// The second half of the host's capacity is reserved for entities with at most this load.
+const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
+const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
+pub(crate) const RETRY_AFTER_MS: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct HostLoad {
+    pub request_count: AtomicU32,
+    byte_count: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct EntityLoad {
+    request_count: AtomicU32,
+    queued_count: AtomicU32,
+    byte_count: AtomicU64,
+}
+
+/// One request's share of the bounds, returned on drop.
+pub(crate) struct AdmissionPermit {
+    slot: Arc<Slot>,
+    byte_count: u64,
+    is_queued: bool,
+}
+
+impl AdmissionPermit {
+    pub fn acquire(slot: &Arc<Slot>, byte_count: u64) -> Result<Self, CallError> {
+        let host = slot.get_host();
+        let host_requests = host.load.request_count.fetch_add(1, Relaxed);
+        let host_bytes = host.load.byte_count.fetch_add(byte_count, Relaxed);
+        let entity_requests = slot.load.request_count.fetch_add(1, Relaxed);
+        let entity_bytes = slot.load.byte_count.fetch_add(byte_count, Relaxed);
+        let queued_count = slot.load.queued_count.fetch_add(1, Relaxed);
+        let permit = Self { slot: slot.clone(), byte_count, is_queued: true };
+
+        let is_light = entity_requests < LIGHT_ENTITY_REQUEST_COUNT;
+        let request_limit = host.config.max_requests / if is_light { 1 } else { 2 };
+        let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
+        let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
+        let message = if queued_count >= host.config.max_queued_requests_per_entity {
+            "the entity has too many waiting requests"
+        } else if host_requests >= request_limit || host_bytes >= byte_limit {
+            "the host has too many unanswered requests"
+        } else {
+            return Ok(permit);
+        };
+        host.metrics.refused_requests.increment(1);
+        Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(RETRY_AFTER_MS))
+    }
+
+    pub fn leave_queue(&mut self) {
+        if std::mem::take(&mut self.is_queued) {
+            self.slot.load.queued_count.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Counts a response that waits at the output gate.
+    pub fn add_bytes(&mut self, byte_count: u64) {
+        self.byte_count += byte_count;
+        self.slot.load.byte_count.fetch_add(byte_count, Relaxed);
+        self.slot.get_host().load.byte_count.fetch_add(byte_count, Relaxed);
+    }
+}
+
+impl Drop for AdmissionPermit {
+    fn drop(&mut self) {
+        self.leave_queue();
+        let host_load = &self.slot.get_host().load;
+        host_load.request_count.fetch_sub(1, Relaxed);
+        host_load.byte_count.fetch_sub(self.byte_count, Relaxed);
+        self.slot.load.request_count.fetch_sub(1, Relaxed);
+        self.slot.load.byte_count.fetch_sub(self.byte_count, Relaxed);
+    }
+}

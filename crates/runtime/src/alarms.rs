@@ -1,0 +1,106 @@
+//! A partition's alarms. Their times come from entity metadata, so no database is opened before one is due.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_protocol::EntityKey;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::job::Job;
+use crate::partition::Partition;
+
+/// A backlog of alarms enters the scheduler this many at a time, so that calls do not queue behind it.
+const MAX_WAITING_ALARMS: usize = 16;
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// The wall clock can jump, so a sleep until an alarm is divided into steps of this length.
+const MAX_SLEEP_MS: u64 = 5_000;
+
+#[derive(Clone, Copy)]
+struct Alarm {
+    due_time_ms: u64,
+    dispatch_count: u32,
+    /// The number of times that the handler was started.
+    attempt_count: u32,
+}
+
+#[derive(Default)]
+struct AlarmIndex {
+    by_key: HashMap<EntityKey, Alarm>,
+    by_time: BTreeSet<(u64, EntityKey)>,
+}
+
+#[derive(Default)]
+pub(crate) struct AlarmQueue {
+    index: Mutex<AlarmIndex>,
+    earliest_time_changed: Notify,
+}
+
+impl AlarmQueue {
+    pub fn schedule(&self, key: &EntityKey, time_ms: Option<u64>) {
+        let mut index = self.index.lock();
+        if let Some(alarm) = index.by_key.remove(key) {
+            index.by_time.remove(&(alarm.due_time_ms, key.clone()));
+        }
+        let Some(due_time_ms) = time_ms else { return };
+        if index.by_time.first().is_none_or(|(earliest_time_ms, _)| due_time_ms < *earliest_time_ms) {
+            self.earliest_time_changed.notify_one();
+        }
+        index.by_key.insert(key.clone(), Alarm { due_time_ms, dispatch_count: 0, attempt_count: 0 });
+        index.by_time.insert((due_time_ms, key.clone()));
+    }
+
+    /// Records that the handler starts, and returns the number of earlier attempts.
+    pub fn count_attempt(&self, key: &EntityKey) -> u32 {
+        self.index.lock().by_key.get_mut(key).map_or(0, |alarm| {
+            alarm.attempt_count += 1;
+            alarm.attempt_count - 1
+        })
+    }
+
+    /// Returns a due alarm's key, or else the time of the next alarm. The retry is scheduled at once, and only
+    /// the commit of a successful handler removes it, so every kind of failure leads to another attempt.
+    fn take_due_key(&self, now_ms: u64, retry_delay_ms: u64) -> Result<EntityKey, Option<u64>> {
+        let index = &mut *self.index.lock();
+        let next_time_ms = index.by_time.first().map(|(time_ms, _)| *time_ms);
+        if next_time_ms.is_none_or(|time_ms| time_ms > now_ms) {
+            return Err(next_time_ms);
+        }
+        let (_, key) = index.by_time.pop_first().expect("an alarm is due");
+        let alarm = index.by_key.get_mut(&key).expect("both indexes have the same keys");
+        alarm.due_time_ms = now_ms + (retry_delay_ms.max(1) << alarm.dispatch_count.min(MAX_BACKOFF_EXPONENT));
+        alarm.dispatch_count += 1;
+        index.by_time.insert((alarm.due_time_ms, key.clone()));
+        Ok(key)
+    }
+}
+
+/// Loads the archived alarms and dispatches each when it is due. It must precede the partition's first request.
+pub(crate) fn start_alarms(partition: &Arc<Partition>) {
+    partition.owned.source.visit_entities(&mut |key, metadata| {
+        if metadata.alarm_time_ms.is_some() && partition.owned.partition.contains(key) {
+            partition.alarms.schedule(key, metadata.alarm_time_ms);
+        }
+    });
+    partition.tasks.spawn(dispatch_alarms(partition.clone()));
+}
+
+async fn dispatch_alarms(partition: Arc<Partition>) {
+    let (host, queue) = (&partition.host, &partition.alarms);
+    let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let now_ms = host.environment.get_wall_time_ms();
+        match queue.take_due_key(now_ms, host.config.alarm_retry_delay_ms) {
+            Ok(key) => match partition.get_slot(&key) {
+                Ok(slot) => slot.enqueue(Job::Alarm(Some(permit))),
+                Err(_) => return,
+            },
+            Err(None) => queue.earliest_time_changed.notified().await,
+            Err(Some(time_ms)) => {
+                let delay = Duration::from_millis((time_ms - now_ms).min(MAX_SLEEP_MS));
+                _ = tokio::time::timeout(delay, queue.earliest_time_changed.notified()).await;
+            }
+        }
+    }
+}

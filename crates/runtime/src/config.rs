@@ -1,0 +1,97 @@
+//! The `host` section of a node's configuration.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostConfig {
+    /// Memory for database pages. The rest is spilled to the local disk.
+    pub cache_mib: u64,
+    /// Local disk for database pages. Beyond it, archived databases are dropped.
+    pub spill_mib: u64,
+    /// The largest database of one entity.
+    pub max_database_mib: u64,
+    /// The largest response to a call or to SQL.
+    pub max_response_mib: u64,
+    /// Threads that run short turns at the same time. 0 selects the number of cores.
+    pub worker_threads: usize,
+    /// Threads in all, including those in long turns and those that wait for pages.
+    pub max_threads: usize,
+    /// Idle in-memory instances that are kept for later calls.
+    pub max_cached_instances: usize,
+    /// Confirms every read with the relays instead of the lease. Reads then depend on no clock, but each costs a
+    /// round trip. Turn it on where a hypervisor can pause a machine's clock; see journal/output-gate.md.
+    pub quorum_reads: bool,
+    /// The timeout of a request that names none.
+    pub default_timeout_ms: u64,
+    /// The longest timeout that a request may name.
+    pub max_timeout_ms: u64,
+    /// CPU time for one turn of application code, its SQL included.
+    pub max_turn_cpu_ms: u64,
+    /// CPU time for one entity's pending migrations.
+    pub max_migration_cpu_ms: u64,
+    /// The longest chain of calls from entity to entity.
+    pub max_call_depth: u32,
+    /// Unfinished entity calls, timers and tasks of one instance.
+    pub max_operations_per_entity: usize,
+    /// Requests that wait to run on one entity.
+    pub max_queued_requests_per_entity: u32,
+    /// Requests that wait, run or await confirmation on this host.
+    pub max_requests: u32,
+    /// The size of those requests and their responses.
+    pub max_request_mib: u64,
+    /// How long an idempotency key is kept, unless its entity passes `idempotency_max_commits`.
+    pub idempotency_lifetime_seconds: u64,
+    /// The number of later commits after which a key is kept only for `idempotency_min_lifetime_seconds`.
+    pub idempotency_max_commits: u64,
+    /// How long an idempotency key is kept on even the busiest entity.
+    pub idempotency_min_lifetime_seconds: u64,
+    /// How long an interactive SQL transaction may be idle before it is rolled back.
+    pub transaction_idle_timeout_ms: u64,
+    /// How long a planned move waits for unanswered calls.
+    pub partition_drain_timeout_ms: u64,
+    /// How long, after a deploy, an entity's new calls wait for the old code's unanswered calls.
+    pub deploy_drain_timeout_ms: u64,
+    /// How long an instance with unfinished work lives past the deadline of its last call.
+    pub background_work_timeout_ms: u64,
+    /// The delay before a failed alarm's first retry. It doubles up to 256 times this value.
+    pub alarm_retry_delay_ms: u64,
+    /// Open WebSockets of one entity.
+    pub max_web_sockets_per_entity: usize,
+    /// Unsent messages of one WebSocket. A client that falls further behind is disconnected.
+    pub max_web_socket_backlog_kib: usize,
+}
+
+impl Default for HostConfig {
+    fn default() -> Self {
+        Self {
+            cache_mib: 512,
+            spill_mib: 32 << 10,
+            max_database_mib: 16 << 10,
+            max_response_mib: 32,
+            worker_threads: 0,
+            max_threads: 512,
+            max_cached_instances: 128,
+            quorum_reads: false,
+            default_timeout_ms: 30_000,
+            max_timeout_ms: 3_600_000,
+            max_turn_cpu_ms: 10_000,
+            max_migration_cpu_ms: 600_000,
+            max_call_depth: 16,
+            max_operations_per_entity: 10_000,
+            max_queued_requests_per_entity: 2048,
+            max_requests: 65_536,
+            max_request_mib: 256,
+            idempotency_lifetime_seconds: 86_400,
+            idempotency_max_commits: 100_000,
+            idempotency_min_lifetime_seconds: 600,
+            transaction_idle_timeout_ms: 5_000,
+            partition_drain_timeout_ms: 5_000,
+            deploy_drain_timeout_ms: 20_000,
+            background_work_timeout_ms: 120_000,
+            alarm_retry_delay_ms: 1_000,
+            max_web_sockets_per_entity: 32_768,
+            max_web_socket_backlog_kib: 4_096,
+        }
+    }
+}

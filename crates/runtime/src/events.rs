@@ -1,0 +1,304 @@
+//! Delivery of calls, alarms, completions and WebSocket events to an entity's instance.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::de::IgnoredAny;
+
+use crate::application::Class;
+use crate::gate::Output;
+use crate::idempotency::Fingerprint;
+use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
+use crate::job::WebSocketJob;
+use crate::panic_guard::catch_entity_panic;
+use crate::responder::{CallResult, Responder};
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::store::Store;
+use crate::turn::ActiveTurn;
+use crate::{CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, WebSocketEvent, migrations};
+
+/// The time for a handler that no caller waits for, such as an alarm's.
+const HANDLER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+fn parse_arguments(arguments: &[u8]) -> Result<&str, CallError> {
+    let create_error = |cause: &dyn std::fmt::Display| {
+        CallError::bad_request(format!("the body must be a JSON array of arguments: {cause}"))
+    };
+    let text = std::str::from_utf8(arguments).map_err(|error| create_error(&error))?;
+    let text = text.trim_start_matches('\u{feff}').trim_ascii();
+    if text.is_empty() {
+        return Ok("[]");
+    }
+    serde_json::from_str::<Vec<IgnoredAny>>(text).map_err(|error| create_error(&error))?;
+    Ok(text)
+}
+
+fn create_instance(slot: &Slot, class: &Arc<Class>, deadline: Instant) -> Result<Box<Instance>, CallError> {
+    slot.get_host().metrics.created_instances.increment(1);
+    Ok(Box::new(Instance {
+        entity: catch_entity_panic(|| class.application.create_entity(&slot.key))?,
+        class: class.clone(),
+        activity: Activity::default(),
+        last_deadline: deadline,
+        outdated_since: None,
+        is_recently_used: false,
+    }))
+}
+
+impl EntityState {
+    /// Answers a request that committed nothing.
+    pub fn send_response(&mut self, slot: &Arc<Slot>, responder: Responder, result: CallResult) {
+        slot.send_output(self.get_stored().metadata.sequence, false, Output::Response(responder, result));
+    }
+
+    /// Returns the class that runs the next event: the deployed one, unless older code has unanswered calls.
+    pub fn select_class(&mut self, slot: &Slot) -> Result<Arc<Class>, CallError> {
+        if let Some(instance) = &self.instance
+            && !instance.activity.calls.is_empty()
+        {
+            return Ok(instance.class.clone());
+        }
+        let class = slot.get_host().find_class(slot.key.class())?;
+        self.instance.take_if(|instance| !Arc::ptr_eq(&instance.class, &class));
+        Ok(class)
+    }
+
+    pub fn handle_call(
+        &mut self,
+        slot: &Arc<Slot>,
+        method: &str,
+        arguments: &[u8],
+        idempotency_key: Option<&str>,
+        call_depth: u32,
+        responder: Responder,
+    ) {
+        let checked = self.select_class(slot).and_then(|class| {
+            class.check_method(method)?;
+            Ok((class, parse_arguments(arguments)?))
+        });
+        let (class, arguments) = match checked {
+            Ok(checked) => checked,
+            Err(error) => return responder.send(Err(error)),
+        };
+        let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, method, arguments.as_bytes()));
+        if let Some(fingerprint) = &fingerprint
+            && let Some(instance) = &mut self.instance
+            && let Some(call_id) = instance.activity.calls_by_key_hash.get(&fingerprint.key_hash)
+        {
+            let first_call = instance.activity.calls.get_mut(call_id).expect("only unanswered calls are indexed");
+            let first_fingerprint = first_call.fingerprint.as_ref().expect("an indexed call has a key");
+            return match fingerprint.check_same_request(first_fingerprint).and_then(|()| responder.claim()) {
+                Ok(()) => first_call.retries.push(responder),
+                Err(error) => self.send_response(slot, responder, Err(error)),
+            };
+        }
+        let call = PendingCall { call_depth, responder: Some(responder), fingerprint, ..Default::default() };
+        self.start_call(slot, &class, call, |call_id| Event::Call { call_id, method, arguments });
+    }
+
+    pub fn handle_alarm(&mut self, slot: &Arc<Slot>) {
+        let (host, alarms) = (slot.get_host(), &slot.partition.alarms);
+        let alarm_time_ms = self.get_stored().metadata.alarm_time_ms;
+        if alarm_time_ms.is_none_or(|time_ms| time_ms > host.environment.get_wall_time_ms()) {
+            return alarms.schedule(&slot.key, alarm_time_ms);
+        }
+        if self.instance.as_ref().is_some_and(|instance| instance.activity.running_alarm.is_some()) {
+            return;
+        }
+        let Ok(class) = self.select_class(slot) else { return };
+        let retry_count = alarms.count_attempt(&slot.key);
+        host.metrics.alarms.increment(1);
+        host.metrics.alarm_retries.increment(u64::from(retry_count > 0));
+        let call = PendingCall { kind: CallKind::Alarm, ..Default::default() };
+        self.start_call(slot, &class, call, |call_id| Event::Alarm { call_id, retry_count });
+    }
+
+    pub fn handle_web_socket_event(&mut self, slot: &Arc<Slot>, job: WebSocketJob) {
+        let WebSocketJob { socket_id, event, sender, responder } = job;
+        let is_close = matches!(event, WebSocketEvent::Close { .. });
+        let kind = if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
+        let checked = self.select_class(slot).and_then(|class| {
+            match sender {
+                Some(sender) => self.web_sockets.insert(socket_id, sender, &slot.get_host().config)?,
+                None => self.web_sockets.check_open(socket_id)?,
+            }
+            Ok(class)
+        });
+        match (checked, responder) {
+            (Ok(class), responder) => {
+                let call = PendingCall { kind, responder, ..Default::default() };
+                self.start_call(slot, &class, call, |call_id| Event::WebSocket { call_id, socket_id, event });
+            }
+            (Err(error), Some(responder)) => responder.send(Err(error)),
+            (Err(_), None) => {}
+        }
+        if is_close {
+            self.web_sockets.remove(socket_id);
+        }
+    }
+
+    fn start_call<'a>(
+        &mut self,
+        slot: &Arc<Slot>,
+        class: &Arc<Class>,
+        call: PendingCall,
+        create_event: impl FnOnce(CallId) -> Event<'a>,
+    ) {
+        let mut undelivered_call = Some(call);
+        let result = self.try_start_call(slot, class, &mut undelivered_call, create_event);
+        let Some(call) = undelivered_call else { return self.finish_turn(slot, result.map(drop)) };
+        if let CallKind::WebSocketOpen(socket_id) = call.kind {
+            self.web_sockets.remove(socket_id);
+        }
+        let result = result.and_then(|stored_result| stored_result.expect("only a retry is not delivered"));
+        match (call.responder, result) {
+            (Some(responder), result) => self.send_response(slot, responder, result),
+            (None, Err(error)) => tracing::warn!(entity = %slot.key, %error, "cannot deliver an event"),
+            (None, Ok(_)) => {}
+        }
+    }
+
+    /// Takes `call` and runs its first turn, or leaves it and returns the stored result of its idempotency key.
+    fn try_start_call<'a>(
+        &mut self,
+        slot: &Arc<Slot>,
+        class: &Arc<Class>,
+        call: &mut Option<PendingCall>,
+        create_event: impl FnOnce(CallId) -> Event<'a>,
+    ) -> Result<Option<CallResult>, CallError> {
+        let host = slot.get_host();
+        let PendingCall { responder, fingerprint, .. } = call.as_ref().expect("the caller passes a call");
+        let claim = || responder.as_ref().map_or(Ok(()), Responder::claim);
+        let stored = self.stored.as_mut().expect("a job runs only on an activated entity");
+        migrations::migrate(slot, stored, class)?;
+
+        // Stopping a turn drops its instance, so a call can be cancelled only if it has the instance to itself.
+        let is_alone = self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle());
+        let deadline = responder.as_ref().map_or_else(|| Instant::now() + HANDLER_TIMEOUT, |responder| responder.deadline);
+        let cpu_time = Duration::from_millis(host.config.max_turn_cpu_ms);
+        let mut store = Store::open(slot, stored, class, cpu_time, is_alone.then_some(deadline))?;
+        if let Some(fingerprint) = fingerprint
+            && let Some(result) = fingerprint.find_result(&mut store).map_err(|error| store.abort(error))?
+        {
+            // The first request has had its effect, so a failure of this one must not say `not_applied`.
+            claim()?;
+            return Ok(Some(result));
+        }
+        if !is_alone {
+            claim()?;
+        }
+        let instance = match &mut self.instance {
+            Some(instance) => {
+                instance.is_recently_used = true;
+                instance.last_deadline = instance.last_deadline.max(deadline);
+                instance
+            }
+            None => self.instance.insert(create_instance(slot, class, deadline)?),
+        };
+
+        let activity = &mut instance.activity;
+        let call = PendingCall { initial_effect_count: activity.effect_count, ..call.take().expect("checked above") };
+        let (call_id, call_depth) = (CallId(host.allocate_id()), call.call_depth);
+        if call.kind == CallKind::Alarm {
+            let _drain_token = slot.partition.unfinished_work.token();
+            activity.running_alarm = Some(RunningAlarm { is_superseded: false, _drain_token });
+        }
+        activity.calls.insert(call_id, call);
+        let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
+        let result = catch_entity_panic(|| instance.entity.handle_event(create_event(call_id), &mut turn));
+        turn.finish(result).map(|()| None)
+    }
+
+    pub fn handle_completion(&mut self, slot: &Arc<Slot>, operation_id: OperationId, output: OperationOutput) {
+        let (Some(instance), Some(stored)) = (self.instance.as_deref_mut(), &mut self.stored) else { return };
+        let Some(operation) = instance.activity.operations.remove(&operation_id) else { return };
+        let cpu_time = Duration::from_millis(slot.get_host().config.max_turn_cpu_ms);
+        let result = Store::open(slot, stored, &instance.class, cpu_time, None).and_then(|store| {
+            let mut turn = ActiveTurn::new(store, &mut instance.activity, &mut self.web_sockets, operation.call_depth, None);
+            let event = Event::OperationCompleted { operation_id, output };
+            let result = catch_entity_panic(|| instance.entity.handle_event(event, &mut turn));
+            turn.finish(result)
+        });
+        self.finish_turn(slot, result);
+    }
+
+    fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
+        let Some(Instance { activity, .. }) = self.instance.as_deref() else { return };
+        let last_operation_id = activity.operations.last_key_value().map_or(0, |(operation_id, _)| operation_id.0);
+        if let Err(error) = result {
+            self.reset_instance(slot, &error);
+        } else if activity.blocked_since_id.is_some_and(|blocked_since_id| last_operation_id < blocked_since_id) {
+            let message = "the entity blocked its events while waiting for something that only an event can provide";
+            self.reset_instance(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));
+        } else if activity.is_stale {
+            self.invalidate_instance();
+        }
+    }
+
+    /// Drops the instance, now or once it is idle, because its memory may differ from its database.
+    pub fn invalidate_instance(&mut self) {
+        self.instance.take_if(|instance| {
+            instance.activity.is_stale = true;
+            instance.activity.is_idle()
+        });
+    }
+
+    /// Drops the instance and fails its unanswered calls.
+    pub fn reset_instance(&mut self, slot: &Arc<Slot>, error: &CallError) {
+        let Some(instance) = self.instance.take() else { return };
+        let Activity { calls, effect_count, .. } = instance.activity;
+        if matches!(error.code, ErrorCode::ApplicationError | ErrorCode::LimitExceeded) {
+            slot.get_host().metrics.failed_instances.increment(1);
+            if calls.values().all(|call| call.responder.is_none()) {
+                tracing::warn!(entity = %slot.key, %error, "an entity's instance was reset");
+            }
+        }
+        for call in calls.into_values() {
+            if let CallKind::WebSocketOpen(socket_id) = call.kind {
+                self.web_sockets.remove(socket_id);
+            }
+            for responder in call.responder.into_iter().chain(call.retries) {
+                let error = if call.initial_effect_count == effect_count {
+                    responder.release_claim();
+                    error.clone()
+                } else {
+                    error.clone().into_unknown()
+                };
+                self.send_response(slot, responder, Err(error));
+            }
+        }
+    }
+
+    pub fn check_instance_timeouts(&mut self, slot: &Arc<Slot>) {
+        let has_deferred_jobs = !self.deferred_jobs.is_empty();
+        if let Some(instance) = &mut self.instance
+            && let Some(message) = instance.find_expired_timeout(slot, has_deferred_jobs)
+        {
+            self.reset_instance(slot, &CallError::not_applied(ErrorCode::Unavailable, message));
+        }
+    }
+
+    /// Runs a request that reaches the database without application code. A failed migration does not stop it,
+    /// so that SQL can repair the data that the migration fails on.
+    pub fn run_without_instance(
+        &mut self,
+        slot: &Arc<Slot>,
+        responder: Responder,
+        run_request: impl FnOnce(&mut Store<'_>, &Responder) -> CallResult,
+    ) {
+        let mut has_committed = false;
+        let result = self.select_class(slot).and_then(|class| {
+            let stored = self.get_stored();
+            migrations::migrate_if_possible(slot, stored, &class)?;
+            let mut store = Store::open(slot, stored, &class, Duration::MAX, Some(responder.deadline))?;
+            let response = run_request(&mut store, &responder).map_err(|error| store.abort(error))?;
+            has_committed = store.has_committed;
+            Ok(response)
+        });
+        if has_committed {
+            self.invalidate_instance();
+        }
+        slot.send_output(self.get_stored().metadata.sequence, has_committed, Output::Response(responder, result));
+    }
+}

@@ -1,0 +1,138 @@
+//! The output gate (R1, R6): everything that leaves an entity waits here, in order, until the commits that it
+//! could have observed are durable and the host is known to have been the owner when it was produced.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use pindb_protocol::{LogEnded, Sequence};
+
+use crate::ErrorCode;
+use crate::responder::{CallResult, Responder};
+use crate::slot::Slot;
+use crate::web_socket::OutgoingFrame;
+
+/// How a request that wrote nothing proves ownership.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadPolicy {
+    pub is_quorum_read: bool,
+    pub sender_time_ms: Option<u64>,
+}
+
+pub(crate) enum Output {
+    Response(Responder, CallResult),
+    Task(BoxFuture<'static, ()>),
+    WebSocketFrame(OutgoingFrame),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OwnershipProof {
+    /// The confirmation of the output's own commit.
+    Commit,
+    Lease,
+    QuorumRound(u64),
+}
+
+struct Entry {
+    sequence: Sequence,
+    proof: OwnershipProof,
+    output: Output,
+}
+
+#[derive(Default)]
+pub(crate) struct OutputGate {
+    entries: VecDeque<Entry>,
+    confirmed_sequence: Sequence,
+    requested_round: u64,
+    confirmed_round: u64,
+    has_failed: bool,
+}
+
+impl OutputGate {
+    pub fn confirm_sequence(&mut self, sequence: Sequence) {
+        self.confirmed_sequence = self.confirmed_sequence.max(sequence);
+    }
+
+    /// Drops every present and future output.
+    pub fn fail(&mut self) {
+        self.has_failed = true;
+        self.entries = VecDeque::new();
+    }
+
+    fn is_ready(&self, entry: &Entry) -> bool {
+        entry.sequence <= self.confirmed_sequence
+            && !matches!(entry.proof, OwnershipProof::QuorumRound(round) if round > self.confirmed_round)
+    }
+}
+
+impl Slot {
+    /// Queues the output of a transaction that has ended at `sequence`.
+    pub fn send_output(self: &Arc<Self>, sequence: Sequence, has_committed: bool, mut output: Output) {
+        let log = &self.partition.owned.log;
+        let policy = match &output {
+            // These refusals reveal no data, and must not wait for the quorum whose absence they report.
+            Output::Response(_, Err(error)) if matches!(error.code, ErrorCode::NoQuorum | ErrorCode::NotOwner) => {
+                return self.release_entry(Entry { sequence, proof: OwnershipProof::Lease, output });
+            }
+            Output::Response(responder, _) => responder.read_policy,
+            _ => ReadPolicy::default(),
+        };
+        let is_quorum_read = policy.is_quorum_read || self.get_host().config.quorum_reads;
+        let has_lease = !has_committed && !is_quorum_read && log.has_lease(policy.sender_time_ms);
+        let mut gate = self.gate.lock();
+        if gate.has_failed {
+            return;
+        }
+        let proof = if has_committed {
+            OwnershipProof::Commit
+        } else if has_lease {
+            OwnershipProof::Lease
+        } else {
+            gate.requested_round += 1;
+            OwnershipProof::QuorumRound(gate.requested_round)
+        };
+        if let Output::Response(responder, Ok(response)) = &mut output {
+            responder.permit.add_bytes(response.body.len() as u64);
+        }
+        let entry = Entry { sequence, proof, output };
+        if gate.entries.is_empty() && gate.is_ready(&entry) {
+            return self.release_entry(entry);
+        }
+        gate.entries.push_back(entry);
+        drop(gate);
+        if let OwnershipProof::QuorumRound(round) = proof {
+            self.get_host().metrics.quorum_reads.increment(1);
+            let slot = self.clone();
+            log.confirm_quorum(Box::new(move |result| {
+                slot.advance_gate(result, |gate| gate.confirmed_round = gate.confirmed_round.max(round));
+            }));
+        }
+    }
+
+    /// Applies a confirmation from the log and releases the outputs that waited for it.
+    pub fn advance_gate(&self, result: Result<(), LogEnded>, confirm: impl FnOnce(&mut OutputGate)) {
+        if result.is_err() {
+            self.partition.discard();
+            return self.gate.lock().fail();
+        }
+        let mut gate = self.gate.lock();
+        confirm(&mut gate);
+        while gate.entries.front().is_some_and(|entry| gate.is_ready(entry)) {
+            self.release_entry(gate.entries.pop_front().expect("the queue has a first entry"));
+        }
+        if gate.entries.is_empty() {
+            gate.entries = VecDeque::new();
+        }
+    }
+
+    fn release_entry(&self, entry: Entry) {
+        if entry.proof != OwnershipProof::Commit && self.partition.is_closed() {
+            return;
+        }
+        match entry.output {
+            Output::Response(responder, result) => responder.send(result),
+            Output::Task(task) => drop(self.get_host().tasks.spawn(task)),
+            Output::WebSocketFrame(frame) => frame.send(),
+        }
+    }
+}

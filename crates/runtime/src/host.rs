@@ -1,0 +1,58 @@
+//! What all entities of a host share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwapOption;
+use futures::future::BoxFuture;
+use pindb_storage::Storage;
+use pindb_transport::{Environment, TaskScope};
+
+use crate::admission::HostLoad;
+use crate::application::{Class, Deployment};
+use crate::host_metrics::HostMetrics;
+use crate::instance_cache::InstanceCache;
+use crate::scheduler::WorkerPool;
+use crate::{CallError, ErrorCode, HostConfig, Request, Response};
+
+/// Delivers an entity's calls to other entities, wherever they are.
+pub trait Router: Send + Sync + 'static {
+    fn route_request(&self, request: Request) -> BoxFuture<'static, Result<Response, CallError>>;
+}
+
+pub(crate) struct Host {
+    pub config: HostConfig,
+    pub storage: Storage,
+    pub pool: Arc<WorkerPool>,
+    pub environment: Arc<dyn Environment>,
+    pub tasks: TaskScope,
+    pub deployment: ArcSwapOption<Deployment>,
+    pub router: ArcSwapOption<Arc<dyn Router>>,
+    pub load: HostLoad,
+    pub instances: InstanceCache,
+    pub metrics: HostMetrics,
+    pub last_id: AtomicU64,
+}
+
+impl Host {
+    /// Returns an identifier greater than every earlier one.
+    pub fn allocate_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
+        match &*self.deployment.load() {
+            Some(deployment) => deployment.find_class(name),
+            None => Err(CallError::not_applied(ErrorCode::Unavailable, "no application is deployed")),
+        }
+    }
+
+    pub fn check_response_size(&self, byte_count: usize) -> Result<(), CallError> {
+        let limit_mib = self.config.max_response_mib;
+        if byte_count as u64 > limit_mib << 20 {
+            let message = format!("the response is larger than host.max_response_mib ({limit_mib} MiB)");
+            return Err(CallError::not_applied(ErrorCode::TooLarge, message));
+        }
+        Ok(())
+    }
+}

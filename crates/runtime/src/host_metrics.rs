@@ -1,0 +1,43 @@
+//! The runtime's metrics.
+
+use metrics::{Counter, Gauge, counter, gauge};
+
+pub(crate) struct HostMetrics {
+    pub commits: Counter,
+    pub commit_bytes: Counter,
+    pub quorum_reads: Counter,
+    pub refused_requests: Counter,
+    pub replayed_requests: Counter,
+    pub restores: Counter,
+    pub restore_failures: Counter,
+    pub dropped_databases: Counter,
+    pub created_instances: Counter,
+    pub failed_instances: Counter,
+    pub alarms: Counter,
+    pub alarm_retries: Counter,
+    pub cached_entities: Gauge,
+    pub active_requests: Gauge,
+    pub web_sockets: Gauge,
+}
+
+impl HostMetrics {
+    pub fn register() -> Self {
+        Self {
+            commits: counter!("pindb_host_commits_total"),
+            commit_bytes: counter!("pindb_host_commit_bytes_total"),
+            quorum_reads: counter!("pindb_host_quorum_reads_total"),
+            refused_requests: counter!("pindb_host_refused_requests_total"),
+            replayed_requests: counter!("pindb_host_replayed_requests_total"),
+            restores: counter!("pindb_host_restores_total"),
+            restore_failures: counter!("pindb_host_restore_failures_total"),
+            dropped_databases: counter!("pindb_host_dropped_databases_total"),
+            created_instances: counter!("pindb_host_created_instances_total"),
+            failed_instances: counter!("pindb_host_failed_instances_total"),
+            alarms: counter!("pindb_host_alarms_total"),
+            alarm_retries: counter!("pindb_host_alarm_retries_total"),
+            cached_entities: gauge!("pindb_host_cached_entities"),
+            active_requests: gauge!("pindb_host_active_requests"),
+            web_sockets: gauge!("pindb_host_web_sockets"),
+        }
+    }
+}

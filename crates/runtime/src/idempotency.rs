@@ -1,0 +1,124 @@
+//! Results of requests with idempotency keys, stored in the entity's database in the request's own transaction.
+//!
+//! Rows are ordered by sequence, so inserts append and expiry removes a prefix. Only a narrow index on the key's
+//! hash takes random inserts, which keeps page splits, and with them the log records, small.
+
+use bytes::Bytes;
+use pindb_protocol::Sequence;
+use pindb_storage::Session;
+use rusqlite::OptionalExtension;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+
+use crate::responder::CallResult;
+use crate::store::Store;
+use crate::{CallError, ErrorCode, Response};
+
+pub(crate) const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
+
+const STARTED: u8 = 0;
+const SUCCEEDED: u8 = 1;
+const FAILED: u8 = 2;
+
+/// One insert in this many also examines the 128 oldest rows for expiry.
+const INSERTS_PER_EXPIRY: i64 = 32;
+
+pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
+    const CREATE_TABLE: &str = "CREATE TABLE _pindb_results (sequence INTEGER, key_hash INTEGER, \
+        key_check INTEGER, request_hash INTEGER, time INTEGER, status INTEGER, body BLOB, \
+        PRIMARY KEY (sequence, key_hash)) WITHOUT ROWID";
+    session.prepare_internal(CREATE_TABLE)?.execute([])?;
+    session.prepare_internal("CREATE INDEX _pindb_results_by_key ON _pindb_results (key_hash)")?.execute([])?;
+    Ok(())
+}
+
+/// What is recorded for a key.
+#[derive(Clone, Copy)]
+pub(crate) enum Progress<'a> {
+    /// An asynchronous call may have had an effect and has not finished.
+    Started,
+    Succeeded(&'a [u8]),
+    /// The call failed after it may have had an effect.
+    Failed(&'a str),
+}
+
+/// A 128-bit hash of an idempotency key, and a hash of the request that carried it.
+#[derive(Clone, Copy)]
+pub(crate) struct Fingerprint {
+    pub key_hash: u128,
+    request_hash: i64,
+}
+
+impl Fingerprint {
+    pub fn new(key: &str, method: &str, body: &[u8]) -> Self {
+        let request_hash = xxh3_64_with_seed(body, xxh3_64(method.as_bytes())) as i64;
+        Self { key_hash: xxh3_128(key.as_bytes()), request_hash }
+    }
+
+    fn split_key_hash(&self) -> [i64; 2] {
+        [self.key_hash as i64, (self.key_hash >> 64) as i64]
+    }
+
+    /// Fails unless `first`, which has the same key, was the same request.
+    pub fn check_same_request(&self, first: &Self) -> Result<(), CallError> {
+        if self.request_hash == first.request_hash {
+            return Ok(());
+        }
+        let message = "the idempotency key was already used with another method or other arguments";
+        Err(CallError::not_applied(ErrorCode::IdempotencyKeyReused, message))
+    }
+
+    /// Returns the answer for a retry, or `None` if the key is new.
+    pub fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
+        const SELECT: &str =
+            "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
+        if !store.stored.exists() {
+            return Ok(None);
+        }
+        let row: Option<(i64, i64, u8, Vec<u8>)> =
+            store.begin()?.prepare_internal(SELECT)?.query_row(self.split_key_hash(), |row| row.try_into()).optional()?;
+        let Some((sequence, request_hash, status, body)) = row else { return Ok(None) };
+        store.slot.get_host().metrics.replayed_requests.increment(1);
+        self.check_same_request(&Self { request_hash, ..*self })?;
+        Ok(Some(match status {
+            SUCCEEDED => Ok(Response { body: Bytes::from(body), sequence: Sequence(sequence as u64) }),
+            FAILED => Err(CallError::unknown(ErrorCode::ApplicationError, String::from_utf8_lossy(&body))),
+            _ => Err(CallError::unknown(
+                ErrorCode::CallInterrupted,
+                "the first call with this idempotency key was interrupted after it had committed a part of its \
+                 work; check the entity's state, and use a new key to call again",
+            )),
+        }))
+    }
+
+    /// Adds the key's row to the open transaction.
+    pub fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
+        const EXPIRE: &str = "DELETE FROM _pindb_results WHERE (time < ?1 OR (time < ?2 AND sequence < ?3)) \
+            AND sequence <= (SELECT max(sequence) FROM (SELECT sequence FROM _pindb_results ORDER BY 1 LIMIT 128))";
+        let host = store.slot.get_host();
+        let sequence = store.get_sequence().next().0 as i64;
+        let time_seconds = (host.environment.get_wall_time_ms() / 1000) as i64;
+        let [key_hash, key_check] = self.split_key_hash();
+        let (status, body) = match progress {
+            Progress::Started => (STARTED, [].as_slice()),
+            Progress::Succeeded(body) => (SUCCEEDED, body),
+            Progress::Failed(message) => (FAILED, message.as_bytes()),
+        };
+        let session = store.begin()?;
+        if key_check % INSERTS_PER_EXPIRY == 0 {
+            session.prepare_internal(EXPIRE)?.execute([
+                time_seconds.saturating_sub_unsigned(host.config.idempotency_lifetime_seconds),
+                time_seconds.saturating_sub_unsigned(host.config.idempotency_min_lifetime_seconds),
+                sequence.saturating_sub_unsigned(host.config.idempotency_max_commits),
+            ])?;
+        }
+        let row = (sequence, key_hash, key_check, self.request_hash, time_seconds, status, body);
+        session.prepare_internal("INSERT INTO _pindb_results VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(row)?;
+        Ok(())
+    }
+
+    pub fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
+        const DELETE: &str = "DELETE FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
+        store.begin()?.prepare_internal(DELETE)?.execute(self.split_key_hash())?;
+        Ok(())
+    }
+}

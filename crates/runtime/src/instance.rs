@@ -1,0 +1,135 @@
+//! An entity's in-memory instance, with its unanswered calls and unfinished operations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::AbortHandle;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::application::Class;
+use crate::idempotency::Fingerprint;
+use crate::job::Job;
+use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::{CallId, Entity, OperationId, WebSocketId};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum CallKind {
+    #[default]
+    Method,
+    Alarm,
+    WebSocketOpen(WebSocketId),
+    WebSocketEvent,
+}
+
+#[derive(Default)]
+pub(crate) struct PendingCall {
+    pub kind: CallKind,
+    pub call_depth: u32,
+    pub responder: Option<Responder>,
+    /// Requests with the same idempotency key that arrived while the call ran.
+    pub retries: Vec<Responder>,
+    pub fingerprint: Option<Fingerprint>,
+    /// The instance's `effect_count` when the call began.
+    pub initial_effect_count: u64,
+}
+
+pub(crate) struct PendingOperation {
+    pub call_depth: u32,
+    pub abort_handle: AbortHandle,
+    pub kind: OperationKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OperationKind {
+    EntityCall,
+    Timer,
+    Task,
+}
+
+impl Drop for PendingOperation {
+    fn drop(&mut self) {
+        if self.kind == OperationKind::Timer {
+            self.abort_handle.abort();
+        }
+    }
+}
+
+pub(crate) struct RunningAlarm {
+    /// Whether the alarm was set or deleted since its handler began.
+    pub is_superseded: bool,
+    /// Makes a planned move wait for the handler.
+    pub _drain_token: TaskTrackerToken,
+}
+
+/// The runtime's record of an instance's work in progress.
+#[derive(Default)]
+pub(crate) struct Activity {
+    pub calls: BTreeMap<CallId, PendingCall>,
+    /// The calls with idempotency keys that outlived their first turn.
+    pub calls_by_key_hash: BTreeMap<u128, CallId>,
+    pub operations: BTreeMap<OperationId, PendingOperation>,
+    /// The number of transactions that committed or sent something. Any turn can continue any unanswered call,
+    /// so a call is known to have had no effect only if this did not change while it ran.
+    pub effect_count: u64,
+    /// While events are blocked, only operations with a greater id may complete.
+    pub blocked_since_id: Option<u64>,
+    pub running_alarm: Option<RunningAlarm>,
+    /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
+    pub is_stale: bool,
+}
+
+impl Activity {
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty() && self.operations.is_empty()
+    }
+}
+
+pub(crate) struct Instance {
+    pub entity: Box<dyn Entity>,
+    pub class: Arc<Class>,
+    pub activity: Activity,
+    /// The latest deadline of the instance's calls.
+    pub last_deadline: Instant,
+    /// When the instance was first found to hold up the jobs of a later deployment.
+    pub outdated_since: Option<Instant>,
+    /// Whether the instance was used again since the cache last considered evicting it.
+    pub is_recently_used: bool,
+}
+
+impl Instance {
+    pub fn is_outdated(&self, slot: &Slot) -> bool {
+        !slot.get_host().find_class(slot.key.class()).is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
+    }
+
+    /// Whether `job` may run now. After a deploy, new work waits until the old code has answered its calls, and
+    /// the old code receives only what those calls may depend on.
+    pub fn accepts(&self, slot: &Slot, job: &Job) -> bool {
+        match (job, self.activity.blocked_since_id) {
+            (Job::Completion(operation_id, _), blocked_since_id) => operation_id.0 > blocked_since_id.unwrap_or(0),
+            (_, Some(_)) => false,
+            (Job::Request(request), None) if request.call_depth > 0 && self.may_be_caller(request.call_depth) => true,
+            _ => self.activity.calls.is_empty() || !self.is_outdated(slot),
+        }
+    }
+
+    /// Whether a request at `call_depth` may have been caused by this instance.
+    fn may_be_caller(&self, call_depth: u32) -> bool {
+        let mut operations = self.activity.operations.values();
+        operations.any(|operation| operation.kind == OperationKind::EntityCall && operation.call_depth < call_depth)
+    }
+
+    /// Describes the timeout that the instance has passed, if any.
+    pub fn find_expired_timeout(&mut self, slot: &Slot, has_deferred_jobs: bool) -> Option<&'static str> {
+        let (config, now) = (&slot.get_host().config, Instant::now());
+        let work_timeout = Duration::from_millis(config.background_work_timeout_ms);
+        let mut deadlines = self.activity.calls.values().filter_map(|call| Some(call.responder.as_ref()?.deadline));
+        if now > self.last_deadline + work_timeout || deadlines.any(|deadline| now > deadline + work_timeout) {
+            return Some("the entity was reset because its work outlasted host.background_work_timeout_ms");
+        }
+        let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
+        (has_deferred_jobs && self.is_outdated(slot) && now > *self.outdated_since.get_or_insert(now) + drain_timeout)
+            .then_some("the entity was reset because the call outlasted host.deploy_drain_timeout_ms after a deploy")
+    }
+}

@@ -1,0 +1,64 @@
+//! The bound on in-memory instances, with second-chance eviction.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::job::Job;
+use crate::slot::Slot;
+
+/// Busy instances cannot be evicted, so one insert examines only this many.
+const MAX_EVICTION_ATTEMPTS: usize = 8;
+
+/// Every slot that has an instance, and some that had one.
+#[derive(Default)]
+pub(crate) struct InstanceCache(Mutex<VecDeque<Arc<Slot>>>);
+
+impl InstanceCache {
+    pub fn insert(&self, slot: Arc<Slot>) {
+        let capacity = slot.get_host().config.max_cached_instances;
+        let mut retained_slot = Some(slot);
+        for attempt in 0.. {
+            let mut slots = self.0.lock();
+            slots.extend(retained_slot.take());
+            if slots.len() <= capacity || attempt == MAX_EVICTION_ATTEMPTS {
+                return;
+            }
+            let candidate = slots.pop_front();
+            drop(slots);
+            retained_slot = candidate.filter(|slot| !try_evict(slot));
+        }
+    }
+
+    /// Asks each instance with unfinished work to check its timeouts.
+    pub fn check_timeouts(&self) {
+        let slots: Vec<_> = self.0.lock().iter().cloned().collect();
+        for slot in slots {
+            let is_busy = slot.state.try_lock().is_none_or(|state| {
+                let is_waited_for = !state.deferred_jobs.is_empty();
+                state.instance.as_ref().is_some_and(|instance| is_waited_for || !instance.activity.is_idle())
+            });
+            if is_busy {
+                slot.enqueue(Job::CheckTimeouts);
+            }
+        }
+    }
+
+    pub fn remove_closed_slots(&self) {
+        self.0.lock().retain(|slot| !slot.partition.is_closed());
+    }
+}
+
+fn try_evict(slot: &Slot) -> bool {
+    let Some(mut state) = slot.state.try_lock() else { return false };
+    let is_waited_for = !state.deferred_jobs.is_empty();
+    if let Some(instance) = &mut state.instance
+        && (std::mem::take(&mut instance.is_recently_used) || !instance.activity.is_idle() || is_waited_for)
+    {
+        return false;
+    }
+    state.is_in_instance_cache = false;
+    state.instance = None;
+    true
+}

@@ -1,0 +1,56 @@
+//! The work items in an entity's inbox.
+
+use pindb_protocol::{RestoreError, RestoredEntity};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::responder::Responder;
+use crate::web_socket::WebSocketSender;
+use crate::{CallError, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId};
+
+pub(crate) struct RequestJob {
+    pub operation: Operation,
+    pub idempotency_key: Option<String>,
+    pub call_depth: u32,
+    pub responder: Responder,
+}
+
+pub(crate) struct WebSocketJob {
+    pub socket_id: WebSocketId,
+    pub event: WebSocketEvent,
+    /// Present with the `Open` event.
+    pub sender: Option<WebSocketSender>,
+    /// Absent with the `Close` event.
+    pub responder: Option<Responder>,
+}
+
+pub(crate) enum Job {
+    Request(RequestJob),
+    WebSocket(Box<WebSocketJob>),
+    /// The permit bounds the partition's alarms that wait for a worker or a restore.
+    Alarm(Option<OwnedSemaphorePermit>),
+    Completion(OperationId, OperationOutput),
+    Restored(Box<Result<RestoredEntity, RestoreError>>),
+    CheckTimeouts,
+}
+
+impl Job {
+    pub fn get_responder(&mut self) -> Option<&mut Responder> {
+        match self {
+            Self::Request(request) => Some(&mut request.responder),
+            Self::WebSocket(job) => job.responder.as_mut(),
+            _ => None,
+        }
+    }
+
+    /// Refuses a job that has not started. `error` must not depend on unconfirmed state.
+    pub fn refuse(self, error: &CallError) {
+        let responder = match self {
+            Self::Request(request) => Some(request.responder),
+            Self::WebSocket(job) => job.responder,
+            _ => None,
+        };
+        if let Some(responder) = responder {
+            responder.send(Err(error.clone()));
+        }
+    }
+}

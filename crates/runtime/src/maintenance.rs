@@ -1,0 +1,92 @@
+//! Periodic work: load statistics, timeouts, and dropping entities that the archive can restore.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use crate::Runtime;
+use crate::partition::Partition;
+use crate::slot::Slot;
+use crate::state::EntityState;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Without cache pressure, each partition's table is scanned once in this many rounds.
+const ROUNDS_PER_SCAN: usize = 8;
+const HOT_ENTITIES_PER_PARTITION: usize = 10;
+
+pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
+    let mut last_time = Instant::now();
+    for round in 0_usize.. {
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        let Some(runtime) = runtime.upgrade() else { return };
+        let elapsed = std::mem::replace(&mut last_time, Instant::now()).elapsed();
+        runtime.host.tasks.clone().run_blocking(move || run_round(&runtime, round, elapsed)).await;
+    }
+}
+
+fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
+    let host = &runtime.host;
+    runtime.remove_closed_partitions();
+    host.instances.check_timeouts();
+    let partitions = runtime.list_open_partitions();
+    let mut entity_count = 0;
+    // The starting point rotates, so that cache pressure does not always fall on the same partitions.
+    for (index, partition) in partitions.iter().enumerate().cycle().skip(round % partitions.len().max(1)).take(partitions.len()) {
+        measure_load(partition, elapsed);
+        if (round + index) % ROUNDS_PER_SCAN == 0 || host.storage.get_excess_bytes() > 0 {
+            drop_unused_entities(partition);
+        }
+        entity_count += partition.table.lock().slots.len();
+    }
+    host.metrics.cached_entities.set(entity_count as f64);
+    host.metrics.active_requests.set(host.load.request_count.load(Ordering::Relaxed));
+}
+
+fn measure_load(partition: &Partition, elapsed: Duration) {
+    let called_slots = std::mem::take(&mut partition.table.lock().called_slots);
+    let mut rates: Vec<_> = (called_slots.iter().filter_map(Weak::upgrade))
+        .map(|slot| {
+            let request_count = slot.recent_request_count.swap(0, Ordering::Relaxed);
+            (slot.key.clone(), f64::from(request_count) / elapsed.as_secs_f64())
+        })
+        .collect();
+    let calls_per_second = rates.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+    rates.sort_by(|(_, left), (_, right)| right.total_cmp(left));
+    rates.truncate(HOT_ENTITIES_PER_PARTITION);
+    rates.shrink_to_fit();
+    let mut load = partition.load.lock();
+    (load.calls_per_second, load.hot_entities) = (calls_per_second, rates);
+}
+
+fn drop_unused_entities(partition: &Partition) {
+    let slots: Vec<_> = partition.table.lock().slots.values().cloned().collect();
+    let mut has_excess = partition.host.storage.get_excess_bytes() > 0;
+    for slot in slots {
+        let Some(mut state) = slot.state.try_lock() else { continue };
+        let is_empty = state.instance.is_none() && state.stored.as_ref().is_some_and(|stored| !stored.exists());
+        if (is_empty || (has_excess && !std::mem::take(&mut state.is_recently_used))) && state.try_drop_database(&slot) {
+            has_excess = partition.host.storage.get_excess_bytes() > 0;
+        }
+        if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
+            // New references come only from the table, so with these two gone nothing can reach the slot.
+            let mut table = partition.table.lock();
+            if Arc::strong_count(&slot) == 2 {
+                table.slots.remove(&slot.key);
+            }
+        }
+    }
+}
+
+impl EntityState {
+    /// Drops the database and the instance if no work needs them and the archive has the latest commit.
+    pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
+        let Some(stored) = &self.stored else { return false };
+        let archived_sequence = slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
+        if archived_sequence != stored.metadata.sequence || !self.is_idle() {
+            return false;
+        }
+        slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
+        (self.instance, self.stored) = (None, None);
+        true
+    }
+}

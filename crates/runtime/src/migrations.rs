@@ -1,0 +1,106 @@
+//! An entity's schema: the runtime's own tables and its class's migrations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_storage::Session;
+
+use crate::application::Class;
+use crate::slot::Slot;
+use crate::store::{Store, StoredEntity};
+use crate::{CallError, ErrorCode, idempotency};
+
+/// The version of the `_pindb_*` tables.
+const FORMAT_VERSION: u32 = 1;
+
+const CREATE_TABLE: &str = "CREATE TABLE _pindb_schema \
+    (format_version INTEGER PRIMARY KEY, migration_count INTEGER NOT NULL) WITHOUT ROWID";
+
+pub(crate) fn create_internal_tables(session: &Session, migration_count: u32) -> rusqlite::Result<()> {
+    session.prepare_internal(CREATE_TABLE)?.execute([])?;
+    idempotency::create_table(session)?;
+    session.prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?)")?.execute([FORMAT_VERSION, migration_count])?;
+    Ok(())
+}
+
+/// Builds the whole schema in an empty database.
+pub(crate) fn initialize(session: &Session, migrations: &[String]) -> Result<(), CallError> {
+    create_internal_tables(session, migrations.len() as u32)?;
+    run_migrations(session, migrations, 0)
+}
+
+fn run_migrations(session: &Session, migrations: &[String], first_index: usize) -> Result<(), CallError> {
+    migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
+        session.execute_batch(sql).map_err(|error| {
+            CallError::not_applied(ErrorCode::MigrationFailed, format!("migrations[{index}] failed: {error}"))
+        })
+    })
+}
+
+pub(crate) fn read_migration_count(session: &Session) -> Result<u32, CallError> {
+    let (format_version, migration_count): (u32, u32) = session
+        .prepare_internal("SELECT format_version, migration_count FROM _pindb_schema")?
+        .query_row([], |row| row.try_into())?;
+    if format_version > FORMAT_VERSION {
+        let message = format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
+        return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
+    }
+    Ok(migration_count)
+}
+
+/// Commits the pending migrations of an existing entity, all in one transaction. No request's deadline applies,
+/// so that a long migration ends even if every caller gives up.
+pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class) -> Result<(), CallError> {
+    let migrations = &class.definition.migrations;
+    let known_count = migrations.len() as u32;
+    if !stored.exists() || stored.migration_count == Some(known_count) {
+        return Ok(());
+    }
+    let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
+    let mut store = Store::open(slot, stored, class, cpu_time, None)?;
+    let result = store.begin().and_then(|session| {
+        let applied_count = read_migration_count(session)?;
+        if applied_count > known_count {
+            let message = format!(
+                "the entity has {applied_count} migrations, but the deployed class {} has only {known_count}",
+                class.definition.name
+            );
+            return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
+        }
+        if applied_count < known_count {
+            run_migrations(session, migrations, applied_count as usize)?;
+            session.prepare_internal("UPDATE _pindb_schema SET migration_count = ?")?.execute([known_count])?;
+        }
+        Ok(())
+    });
+    result.map_err(|error| store.abort(error))?;
+    store.commit(|| Ok(()))?;
+    store.stored.migration_count = Some(known_count);
+    Ok(())
+}
+
+/// Like [`migrate`], but leaves the schema as it is if it is too new or a migration fails.
+pub(crate) fn migrate_if_possible(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class) -> Result<(), CallError> {
+    use ErrorCode::{LimitExceeded, MigrationFailed, SchemaTooNew, SqlError, TooLarge};
+    match migrate(slot, stored, class) {
+        Err(error) if matches!(error.code, MigrationFailed | SchemaTooNew | SqlError | TooLarge | LimitExceeded) => Ok(()),
+        result => result,
+    }
+}
+
+/// Drops the application's tables and views, and runs its migrations again.
+pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(), CallError> {
+    // Triggers go first so that no cascade fires one, and virtual tables before the tables that hold their data.
+    const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
+        WHERE type <> 'index' AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*' \
+        ORDER BY type <> 'trigger', rootpage <> 0, rowid DESC";
+    let objects: Vec<(String, String)> =
+        session.prepare_internal(LIST_OBJECTS)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    session.execute_batch("PRAGMA defer_foreign_keys = ON")?;
+    let result = objects.iter().try_for_each(|(kind, name)| {
+        session.execute_batch(&format!("DROP {kind} IF EXISTS \"{}\"", name.replace('"', "\"\"")))
+    });
+    session.execute_batch("PRAGMA defer_foreign_keys = OFF")?;
+    result?;
+    run_migrations(session, migrations, 0)
+}

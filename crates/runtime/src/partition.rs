@@ -1,0 +1,130 @@
+//! One owned partition at one epoch: its entity table and its lifecycle.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
+use pindb_transport::TaskScope;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::CallError;
+use crate::alarms::AlarmQueue;
+use crate::host::Host;
+use crate::slot::Slot;
+
+#[derive(Default)]
+pub(crate) struct EntityTable {
+    pub slots: HashMap<EntityKey, Arc<Slot>>,
+    /// The slots that were called since the load was last measured.
+    pub called_slots: Vec<Weak<Slot>>,
+}
+
+pub(crate) struct Partition {
+    pub host: Arc<Host>,
+    pub owned: OwnedPartition,
+    pub table: Mutex<EntityTable>,
+    pub alarms: AlarmQueue,
+    pub load: Mutex<PartitionLoad>,
+    /// Cancelled when the partition closes.
+    pub tasks: TaskScope,
+    /// The requests and transactions that a planned move waits for.
+    pub unfinished_work: TaskTracker,
+    unconfirmed_commits: TaskTracker,
+    /// Held for reading while a commit registers itself, and for writing while the partition closes.
+    commit_lock: RwLock<()>,
+    is_draining: AtomicBool,
+    is_closed: AtomicBool,
+    is_discarded: AtomicBool,
+}
+
+impl Partition {
+    pub fn new(host: Arc<Host>, owned: OwnedPartition) -> Arc<Self> {
+        let load = PartitionLoad { partition: owned.partition, calls_per_second: 0.0, hot_entities: Vec::new() };
+        Arc::new(Self {
+            tasks: host.tasks.child(),
+            host,
+            owned,
+            table: Mutex::default(),
+            alarms: AlarmQueue::default(),
+            load: Mutex::new(load),
+            unfinished_work: TaskTracker::new(),
+            unconfirmed_commits: TaskTracker::new(),
+            commit_lock: RwLock::new(()),
+            is_draining: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+            is_discarded: AtomicBool::new(false),
+        })
+    }
+
+    /// A draining partition finishes the work that has started, and refuses new requests.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::SeqCst)
+    }
+
+    /// A closed partition appends no record and answers no read.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::SeqCst)
+    }
+
+    pub fn get_slot(self: &Arc<Self>, key: &EntityKey) -> Result<Arc<Slot>, CallError> {
+        let mut table = self.table.lock();
+        if self.is_closed() {
+            return Err(CallError::not_owner());
+        }
+        if let Some(slot) = table.slots.get(key) {
+            return Ok(slot.clone());
+        }
+        let slot = Slot::new(key.clone(), self.clone());
+        table.slots.insert(key.clone(), slot.clone());
+        Ok(slot)
+    }
+
+    /// Registers a commit that is about to be appended. The token lives until the commit is confirmed.
+    pub fn begin_commit(&self) -> Result<TaskTrackerToken, CallError> {
+        let _guard = self.commit_lock.read();
+        if self.is_closed() { Err(CallError::not_owner()) } else { Ok(self.unconfirmed_commits.token()) }
+    }
+
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Ordering::SeqCst);
+        self.unfinished_work.close();
+    }
+
+    pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
+        let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
+        _ = tokio::time::timeout(drain_timeout, self.unfinished_work.wait()).await;
+        self.close();
+        self.unconfirmed_commits.wait().await;
+        if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }
+    }
+
+    /// Closes the partition because its log has ended (R3).
+    pub fn discard(&self) {
+        self.is_discarded.store(true, Ordering::SeqCst);
+        self.close();
+    }
+
+    fn close(&self) {
+        let guard = self.commit_lock.write();
+        if self.is_closed.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        drop(guard);
+        self.unconfirmed_commits.close();
+        self.tasks.cancel();
+        let slots = std::mem::take(&mut self.table.lock().slots);
+        let is_discarded = self.is_discarded.load(Ordering::SeqCst);
+        self.host.pool.submit_closure(move || {
+            for slot in slots.values() {
+                if is_discarded {
+                    slot.gate.lock().fail();
+                }
+                slot.release_state();
+            }
+        });
+    }
+}

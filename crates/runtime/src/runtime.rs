@@ -1,0 +1,171 @@
+//! The runtime's public entry points.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use pindb_protocol::{EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad};
+use pindb_storage::{Storage, StorageConfig};
+use pindb_transport::NodeContext;
+
+use crate::application::Deployment;
+use crate::gate::ReadPolicy;
+use crate::host::Host;
+use crate::host_metrics::HostMetrics;
+use crate::idempotency::MAX_IDEMPOTENCY_KEY_BYTES;
+use crate::job::{Job, RequestJob};
+use crate::partition::Partition;
+use crate::scheduler::{PageFaultObserver, WorkerPool};
+use crate::slot::Slot;
+use crate::{
+    Application, CallError, HostConfig, Request, Response, Router, WebSocketInput, WebSocketOutput, alarms,
+    maintenance, web_socket,
+};
+
+/// Runs the entities of the partitions that a node owns.
+pub struct Runtime {
+    pub(crate) host: Arc<Host>,
+    /// No two of them overlap.
+    partitions: RwLock<BTreeMap<PartitionId, Arc<Partition>>>,
+}
+
+impl Runtime {
+    /// `cache_directory` holds spilled pages. Nothing in it is read after a restart.
+    pub fn start(config: HostConfig, cache_directory: &Path, context: NodeContext) -> io::Result<Arc<Self>> {
+        Self::start_with_environment(config, cache_directory, context.environment, &context.tasks)
+    }
+
+    pub(crate) fn start_with_environment(
+        config: HostConfig,
+        cache_directory: &Path,
+        environment: Arc<dyn pindb_transport::Environment>,
+        tasks: &pindb_transport::TaskScope,
+    ) -> io::Result<Arc<Self>> {
+        let storage_config = StorageConfig {
+            directory: cache_directory.into(),
+            cache_bytes: config.cache_mib << 20,
+            spill_bytes: config.spill_mib << 20,
+            max_database_bytes: config.max_database_mib << 20,
+            ..Default::default()
+        };
+        let worker_count = match config.worker_threads {
+            0 => std::thread::available_parallelism()?.get(),
+            worker_count => worker_count,
+        };
+        let host = Arc::new(Host {
+            storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
+            pool: WorkerPool::start(worker_count, config.max_threads)?,
+            config,
+            environment,
+            tasks: tasks.child(),
+            deployment: Default::default(),
+            router: Default::default(),
+            load: Default::default(),
+            instances: Default::default(),
+            metrics: HostMetrics::register(),
+            last_id: Default::default(),
+        });
+        let runtime = Arc::new(Self { host, partitions: RwLock::default() });
+        runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
+        Ok(runtime)
+    }
+
+    /// Deploys `application`. Calls that have started finish on the code that they started with.
+    pub fn set_application(&self, application: Arc<dyn Application>) {
+        self.host.deployment.store(Some(Arc::new(Deployment::new(&application))));
+    }
+
+    pub fn has_application(&self) -> bool {
+        self.host.deployment.load().is_some()
+    }
+
+    pub fn set_router(&self, router: Arc<dyn Router>) {
+        self.host.router.store(Some(Arc::new(router)));
+    }
+
+    /// Runs `request` if this host owns its entity. Dropping the future cancels a request that has had no effect.
+    pub async fn execute(&self, request: Request) -> Result<Response, CallError> {
+        let Request { key, operation, idempotency_key, timeout_ms, is_quorum_read, sender_time_ms, call_depth } = request;
+        if idempotency_key.as_ref().is_some_and(|key| key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES) {
+            return Err(CallError::bad_request(format!("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")));
+        }
+        let (byte_count, read_policy) = (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
+        let create_job = |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
+        self.get_slot(&key)?.submit_request(byte_count, timeout_ms, read_policy, create_job).await
+    }
+
+    /// Connects a WebSocket to an entity that this host owns. `url` and `headers` describe the client's request.
+    pub async fn open_web_socket(
+        &self,
+        key: &EntityKey,
+        url: String,
+        headers: Vec<(String, String)>,
+    ) -> Result<(WebSocketInput, WebSocketOutput), CallError> {
+        web_socket::open_web_socket(self.get_slot(key)?, url, headers).await
+    }
+
+    pub(crate) fn get_slot(&self, key: &EntityKey) -> Result<Arc<Slot>, CallError> {
+        let bound = PartitionId { group: key.placement_group(), first_hash: key.partition_hash(), last_hash: u64::MAX };
+        match self.partitions.read().range(..=bound).next_back() {
+            Some((partition_id, partition)) if partition_id.contains(key) => partition.get_slot(key),
+            _ => Err(CallError::not_owner()),
+        }
+    }
+
+    pub(crate) fn list_open_partitions(&self) -> Vec<Arc<Partition>> {
+        self.partitions.read().values().filter(|partition| !partition.is_closed()).cloned().collect()
+    }
+
+    /// Removes and discards the partitions that match `predicate`.
+    fn discard_matching(&self, predicate: impl Fn(&OwnedPartition) -> bool) {
+        let removed: Vec<_> = self.partitions.write().extract_if(.., |_, partition| predicate(&partition.owned)).collect();
+        removed.iter().filter(|(_, partition)| !partition.is_closed()).for_each(|(_, partition)| partition.discard());
+    }
+
+    pub(crate) fn remove_closed_partitions(&self) {
+        let removed: Vec<_> = self.partitions.write().extract_if(.., |_, partition| partition.is_closed()).collect();
+        self.host.instances.remove_closed_slots();
+        drop(removed);
+    }
+}
+
+impl PartitionHost for Runtime {
+    fn open_partition(&self, owned: OwnedPartition) {
+        let partition_id = owned.partition;
+        self.discard_matching(|other| other.partition.overlaps(&partition_id));
+        let partition = Partition::new(self.host.clone(), owned);
+        alarms::start_alarms(&partition);
+        self.partitions.write().insert(partition_id, partition);
+    }
+
+    fn close_partition(&self, partition_id: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {
+        // A partition that is absent was discarded, possibly with unconfirmed records.
+        let Some(partition) = self.partitions.read().get(&partition_id).cloned() else {
+            return std::future::ready(Err(LogEnded)).boxed();
+        };
+        partition.start_draining();
+        let closing = self.host.tasks.spawn(async move { partition.close_after_draining().await });
+        closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
+    }
+
+    fn discard_partitions(&self, log_id: LogId) {
+        self.discard_matching(|owned| owned.log.log_id() == log_id);
+    }
+
+    fn get_partition_loads(&self) -> Vec<PartitionLoad> {
+        self.list_open_partitions().iter().map(|partition| partition.load.lock().clone()).collect()
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.discard_matching(|_| true);
+        self.host.instances.remove_closed_slots();
+        self.host.tasks.cancel();
+        self.host.pool.stop();
+    }
+}

@@ -1,0 +1,221 @@
+//! The worker pool.
+//!
+//! A fixed number of *foreground* workers take tasks from shared queues and run each for one short slice. A
+//! worker whose slice runs long or blocks leaves the foreground, and another thread takes its position, so no
+//! task waits for a slow one. Long slices share a smaller number of cores through [`BackgroundPermits`].
+
+mod background;
+mod preemption;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use background::BackgroundPermits;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+pub(crate) use preemption::{PageFaultObserver, yield_if_long};
+
+use crate::panic_guard::abort_on_panic;
+
+/// A task returns at its first opportunity after running for this long.
+pub(crate) const SLICE_DURATION: Duration = Duration::from_micros(250);
+/// A slice that has lasted this long leaves the foreground.
+const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
+const WORKER_STACK_BYTES: usize = 8 << 20;
+/// Tasks that were idle go first, but a continuing task runs after this many of them.
+const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
+
+pub(crate) trait Task: Send + Sync + 'static {
+    /// Runs one slice and returns whether work remains.
+    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool;
+}
+
+struct ClosureTask<F>(Mutex<Option<F>>);
+
+impl<F: FnOnce() + Send + 'static> Task for ClosureTask<F> {
+    fn run_slice(self: Arc<Self>, _: Instant) -> bool {
+        self.0.lock().take().expect("a closure runs once")();
+        false
+    }
+}
+
+struct IdleWorker {
+    id: u64,
+    thread: Thread,
+    is_woken: Arc<AtomicBool>,
+}
+
+struct ForegroundWorker {
+    id: u64,
+    slice_start_time: Option<Instant>,
+}
+
+#[derive(Default)]
+struct PoolState {
+    new_tasks: VecDeque<Arc<dyn Task>>,
+    continuing_tasks: VecDeque<Arc<dyn Task>>,
+    consecutive_new_task_count: u32,
+    foreground: Vec<ForegroundWorker>,
+    idle: Vec<IdleWorker>,
+    thread_count: usize,
+    next_worker_id: u64,
+    is_monitor_armed: bool,
+    is_stopped: bool,
+}
+
+impl PoolState {
+    fn has_tasks(&self) -> bool {
+        !self.new_tasks.is_empty() || !self.continuing_tasks.is_empty()
+    }
+
+    fn pop_task(&mut self) -> Option<Arc<dyn Task>> {
+        if self.new_tasks.is_empty() || self.consecutive_new_task_count >= MAX_CONSECUTIVE_NEW_TASKS {
+            self.consecutive_new_task_count = 0;
+            return self.continuing_tasks.pop_front().or_else(|| self.new_tasks.pop_front());
+        }
+        self.consecutive_new_task_count += 1;
+        self.new_tasks.pop_front()
+    }
+}
+
+pub(crate) struct WorkerPool {
+    state: Mutex<PoolState>,
+    monitor_wakeup: Condvar,
+    foreground_limit: usize,
+    thread_limit: usize,
+    background: BackgroundPermits,
+}
+
+impl WorkerPool {
+    pub fn start(foreground_limit: usize, thread_limit: usize) -> io::Result<Arc<Self>> {
+        let pool = Arc::new(Self {
+            state: Mutex::default(),
+            monitor_wakeup: Condvar::new(),
+            foreground_limit,
+            thread_limit: thread_limit.max(foreground_limit),
+            background: BackgroundPermits::new(foreground_limit.div_ceil(2)),
+        });
+        let monitored_pool = pool.clone();
+        thread::Builder::new().name("pindb-monitor".into()).spawn(move || monitored_pool.run_monitor())?;
+        Ok(pool)
+    }
+
+    pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>) {
+        let mut state = self.state.lock();
+        state.new_tasks.push_back(task);
+        self.add_worker(state);
+    }
+
+    pub fn submit_closure(self: &Arc<Self>, closure: impl FnOnce() + Send + 'static) {
+        self.submit(Arc::new(ClosureTask(Mutex::new(Some(closure)))));
+    }
+
+    /// Makes each thread exit as soon as it finds no task.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.idle.iter().for_each(|worker| worker.thread.unpark());
+        self.monitor_wakeup.notify_one();
+    }
+
+    /// Brings one more worker to the foreground if tasks wait. A worker that is still waking up will do so
+    /// itself when it takes its task, so a burst of short tasks does not wake a thread for each.
+    fn add_worker(self: &Arc<Self>, mut state: MutexGuard<'_, PoolState>) {
+        if !state.has_tasks() || state.foreground.iter().any(|worker| worker.slice_start_time.is_none()) {
+            return;
+        }
+        if state.foreground.len() < self.foreground_limit {
+            if let Some(worker) = state.idle.pop() {
+                state.foreground.push(ForegroundWorker { id: worker.id, slice_start_time: None });
+                worker.is_woken.store(true, Ordering::Release);
+                drop(state);
+                worker.thread.unpark();
+                return;
+            }
+            if state.thread_count < self.thread_limit && self.spawn_worker(&mut state) {
+                return;
+            }
+        }
+        if !std::mem::replace(&mut state.is_monitor_armed, true) {
+            self.monitor_wakeup.notify_one();
+        }
+    }
+
+    fn spawn_worker(self: &Arc<Self>, state: &mut PoolState) -> bool {
+        let (pool, id) = (self.clone(), state.next_worker_id);
+        let builder = thread::Builder::new().name("entity-worker".into()).stack_size(WORKER_STACK_BYTES);
+        if let Err(error) = builder.spawn(move || abort_on_panic(|| pool.run_worker(id))) {
+            tracing::warn!(%error, "cannot start a worker thread");
+            return false;
+        }
+        state.next_worker_id += 1;
+        state.thread_count += 1;
+        state.foreground.push(ForegroundWorker { id, slice_start_time: None });
+        true
+    }
+
+    fn leave_foreground(self: &Arc<Self>, worker_id: u64) {
+        let mut state = self.state.lock();
+        state.foreground.retain(|worker| worker.id != worker_id);
+        self.add_worker(state);
+    }
+
+    fn run_worker(self: Arc<Self>, id: u64) {
+        preemption::register_worker(self.clone(), id);
+        let is_woken = Arc::new(AtomicBool::new(false));
+        let mut unfinished_task = None;
+        loop {
+            let mut state = self.state.lock();
+            state.continuing_tasks.extend(unfinished_task.take());
+            state.foreground.retain(|worker| worker.id != id);
+            if state.foreground.len() < self.foreground_limit
+                && let Some(task) = state.pop_task()
+            {
+                let start_time = Instant::now();
+                state.foreground.push(ForegroundWorker { id, slice_start_time: Some(start_time) });
+                self.add_worker(state);
+                let has_work = preemption::track_slice(start_time, || task.clone().run_slice(start_time));
+                unfinished_task = has_work.then_some(task);
+                continue;
+            }
+            is_woken.store(false, Ordering::Relaxed);
+            state.idle.push(IdleWorker { id, thread: thread::current(), is_woken: is_woken.clone() });
+            let is_stopped = state.is_stopped;
+            self.add_worker(state);
+            if !is_stopped {
+                thread::park_timeout(IDLE_THREAD_TIMEOUT);
+            }
+            if !is_woken.load(Ordering::Acquire) {
+                let mut state = self.state.lock();
+                if let Some(index) = state.idle.iter().position(|worker| worker.id == id) {
+                    state.idle.remove(index);
+                    state.thread_count -= 1;
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Replaces foreground workers that run long without yielding. It sleeps unless tasks wait for a position.
+    fn run_monitor(self: Arc<Self>) {
+        loop {
+            let mut state = self.state.lock();
+            state.is_monitor_armed = state.has_tasks();
+            while !state.is_monitor_armed {
+                if state.is_stopped {
+                    return;
+                }
+                self.monitor_wakeup.wait(&mut state);
+            }
+            state.foreground.retain(|worker| {
+                worker.slice_start_time.is_none_or(|start_time| start_time.elapsed() < LONG_SLICE_DURATION)
+            });
+            self.add_worker(state);
+            thread::sleep(LONG_SLICE_DURATION);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The points at which a running slice gives way to others.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pindb_storage::BlockingObserver;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::{LONG_SLICE_DURATION, WorkerPool};
+
+/// The CPU time after which a long slice offers its permit to the others.
+const BACKGROUND_QUANTUM: Duration = Duration::from_millis(2);
+
+struct CurrentWorker {
+    pool: Arc<WorkerPool>,
+    id: u64,
+    slice_start_time: Instant,
+    /// The thread's CPU time when the slice was found to be long.
+    initial_cpu_time: Option<Duration>,
+    /// The slice's CPU time when it acquired the background permit that it holds.
+    permit_cpu_time: Option<Duration>,
+}
+
+impl CurrentWorker {
+    fn release_permit(&mut self) {
+        if self.permit_cpu_time.take().is_some() {
+            self.pool.background.release();
+        }
+    }
+}
+
+thread_local! {
+    static CURRENT_WORKER: RefCell<Option<CurrentWorker>> = const { RefCell::new(None) };
+}
+
+fn with_current_worker<T>(action: impl FnOnce(&mut CurrentWorker) -> T) -> Option<T> {
+    CURRENT_WORKER.with_borrow_mut(|worker| worker.as_mut().map(action))
+}
+
+pub(super) fn register_worker(pool: Arc<WorkerPool>, id: u64) {
+    let slice_start_time = Instant::now();
+    let worker = CurrentWorker { pool, id, slice_start_time, initial_cpu_time: None, permit_cpu_time: None };
+    CURRENT_WORKER.set(Some(worker));
+}
+
+pub(super) fn track_slice<T>(start_time: Instant, run_slice: impl FnOnce() -> T) -> T {
+    with_current_worker(|worker| (worker.slice_start_time, worker.initial_cpu_time) = (start_time, None));
+    let output = run_slice();
+    with_current_worker(CurrentWorker::release_permit);
+    output
+}
+
+/// Moves a long slice to the background, where it may block. Returns the CPU time used since then, or `None`
+/// while the slice is short.
+pub(crate) fn yield_if_long() -> Option<Duration> {
+    with_current_worker(|worker| {
+        if worker.slice_start_time.elapsed() < LONG_SLICE_DURATION {
+            return None;
+        }
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        let thread_cpu_time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+        if worker.initial_cpu_time.is_none() {
+            worker.pool.leave_foreground(worker.id);
+        }
+        let cpu_time = thread_cpu_time - *worker.initial_cpu_time.get_or_insert(thread_cpu_time);
+        // A slice that is long only because the kernel preempted it ends before it needs a permit.
+        let due_cpu_time = worker.permit_cpu_time.map_or(LONG_SLICE_DURATION, |time| time + BACKGROUND_QUANTUM);
+        if cpu_time >= due_cpu_time {
+            worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
+            worker.permit_cpu_time = Some(cpu_time);
+        }
+        Some(cpu_time)
+    })
+    .flatten()
+}
+
+/// Frees the position or permit of a worker that waits for a page.
+pub(crate) struct PageFaultObserver;
+
+impl BlockingObserver for PageFaultObserver {
+    fn begin_blocking(&self) {
+        with_current_worker(|worker| {
+            worker.release_permit();
+            worker.pool.leave_foreground(worker.id);
+        });
+    }
+
+    fn end_blocking(&self) {}
+}

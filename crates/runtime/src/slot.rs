@@ -1,0 +1,118 @@
+//! An entity's entry in its partition's table: its inbox, its state and its output gate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pindb_protocol::EntityKey;
+
+use crate::admission::{AdmissionPermit, EntityLoad};
+use crate::gate::{OutputGate, ReadPolicy};
+use crate::responder::{CallResult, Responder};
+use crate::host::Host;
+use crate::job::Job;
+use crate::partition::Partition;
+use crate::scheduler::{SLICE_DURATION, Task};
+use crate::state::EntityState;
+
+#[derive(Default)]
+struct Inbox {
+    jobs: VecDeque<Job>,
+    /// Whether the slot is in the pool's queue or on a worker.
+    is_scheduled: bool,
+}
+
+pub(crate) struct Slot {
+    pub key: EntityKey,
+    pub partition: Arc<Partition>,
+    inbox: Mutex<Inbox>,
+    /// Locked by a worker for a whole slice, so other threads only use `try_lock`.
+    pub state: Mutex<EntityState>,
+    pub gate: Mutex<OutputGate>,
+    pub load: EntityLoad,
+    /// Requests since the partition's load was last measured.
+    pub recent_request_count: AtomicU32,
+}
+
+impl Slot {
+    pub fn new(key: EntityKey, partition: Arc<Partition>) -> Arc<Self> {
+        Arc::new(Self {
+            key,
+            partition,
+            inbox: Mutex::default(),
+            state: Mutex::default(),
+            gate: Mutex::default(),
+            load: EntityLoad::default(),
+            recent_request_count: AtomicU32::new(0),
+        })
+    }
+
+    pub fn get_host(&self) -> &Host {
+        &self.partition.host
+    }
+
+    /// Admits a request, queues its job and waits for the answer.
+    pub async fn submit_request(
+        self: &Arc<Self>,
+        byte_count: usize,
+        timeout_ms: Option<u64>,
+        read_policy: ReadPolicy,
+        create_job: impl FnOnce(Responder) -> Job,
+    ) -> CallResult {
+        if self.recent_request_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.partition.table.lock().called_slots.push(Arc::downgrade(self));
+        }
+        let permit = AdmissionPermit::acquire(self, byte_count as u64)?;
+        let config = &self.get_host().config;
+        let timeout = Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
+        let (responder, response) = Responder::new(permit, Instant::now() + timeout, read_policy);
+        let _drain_token = self.partition.unfinished_work.token();
+        self.enqueue(create_job(responder));
+        response.receive().await
+    }
+
+    pub fn enqueue(self: &Arc<Self>, job: Job) {
+        let mut inbox = self.inbox.lock();
+        inbox.jobs.push_back(job);
+        if !std::mem::replace(&mut inbox.is_scheduled, true) {
+            drop(inbox);
+            self.get_host().pool.submit(self.clone());
+        }
+    }
+
+    /// Drops the state of an entity whose partition has closed.
+    pub fn release_state(self: &Arc<Self>) {
+        match self.state.try_lock() {
+            Some(mut state) => *state = EntityState::default(),
+            None => self.enqueue(Job::CheckTimeouts),
+        }
+    }
+}
+
+impl Task for Slot {
+    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
+        let mut state = self.state.lock();
+        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.inbox.lock().jobs.pop_front()) {
+            state.handle_job(&self, job);
+            if start_time.elapsed() >= SLICE_DURATION {
+                break;
+            }
+        }
+        let has_resumable_job = state.has_resumable_job(&self);
+        let is_newly_cached = state.instance.is_some() && !std::mem::replace(&mut state.is_in_instance_cache, true);
+        drop(state);
+        let has_work = {
+            let mut inbox = self.inbox.lock();
+            if inbox.jobs.is_empty() && !has_resumable_job {
+                *inbox = Inbox::default();
+            }
+            inbox.is_scheduled
+        };
+        if is_newly_cached {
+            self.get_host().instances.insert(self.clone());
+        }
+        has_work
+    }
+}

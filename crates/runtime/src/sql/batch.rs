@@ -1,0 +1,145 @@
+//! A JSON batch of statements that runs as one transaction.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pindb_storage::{Session, SqlPermissions};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::SqlStatement;
+use super::json::{parse_value, write_json, write_value};
+use super::statement::create_sql_error;
+use crate::host::Host;
+use crate::idempotency::{Fingerprint, Progress};
+use crate::responder::{CallResult, Responder};
+use crate::store::Store;
+use crate::{CallError, Response};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonBatch<'a> {
+    #[serde(borrow)]
+    statements: Vec<JsonStatement<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonStatement<'a> {
+    sql: String,
+    /// An array of positional parameters or an object of named ones.
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
+    let mut statement = SqlStatement { sql: json.sql, ..Default::default() };
+    let parameters = json.params.map_or("[]", RawValue::get);
+    if let Ok(values) = serde_json::from_str::<Vec<&RawValue>>(parameters) {
+        statement.positional_parameters = values.iter().map(|value| parse_value(value.get())).collect::<Result<_, _>>()?;
+    } else {
+        let values: BTreeMap<String, &RawValue> =
+            serde_json::from_str(parameters).map_err(|_| "params must be an array or an object")?;
+        for (name, value) in values {
+            statement.named_parameters.push((name, parse_value(value.get())?));
+        }
+    }
+    Ok(statement)
+}
+
+fn parse_batch(body: &[u8]) -> Result<Vec<SqlStatement>, CallError> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let batch: JsonBatch = serde_json::from_slice(body).map_err(|error| {
+        CallError::bad_request(format!(r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#))
+    })?;
+    let statements = batch.statements.into_iter().enumerate().map(|(index, json)| {
+        convert_statement(json).map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
+    });
+    statements.collect()
+}
+
+/// Ends a JSON array whose elements were each written with a trailing comma.
+fn close_array(output: &mut Vec<u8>) {
+    output.pop_if(|byte| *byte == b',');
+    output.push(b']');
+}
+
+/// Writes the statement's result. If its text holds several statements, the last one gives the result.
+fn run_statement(host: &Host, session: &Session, statement: &SqlStatement, output: &mut Vec<u8>) -> Result<(), CallError> {
+    let (mut remaining_sql, result_offset) = (statement.sql.as_str(), output.len());
+    while let Some((mut prepared, tail)) = session.prepare_first(remaining_sql)? {
+        if output.len() > result_offset && !statement.positional_parameters.is_empty() {
+            return Err(create_sql_error("sql with positional parameters must be a single statement"));
+        }
+        remaining_sql = tail;
+        output.truncate(result_offset);
+        output.extend_from_slice(br#"{"rows":["#);
+        let changed_row_count = statement.execute(session, &mut prepared, |row| {
+            output.push(b'[');
+            for index in 0..row.as_ref().column_count() {
+                write_value(output, row.get_ref(index)?);
+                output.push(b',');
+                host.check_response_size(output.len())?;
+            }
+            close_array(output);
+            output.push(b',');
+            Ok(())
+        })?;
+        close_array(output);
+        // A cached statement's columns are current only after it has run.
+        output.extend_from_slice(br#","columns":"#);
+        write_json(output, &prepared.column_names());
+        output.extend_from_slice(br#","rows_affected":"#);
+        write_json(output, &changed_row_count);
+        output.push(b'}');
+    }
+    if output.len() == result_offset {
+        return Err(create_sql_error("sql holds no statement"));
+    }
+    Ok(())
+}
+
+pub(crate) fn run_batch(
+    store: &mut Store<'_>,
+    responder: &Responder,
+    body: &[u8],
+    read_only: bool,
+    idempotency_key: Option<&str>,
+) -> CallResult {
+    let statements = parse_batch(body)?;
+    let fingerprint = idempotency_key.filter(|_| !read_only).map(|key| Fingerprint::new(key, "\0sql", body));
+    if let Some(fingerprint) = fingerprint
+        && let Some(result) = fingerprint.find_result(store)?
+    {
+        responder.claim()?;
+        return result;
+    }
+
+    let (host, interrupt) = (store.slot.get_host(), store.interrupt.clone());
+    let session = store.begin()?;
+    let mut output = vec![b'['];
+    session.set_permissions(SqlPermissions { can_write: !read_only, can_use_savepoints: true });
+    let result = statements.iter().enumerate().try_for_each(|(index, statement)| {
+        if interrupt.should_stop() {
+            return Err(CallError::deadline_exceeded());
+        }
+        run_statement(host, session, statement, &mut output).map_err(|error| match statements.len() {
+            1 => error,
+            _ => CallError { message: format!("statements[{index}]: {error}"), ..error },
+        })?;
+        output.push(b',');
+        Ok(())
+    });
+    session.set_permissions(SqlPermissions::default());
+    result?;
+    close_array(&mut output);
+    host.check_response_size(output.len())?;
+
+    if let Some(fingerprint) = fingerprint
+        && (store.stored.exists() || store.has_changes()?)
+    {
+        fingerprint.insert_row(store, Progress::Succeeded(&output))?;
+    }
+    store.commit(|| responder.claim())?;
+    Ok(Response { body: Bytes::from(output), sequence: store.get_sequence() })
+}

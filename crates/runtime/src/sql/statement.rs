@@ -1,0 +1,83 @@
+//! One client statement: its values, its parameters and its execution.
+
+use bytes::Bytes;
+use pindb_storage::Session;
+use rusqlite::types::{ToSqlOutput, ValueRef};
+use rusqlite::{Row, Statement, ToSql};
+use serde::{Deserialize, Serialize};
+
+use crate::{CallError, ErrorCode};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SqlValue {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(String),
+    Blob(Bytes),
+}
+
+impl ToSql for SqlValue {
+    fn to_sql(&self) -> rusqlite::Result<ToSqlOutput<'_>> {
+        Ok(ToSqlOutput::Borrowed(match self {
+            Self::Null => ValueRef::Null,
+            Self::Integer(value) => ValueRef::Integer(*value),
+            Self::Real(value) => ValueRef::Real(*value),
+            Self::Text(text) => ValueRef::Text(text.as_bytes()),
+            Self::Blob(bytes) => ValueRef::Blob(bytes),
+        }))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SqlStatement {
+    pub sql: String,
+    pub positional_parameters: Vec<SqlValue>,
+    /// A name may omit its prefix (`:`, `@` or `$`).
+    pub named_parameters: Vec<(String, SqlValue)>,
+}
+
+pub(super) fn create_sql_error(message: impl Into<String>) -> CallError {
+    CallError::not_applied(ErrorCode::SqlError, message)
+}
+
+impl SqlStatement {
+    fn bind_parameters(&self, prepared: &mut Statement<'_>) -> Result<(), CallError> {
+        let (expected_count, positional_count) = (prepared.parameter_count(), self.positional_parameters.len());
+        if positional_count > expected_count || (positional_count < expected_count && self.named_parameters.is_empty()) {
+            let message = format!("the statement has {expected_count} parameters, but {positional_count} were given");
+            return Err(create_sql_error(message));
+        }
+        let named_values: std::collections::BTreeMap<&str, &SqlValue> =
+            self.named_parameters.iter().map(|(name, value)| (name.as_str(), value)).collect();
+        for index in 1..=expected_count {
+            let value = match self.positional_parameters.get(index - 1) {
+                Some(value) => value,
+                None => {
+                    let name = prepared.parameter_name(index).unwrap_or("?");
+                    let value = named_values.get(name).or_else(|| named_values.get(&name[1..]));
+                    *value.ok_or_else(|| create_sql_error(format!("parameter {name} has no value")))?
+                }
+            };
+            prepared.raw_bind_parameter(index, value)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `prepared` with this statement's parameters, and returns the number of rows that it changed.
+    pub(super) fn execute(
+        &self,
+        session: &Session,
+        prepared: &mut Statement<'_>,
+        mut visit_row: impl FnMut(&Row<'_>) -> Result<(), CallError>,
+    ) -> Result<u64, CallError> {
+        self.bind_parameters(prepared)?;
+        let initial_changes = session.get_total_changes();
+        let mut rows = prepared.raw_query();
+        while let Some(row) = rows.next()? {
+            visit_row(row)?;
+        }
+        // SQLite keeps the count of an earlier statement if this one is not an INSERT, UPDATE or DELETE.
+        Ok(if session.get_total_changes() == initial_changes { 0 } else { session.get_changes() })
+    }
+}

@@ -1,0 +1,132 @@
+//! An entity's state on its owner, and the order in which its jobs run.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::instance::Instance;
+use crate::job::{Job, RequestJob};
+use crate::slot::Slot;
+use crate::store::StoredEntity;
+use crate::web_socket::WebSockets;
+use crate::{Operation, sql};
+
+#[derive(Default)]
+pub(crate) struct EntityState {
+    /// `None` implies that the archive has the entity's latest commit.
+    pub stored: Option<StoredEntity>,
+    pub instance: Option<Box<Instance>>,
+    pub web_sockets: WebSockets,
+    /// Jobs that arrived while the entity could not run them, in order.
+    pub deferred_jobs: VecDeque<Job>,
+    pub is_restoring: bool,
+    pub is_in_instance_cache: bool,
+    /// Whether a job ran since the last scan for databases to drop.
+    pub is_recently_used: bool,
+}
+
+impl EntityState {
+    /// Whether the entity has no work in progress.
+    pub fn is_idle(&self) -> bool {
+        self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle())
+            && self.deferred_jobs.is_empty()
+            && !self.is_restoring
+    }
+
+    fn can_run(&self, slot: &Slot, job: &Job) -> bool {
+        match job {
+            Job::Restored(_) | Job::CheckTimeouts => true,
+            _ if self.is_restoring => false,
+            _ => self.instance.as_ref().is_none_or(|instance| instance.accepts(slot, job)),
+        }
+    }
+
+    pub fn has_resumable_job(&self, slot: &Slot) -> bool {
+        self.deferred_jobs.front().is_some_and(|job| self.can_run(slot, job))
+    }
+
+    pub fn resume_deferred_job(&mut self, slot: &Slot) -> Option<Job> {
+        if !self.has_resumable_job(slot) {
+            return None;
+        }
+        let job = self.deferred_jobs.pop_front();
+        if self.deferred_jobs.is_empty() {
+            self.deferred_jobs = VecDeque::new();
+        }
+        job
+    }
+
+    fn defer_job(&mut self, mut job: Job) {
+        match &mut job {
+            // An entity that blocks its events must not hold up the partition's other alarms.
+            Job::Alarm(permit) if !self.is_restoring => *permit = None,
+            // Completions go first, because the requests behind them may wait for the calls that they finish.
+            Job::Completion(..) => {
+                let index = self.deferred_jobs.partition_point(|job| matches!(job, Job::Completion(..)));
+                return self.deferred_jobs.insert(index, job);
+            }
+            _ => {}
+        }
+        self.deferred_jobs.push_back(job);
+    }
+
+    pub fn handle_job(&mut self, slot: &Arc<Slot>, mut job: Job) {
+        if slot.partition.is_closed() {
+            *self = Self::default();
+            return;
+        }
+        if job.get_responder().is_some_and(|responder| responder.is_abandoned())
+            || (slot.partition.is_draining() && self.starts_new_work(&job))
+        {
+            return;
+        }
+        if !matches!(job, Job::Restored(_) | Job::CheckTimeouts | Job::Completion(..)) {
+            self.is_recently_used = true;
+            self.activate(slot);
+        }
+        if !self.can_run(slot, &job) {
+            return self.defer_job(job);
+        }
+        if let Some(responder) = job.get_responder() {
+            responder.permit.leave_queue();
+        }
+        match job {
+            Job::Request(request) => self.handle_request(slot, request),
+            Job::WebSocket(job) => self.handle_web_socket_event(slot, *job),
+            Job::Alarm(permit) => {
+                drop(permit);
+                self.handle_alarm(slot);
+            }
+            Job::Completion(operation_id, output) => self.handle_completion(slot, operation_id, output),
+            Job::Restored(result) => self.finish_restore(slot, *result),
+            Job::CheckTimeouts => self.check_instance_timeouts(slot),
+        }
+    }
+
+    /// Calls from other entities are part of work that has started, which a drain must let finish.
+    fn starts_new_work(&self, job: &Job) -> bool {
+        match job {
+            Job::Request(request) => request.call_depth == 0,
+            Job::WebSocket(_) | Job::Alarm(_) => true,
+            Job::Completion(..) | Job::Restored(_) | Job::CheckTimeouts => false,
+        }
+    }
+
+    pub fn get_stored(&mut self) -> &mut StoredEntity {
+        self.stored.as_mut().expect("a job runs only on an activated entity")
+    }
+
+    fn handle_request(&mut self, slot: &Arc<Slot>, request: RequestJob) {
+        let RequestJob { operation, idempotency_key, call_depth, responder } = request;
+        let idempotency_key = idempotency_key.as_deref();
+        match operation {
+            Operation::Call { method, arguments } => {
+                self.handle_call(slot, &method, &arguments, idempotency_key, call_depth, responder);
+            }
+            Operation::Sql { body, read_only } => {
+                self.run_without_instance(slot, responder, |store, responder| {
+                    sql::run_batch(store, responder, &body, read_only, idempotency_key)
+                });
+            }
+        }
+    }
+}

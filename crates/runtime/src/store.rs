@@ -1,0 +1,225 @@
+//! Transactions on one entity's database, and their way into the log.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
+use pindb_storage::{Database, PreparedCommit, Session};
+
+use crate::application::Class;
+use crate::gate::Output;
+use crate::panic_guard::abort_on_panic;
+use crate::slot::Slot;
+use crate::{CallError, ErrorCode, Interrupt, migrations};
+
+pub(crate) struct StoredEntity {
+    pub database: Database,
+    /// The state after the latest commit, confirmed or not.
+    pub metadata: EntityMetadata,
+    /// The number of applied migrations, once it has been read.
+    pub migration_count: Option<u32>,
+}
+
+impl StoredEntity {
+    pub fn new(database: Database, metadata: EntityMetadata) -> Self {
+        Self { database, metadata, migration_count: None }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.metadata.page_count > 0
+    }
+
+    /// Appends the next record to the log. After a success the caller must publish the commit.
+    pub fn append_commit(
+        &mut self,
+        slot: &Arc<Slot>,
+        commit: PreparedCommit,
+        alarm_time_ms: Option<u64>,
+    ) -> Result<(), CallError> {
+        let (host, owned) = (slot.get_host(), &slot.partition.owned);
+        let metadata = EntityMetadata {
+            sequence: self.metadata.sequence.next(),
+            page_count: commit.page_count,
+            checksum: commit.checksum,
+            alarm_time_ms,
+            commit_time_ms: host.environment.get_wall_time_ms().max(self.metadata.commit_time_ms),
+        };
+        let byte_count = commit.deltas.len() as u64;
+        let (key, sequence) = (slot.key.clone(), metadata.sequence);
+        let record = LogRecord { key, partition: owned.partition, epoch: owned.epoch, metadata, deltas: commit.deltas };
+        let (token, confirmed_slot) = (slot.partition.begin_commit()?, slot.clone());
+        let on_confirmed = Box::new(move |result| {
+            confirmed_slot.advance_gate(result, |gate| gate.confirm_sequence(sequence));
+            drop(token);
+        });
+        owned.log.try_append(record, on_confirmed)?;
+        if alarm_time_ms != self.metadata.alarm_time_ms {
+            slot.partition.alarms.schedule(&slot.key, alarm_time_ms);
+        }
+        self.metadata = metadata;
+        host.metrics.commits.increment(1);
+        host.metrics.commit_bytes.increment(byte_count);
+        Ok(())
+    }
+}
+
+/// Values of which at least one changes with every write to a database.
+#[derive(PartialEq, Eq)]
+struct ChangeCounters {
+    row_changes: u64,
+    header_fields: [i64; 3],
+}
+
+impl ChangeCounters {
+    fn read(session: &Session) -> rusqlite::Result<Self> {
+        let read_field = |sql| session.prepare_internal(sql)?.query_row([], |row| row.get(0));
+        let header_fields = [
+            read_field("PRAGMA schema_version")?,
+            read_field("PRAGMA user_version")?,
+            read_field("PRAGMA application_id")?,
+        ];
+        Ok(Self { row_changes: session.get_total_changes(), header_fields })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    is_open: bool,
+    /// For an entity that does not exist, the counters after its migrations. The migrations are stored only
+    /// together with a later change.
+    baseline: Option<ChangeCounters>,
+    pub alarm_change: Option<Option<u64>>,
+}
+
+/// One job's access to its entity's database. Dropping it rolls back the open transaction.
+pub(crate) struct Store<'a> {
+    pub slot: &'a Arc<Slot>,
+    pub stored: &'a mut StoredEntity,
+    pub class: &'a Class,
+    pub session: Session,
+    pub transaction: Transaction,
+    pub interrupt: Interrupt,
+    /// Whether the latest transaction appended a record.
+    pub has_committed: bool,
+}
+
+impl<'a> Store<'a> {
+    pub fn open(
+        slot: &'a Arc<Slot>,
+        stored: &'a mut StoredEntity,
+        class: &'a Class,
+        cpu_time: Duration,
+        deadline: Option<Instant>,
+    ) -> Result<Self, CallError> {
+        let session = slot.get_host().storage.open(&stored.database)?;
+        let interrupt = Interrupt::new(slot.partition.clone(), cpu_time, deadline);
+        Ok(Self::resume(slot, stored, class, (session, Transaction::default()), interrupt))
+    }
+
+    pub fn resume(
+        slot: &'a Arc<Slot>,
+        stored: &'a mut StoredEntity,
+        class: &'a Class,
+        (session, transaction): (Session, Transaction),
+        interrupt: Interrupt,
+    ) -> Self {
+        let checked_interrupt = interrupt.clone();
+        session.set_interrupt_check(Some(Box::new(move || checked_interrupt.should_stop())));
+        Self { slot, stored, class, session, transaction, interrupt, has_committed: false }
+    }
+
+    pub fn get_sequence(&self) -> Sequence {
+        self.stored.metadata.sequence
+    }
+
+    /// Begins a transaction if none is open.
+    pub fn begin(&mut self) -> Result<&Session, CallError> {
+        if !self.transaction.is_open {
+            self.session.begin()?;
+            (self.transaction.is_open, self.has_committed) = (true, false);
+            if !self.stored.exists() {
+                let baseline = migrations::initialize(&self.session, &self.class.definition.migrations)
+                    .and_then(|()| Ok(ChangeCounters::read(&self.session)?));
+                self.transaction.baseline = Some(baseline.map_err(|error| self.abort(error))?);
+            }
+        }
+        Ok(&self.session)
+    }
+
+    /// Whether a commit might append a record.
+    pub fn has_changes(&self) -> Result<bool, CallError> {
+        Ok(self.has_alarm_change()
+            || match &self.transaction.baseline {
+                Some(baseline) => *baseline != ChangeCounters::read(&self.session)?,
+                None => self.transaction.is_open && self.session.has_writes(),
+            })
+    }
+
+    fn has_alarm_change(&self) -> bool {
+        self.get_alarm_time_ms() != self.stored.metadata.alarm_time_ms
+    }
+
+    pub fn get_alarm_time_ms(&self) -> Option<u64> {
+        self.transaction.alarm_change.unwrap_or(self.stored.metadata.alarm_time_ms)
+    }
+
+    /// A failure that ends the transaction even if application code caught the error that it caused.
+    pub fn get_failure(&self) -> Option<CallError> {
+        let storage_failure = || self.transaction.is_open.then(|| self.session.get_failure()).flatten();
+        self.interrupt.get_reason().cloned().or_else(|| storage_failure().map(CallError::from))
+    }
+
+    pub fn roll_back(&mut self) {
+        if std::mem::take(&mut self.transaction).is_open {
+            self.session.rollback();
+        }
+        self.has_committed = false;
+    }
+
+    /// Rolls back, and returns `error` or else the failure that caused it.
+    pub fn abort(&mut self, error: CallError) -> CallError {
+        // The SQL error that aborted a transaction says more than the abort does.
+        let cause = self.get_failure().filter(|failure| failure.code != ErrorCode::SqlError);
+        self.roll_back();
+        cause.unwrap_or(error)
+    }
+
+    /// Ends the transaction. `claim` runs before a record is appended, and its error rolls back.
+    pub fn commit(&mut self, claim: impl FnOnce() -> Result<(), CallError>) -> Result<(), CallError> {
+        self.has_committed = false;
+        abort_on_panic(|| self.try_commit(claim)).map_err(|error| self.abort(error))
+    }
+
+    fn try_commit(&mut self, claim: impl FnOnce() -> Result<(), CallError>) -> Result<(), CallError> {
+        if let Some(failure) = self.get_failure() {
+            return Err(failure);
+        }
+        if !self.has_changes()? {
+            self.roll_back();
+            return Ok(());
+        }
+        self.begin()?;
+        let (alarm_time_ms, has_alarm_change) = (self.get_alarm_time_ms(), self.has_alarm_change());
+        self.transaction = Transaction::default();
+        let prepared = self.session.prepare_commit()?;
+        let has_pages = prepared.is_some();
+        if !has_pages && !has_alarm_change {
+            return Ok(());
+        }
+        let EntityMetadata { page_count, checksum, .. } = self.stored.metadata;
+        let commit = prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum });
+        let result = claim().and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms));
+        match result {
+            Ok(()) if has_pages => self.session.publish(),
+            Err(_) if has_pages => self.session.discard(),
+            _ => {}
+        }
+        self.has_committed = result.is_ok();
+        result
+    }
+
+    /// Sends an output of the transaction that has just ended.
+    pub fn send_output(&self, output: Output) {
+        self.slot.send_output(self.get_sequence(), self.has_committed, output);
+    }
+}

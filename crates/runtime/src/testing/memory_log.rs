@@ -1,0 +1,109 @@
+//! A log whose confirmations, lease and refusals a test controls.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use pindb_protocol::{AppendRefusal, CommitLog, ConfirmCallback, EntityKey, LogEnded, LogId, LogRecord};
+
+#[derive(Default)]
+struct LogState {
+    /// Records, and quorum rounds without one.
+    unconfirmed: VecDeque<(Option<LogRecord>, ConfirmCallback)>,
+    confirmed: Vec<LogRecord>,
+    refusal: Option<AppendRefusal>,
+    is_paused: bool,
+    is_lease_expired: bool,
+    is_sealed: bool,
+}
+
+pub struct MemoryLog {
+    id: LogId,
+    state: Mutex<LogState>,
+    completions: mpsc::Sender<(ConfirmCallback, Result<(), LogEnded>)>,
+}
+
+impl MemoryLog {
+    pub fn start() -> Arc<Self> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let (completions, receiver) = mpsc::channel::<(ConfirmCallback, _)>();
+        std::thread::spawn(move || receiver.into_iter().for_each(|(callback, result)| callback(result)));
+        Arc::new(Self { id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)), state: Mutex::default(), completions })
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut LogState) -> T) -> T {
+        let mut state = self.state.lock();
+        let output = update(&mut state);
+        while (state.is_sealed || !state.is_paused) && self.complete_first(&mut state) {}
+        output
+    }
+
+    fn complete_first(&self, state: &mut LogState) -> bool {
+        let Some((record, callback)) = state.unconfirmed.pop_front() else { return false };
+        let result = if state.is_sealed { Err(LogEnded) } else { Ok(()) };
+        state.confirmed.extend(record.filter(|_| result.is_ok()));
+        self.completions.send((callback, result)).is_ok()
+    }
+
+    /// A paused log confirms nothing by itself.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.update_state(|state| state.is_paused = is_paused);
+    }
+
+    /// Confirms the oldest record or quorum round of a paused log.
+    pub fn confirm_next(&self) {
+        assert!(self.complete_first(&mut self.state.lock()), "nothing awaits confirmation");
+    }
+
+    pub fn set_lease_expired(&self, is_expired: bool) {
+        self.state.lock().is_lease_expired = is_expired;
+    }
+
+    pub fn set_refusal(&self, refusal: Option<AppendRefusal>) {
+        self.state.lock().refusal = refusal;
+    }
+
+    /// Ends the log and loses its unconfirmed records.
+    pub fn seal(&self) {
+        self.update_state(|state| state.is_sealed = true);
+    }
+
+    /// The number of records and quorum rounds that await confirmation.
+    pub fn get_unconfirmed_count(&self) -> usize {
+        self.state.lock().unconfirmed.len()
+    }
+
+    pub fn take_confirmed_records(&self) -> Vec<LogRecord> {
+        std::mem::take(&mut self.state.lock().confirmed)
+    }
+}
+
+impl CommitLog for MemoryLog {
+    fn log_id(&self) -> LogId {
+        self.id
+    }
+
+    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
+        self.update_state(|state| {
+            state.is_sealed.then_some(LogEnded.into()).or_else(|| state.refusal.clone()).map_or(Ok(()), Err)?;
+            state.unconfirmed.push_back((Some(record), on_confirmed));
+            Ok(())
+        })
+    }
+
+    fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
+        let state = self.state.lock();
+        let records = state.unconfirmed.iter().filter_map(|(record, _)| record.as_ref());
+        records.filter(|record| record.key == *key).map(|record| record.deltas.len() as u64).sum()
+    }
+
+    fn has_lease(&self, _: Option<u64>) -> bool {
+        let state = self.state.lock();
+        !state.is_lease_expired && !state.is_sealed
+    }
+
+    fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
+        self.update_state(|state| state.unconfirmed.push_back((None, on_confirmed)));
+    }
+}

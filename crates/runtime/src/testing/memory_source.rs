@@ -1,0 +1,71 @@
+//! An archive that replays records into whole database images and verifies each of them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use pindb_protocol::page_delta::{apply_deltas, verify_image};
+use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity, RestoredPages};
+
+#[derive(Default)]
+struct SourceState {
+    entities: BTreeMap<EntityKey, (EntityMetadata, Vec<u8>)>,
+    error: Option<RestoreError>,
+    restore_count: usize,
+}
+
+impl SourceState {
+    fn restore(&self, key: &EntityKey) -> Result<RestoredEntity, RestoreError> {
+        self.error.clone().map_or(Ok(()), Err)?;
+        let (metadata, image) = self.entities.get(key).cloned().unwrap_or_default();
+        verify_image(&image, metadata.checksum).expect("the image must have the recorded checksum");
+        Ok(RestoredEntity { key: key.clone(), metadata, pages: RestoredPages::Complete(Bytes::from(image)) })
+    }
+}
+
+#[derive(Default)]
+pub struct MemorySource(Mutex<SourceState>);
+
+impl MemorySource {
+    pub fn apply_record(&self, record: &LogRecord) {
+        let mut state = self.0.lock();
+        let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
+        assert_eq!(record.metadata.sequence, metadata.sequence.next(), "{} has a gap in its records", record.key);
+        apply_deltas(image, &record.deltas, record.metadata.page_count).expect("the deltas must apply");
+        *metadata = record.metadata;
+    }
+
+    /// Makes every restore fail with `error`.
+    pub fn set_error(&self, error: Option<RestoreError>) {
+        self.0.lock().error = error;
+    }
+
+    /// The number of single entities that were requested.
+    pub fn get_restore_count(&self) -> usize {
+        self.0.lock().restore_count
+    }
+}
+
+impl PartitionSource for MemorySource {
+    fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
+        self.0.lock().entities.get(key).map(|(metadata, _)| *metadata)
+    }
+
+    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        self.0.lock().entities.iter().for_each(|(key, (metadata, _))| visitor(key, metadata));
+    }
+
+    fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
+        let mut state = self.0.lock();
+        state.restore_count += 1;
+        ready(state.restore(key)).boxed()
+    }
+
+    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
+        let state = self.0.lock();
+        stream::iter(state.entities.keys().map(|key| state.restore(key)).collect::<Vec<_>>()).boxed()
+    }
+}

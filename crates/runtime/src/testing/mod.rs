@@ -1,0 +1,103 @@
+//! A runtime with an in-memory log and archive, for testing applications and the runtime itself.
+
+mod memory_log;
+mod memory_source;
+
+use std::sync::{Arc, Weak};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+pub use memory_log::MemoryLog;
+pub use memory_source::MemorySource;
+use pindb_protocol::{CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup};
+use pindb_transport::{SystemEnvironment, TaskScope};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{Application, CallError, HostConfig, Operation, Request, Response, Router, Runtime};
+
+/// The one partition of a [`TestHost`]. It holds every name without a home site.
+pub const TEST_PARTITION: PartitionId = PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX };
+
+struct LocalRouter(Weak<Runtime>);
+
+impl Router for LocalRouter {
+    fn route_request(&self, request: Request) -> BoxFuture<'static, Result<Response, CallError>> {
+        let runtime = self.0.clone();
+        async move { runtime.upgrade().ok_or_else(CallError::not_owner)?.execute(request).await }.boxed()
+    }
+}
+
+/// Its methods panic on an invalid key and when the host cannot start.
+pub struct TestHost {
+    pub runtime: Arc<Runtime>,
+    pub log: Arc<MemoryLog>,
+    pub source: Arc<MemorySource>,
+    pub environment: Arc<SystemEnvironment>,
+    epoch: Epoch,
+    _cache_directory: TempDir,
+}
+
+pub fn create_call_request(class: &str, name: &str, method: &str, arguments: &Value) -> Request {
+    let operation = Operation::Call { method: method.into(), arguments: arguments.to_string().into() };
+    Request::new(EntityKey::new(class, name).expect("the key must be valid"), operation)
+}
+
+pub fn create_sql_request(class: &str, name: &str, statements: &Value) -> Request {
+    let operation = Operation::Sql { body: json!({ "statements": statements }).to_string().into(), read_only: false };
+    Request::new(EntityKey::new(class, name).expect("the key must be valid"), operation)
+}
+
+impl TestHost {
+    /// Starts a host on the current tokio runtime.
+    pub fn start(application: Arc<dyn Application>) -> Self {
+        Self::start_with_config(application, HostConfig::default())
+    }
+
+    pub fn start_with_config(application: Arc<dyn Application>, config: HostConfig) -> Self {
+        let cache_directory = TempDir::new().expect("cannot create the cache directory");
+        let environment = Arc::new(SystemEnvironment::default());
+        let runtime = Runtime::start_with_environment(config, cache_directory.path(), environment.clone(), &TaskScope::new())
+            .expect("cannot start the runtime");
+        runtime.set_application(application);
+        runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
+        let (log, source) = (MemoryLog::start(), Arc::default());
+        let mut host = Self { runtime, log, source, environment, epoch: Epoch(0), _cache_directory: cache_directory };
+        host.open_partition();
+        host
+    }
+
+    fn open_partition(&mut self) {
+        self.epoch = self.epoch.next();
+        let (log, source) = (self.log.clone(), self.source.clone());
+        self.runtime.open_partition(OwnedPartition { partition: TEST_PARTITION, epoch: self.epoch, log, source });
+    }
+
+    /// Moves the confirmed records to the archive.
+    pub fn archive_log(&self) {
+        self.log.take_confirmed_records().iter().for_each(|record| self.source.apply_record(record));
+    }
+
+    /// Loses all memory and unconfirmed commits, and serves the confirmed ones on a new log.
+    pub fn fail_over(&mut self) {
+        self.log.seal();
+        self.runtime.discard_partitions(self.log.log_id());
+        self.archive_log();
+        self.log = MemoryLog::start();
+        self.open_partition();
+    }
+
+    /// Runs `request` and parses its response.
+    pub async fn execute_json(&self, request: Request) -> Result<Value, CallError> {
+        Ok(serde_json::from_slice(&self.runtime.execute(request).await?.body).expect("the response must be JSON"))
+    }
+
+    pub async fn call_method(&self, class: &str, name: &str, method: &str, arguments: Value) -> Result<Value, CallError> {
+        self.execute_json(create_call_request(class, name, method, &arguments)).await
+    }
+
+    /// Runs one statement and returns its rows.
+    pub async fn run_sql(&self, class: &str, name: &str, sql: &str) -> Result<Value, CallError> {
+        Ok(self.execute_json(create_sql_request(class, name, &json!([{ "sql": sql }]))).await?[0]["rows"].take())
+    }
+}

@@ -1,0 +1,177 @@
+//! WebSockets on an entity. An idle socket needs neither an instance nor a database.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::gate::ReadPolicy;
+use crate::job::{Job, WebSocketJob};
+use crate::slot::Slot;
+use crate::{CallError, ErrorCode, HostConfig, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState};
+
+/// "Service Restart": the entity has moved, and the client should connect again.
+pub const RECONNECT_CLOSE_CODE: u16 = 1012;
+/// "Try Again Later".
+const BACKLOG_CLOSE_CODE: u16 = 1013;
+const ABNORMAL_CLOSE_CODE: u16 = 1006;
+/// The memory of a queued frame besides its payload.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// What an entity sends to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WebSocketFrame {
+    Message(WebSocketMessage),
+    /// The last frame of a socket.
+    Close { code: u16, reason: String },
+}
+
+fn get_message_bytes(message: &WebSocketMessage) -> usize {
+    FRAME_OVERHEAD_BYTES
+        + match message {
+            WebSocketMessage::Text(text) => text.len(),
+            WebSocketMessage::Binary(bytes) => bytes.len(),
+        }
+}
+
+pub(crate) struct WebSocketSender {
+    frames: mpsc::UnboundedSender<WebSocketFrame>,
+    /// The bytes at the output gate and in `frames`.
+    backlog_bytes: Arc<AtomicUsize>,
+    max_backlog_bytes: usize,
+}
+
+pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<WebSocketFrame>, WebSocketFrame);
+
+impl OutgoingFrame {
+    pub fn send(self) {
+        _ = self.0.send(self.1);
+    }
+}
+
+/// One entity's open sockets.
+#[derive(Default)]
+pub(crate) struct WebSockets(BTreeMap<WebSocketId, (WebSocketSender, WebSocketState)>);
+
+impl WebSockets {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn insert(&mut self, socket_id: WebSocketId, sender: WebSocketSender, config: &HostConfig) -> Result<(), CallError> {
+        if self.0.len() >= config.max_web_sockets_per_entity {
+            let message = format!("the entity already has {} WebSockets", self.0.len());
+            return Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(1000));
+        }
+        self.0.insert(socket_id, (sender, WebSocketState::default()));
+        Ok(())
+    }
+
+    pub fn check_open(&self, socket_id: WebSocketId) -> Result<(), CallError> {
+        if self.0.contains_key(&socket_id) { Ok(()) } else { Err(CallError::bad_request("the WebSocket is closed")) }
+    }
+
+    pub fn remove(&mut self, socket_id: WebSocketId) {
+        self.0.remove(&socket_id);
+    }
+
+    pub fn list_ids(&self, tag: Option<&str>) -> Vec<WebSocketId> {
+        let has_tag = |state: &WebSocketState| tag.is_none_or(|tag| state.tags.iter().any(|other| other == tag));
+        self.0.iter().filter(|(_, (_, state))| has_tag(state)).map(|(socket_id, _)| *socket_id).collect()
+    }
+
+    pub fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
+        self.0.get_mut(&socket_id).map(|(_, state)| state)
+    }
+
+    /// Reserves room for `frame`, or replaces it with a close frame if the client is too far behind.
+    pub fn prepare_frame(&mut self, socket_id: WebSocketId, mut frame: WebSocketFrame) -> Option<OutgoingFrame> {
+        let (sender, _) = self.0.get(&socket_id)?;
+        if let WebSocketFrame::Message(message) = &frame
+            && sender.backlog_bytes.fetch_add(get_message_bytes(message), Ordering::Relaxed) > sender.max_backlog_bytes
+        {
+            frame = WebSocketFrame::Close { code: BACKLOG_CLOSE_CODE, reason: "the client reads too slowly".into() };
+        }
+        let frames = sender.frames.clone();
+        if matches!(frame, WebSocketFrame::Close { .. }) {
+            self.remove(socket_id);
+        }
+        Some(OutgoingFrame(frames, frame))
+    }
+}
+
+/// Carries a client's messages to the entity. Dropping it reports an abnormal closure.
+pub struct WebSocketInput {
+    slot: Arc<Slot>,
+    socket_id: WebSocketId,
+    close_code: u16,
+    close_reason: String,
+}
+
+/// Carries the entity's frames to the client.
+pub struct WebSocketOutput {
+    frames: mpsc::UnboundedReceiver<WebSocketFrame>,
+    backlog_bytes: Arc<AtomicUsize>,
+}
+
+pub(crate) async fn open_web_socket(
+    slot: Arc<Slot>,
+    url: String,
+    headers: Vec<(String, String)>,
+) -> Result<(WebSocketInput, WebSocketOutput), CallError> {
+    let host = slot.get_host();
+    let (frame_sender, frames) = mpsc::unbounded_channel();
+    let output = WebSocketOutput { frames, backlog_bytes: Arc::default() };
+    let sender = WebSocketSender {
+        frames: frame_sender,
+        backlog_bytes: output.backlog_bytes.clone(),
+        max_backlog_bytes: host.config.max_web_socket_backlog_kib << 10,
+    };
+    host.metrics.web_sockets.increment(1);
+    let socket_id = WebSocketId(host.allocate_id());
+    let input = WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
+    input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?;
+    Ok((input, output))
+}
+
+impl WebSocketInput {
+    /// Completes once the entity has handled `message`, which slows a client that sends too fast.
+    pub async fn deliver_message(&self, message: WebSocketMessage) -> Result<(), CallError> {
+        let byte_count = get_message_bytes(&message);
+        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await
+    }
+
+    /// Reports that the client closed the socket.
+    pub fn close(mut self, code: u16, reason: String) {
+        (self.close_code, self.close_reason) = (code, reason);
+    }
+
+    async fn deliver_event(&self, event: WebSocketEvent, sender: Option<WebSocketSender>, byte_count: usize) -> Result<(), CallError> {
+        let create_job = |responder| {
+            Job::WebSocket(Box::new(WebSocketJob { socket_id: self.socket_id, event, sender, responder: Some(responder) }))
+        };
+        self.slot.submit_request(byte_count, None, ReadPolicy::default(), create_job).await.map(drop)
+    }
+}
+
+impl Drop for WebSocketInput {
+    fn drop(&mut self) {
+        self.slot.get_host().metrics.web_sockets.decrement(1);
+        let event = WebSocketEvent::Close { code: self.close_code, reason: std::mem::take(&mut self.close_reason) };
+        let job = WebSocketJob { socket_id: self.socket_id, event, sender: None, responder: None };
+        self.slot.enqueue(Job::WebSocket(Box::new(job)));
+    }
+}
+
+impl WebSocketOutput {
+    /// Returns the next frame. It is cancel safe.
+    pub async fn receive_frame(&mut self) -> WebSocketFrame {
+        let frame = self.frames.recv().await;
+        if let Some(WebSocketFrame::Message(message)) = &frame {
+            self.backlog_bytes.fetch_sub(get_message_bytes(message), Ordering::Relaxed);
+        }
+        frame.unwrap_or_else(|| WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, reason: "the entity has moved".into() })
+    }
+}
