@@ -1,14 +1,92 @@
-//! Bringing an entity's database from the archive into the cache.
+//! Bringing databases from the archive into the cache: one at a time on request, and all of a new partition.
 
 use std::sync::Arc;
 
-use pindb_protocol::{RestoreError, RestoredEntity};
+use futures::StreamExt;
+use pindb_protocol::{EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
+use pindb_storage::Database;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::job::Job;
+use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode};
+
+/// Restores of single entities in one partition while its prefetch runs. If every entity is called at once, the
+/// prefetch serves most of them sooner than a request for each would, and within the object store's request limit.
+pub(crate) const MAX_RESTORES_DURING_PREFETCH: usize = 4;
+const MAX_RESTORES: usize = 32;
+
+/// Host-wide bounds on activation that no request waits for.
+pub(crate) struct BackgroundActivation {
+    /// Prefetched databases that wait for a worker.
+    installs: Arc<Semaphore>,
+    /// Large databases whose remaining pages are being fetched.
+    page_ins: Semaphore,
+}
+
+impl Default for BackgroundActivation {
+    fn default() -> Self {
+        Self { installs: Arc::new(Semaphore::new(16)), page_ins: Semaphore::new(2) }
+    }
+}
+
+pub(crate) enum Restore {
+    Requested(Result<RestoredEntity, RestoreError>),
+    Prefetched(RestoredEntity, OwnedSemaphorePermit),
+}
+
+/// Fills the cache with a new partition's databases while it has room.
+pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
+    let host = &partition.host;
+    let mut entities = partition.owned.source.prefetch_entities();
+    while host.storage.get_excess_bytes() == 0
+        && let Some(result) = entities.next().await
+    {
+        match result {
+            Ok(restored) if restored.metadata.page_count == 0 => {}
+            Ok(restored) => {
+                let permit = host.activation.installs.clone().acquire_owned().await;
+                let (Ok(permit), Ok(slot)) = (permit, partition.get_slot(&restored.key)) else { return };
+                slot.enqueue(Job::Restored(Box::new(Restore::Prefetched(restored, permit))));
+            }
+            // The entity's first request restores it by itself, and reports the error if it persists.
+            Err(error) => {
+                tracing::debug!(partition = %partition.owned.partition, %error, "a prefetch failed")
+            }
+        }
+    }
+    partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
+}
+
+async fn restore_entity(slot: Arc<Slot>) {
+    let _permit = slot.partition.restore_permits.acquire().await;
+    if slot.state.try_lock().is_none_or(|state| state.is_restoring) {
+        slot.get_host().metrics.restores.increment(1);
+        let result = slot.partition.owned.source.restore_entity(&slot.key).await;
+        slot.enqueue(Job::Restored(Box::new(Restore::Requested(result))));
+    }
+}
+
+async fn page_in_database(partition: Arc<Partition>, database: Database) {
+    let host = partition.host.clone();
+    let _permit = host.activation.page_ins.acquire().await;
+    let should_continue = move || !partition.is_closed() && partition.host.storage.get_excess_bytes() == 0;
+    if let Err(error) = host.tasks.run_blocking(move || database.page_in(&should_continue)).await {
+        tracing::debug!(%error, "a database's remaining pages will be fetched on demand");
+    }
+}
+
+impl Slot {
+    /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable.
+    pub fn load_archived_metadata(&self) -> EntityMetadata {
+        let metadata = self.partition.owned.source.get_metadata(&self.key).unwrap_or_default();
+        self.advance_gate(Ok(()), |gate| gate.confirm_commit(metadata));
+        metadata
+    }
+}
 
 impl EntityState {
     /// Makes the database available, or starts to restore it.
@@ -19,44 +97,48 @@ impl EntityState {
         if self.stored.is_some() || self.is_restoring {
             return;
         }
-        let source = &slot.partition.owned.source;
-        let metadata = source.get_metadata(&slot.key).unwrap_or_default();
+        let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            return self.set_stored(slot, StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
+            self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
+        } else {
+            self.is_restoring = true;
+            slot.partition.tasks.spawn(restore_entity(slot.clone()));
         }
-        self.is_restoring = true;
-        slot.get_host().metrics.restores.increment(1);
-        let (source, restored_slot) = (source.clone(), slot.clone());
-        slot.partition.tasks.spawn(async move {
-            let result = source.restore_entity(&restored_slot.key).await;
-            restored_slot.enqueue(Job::Restored(Box::new(result)));
-        });
     }
 
-    pub fn finish_restore(&mut self, slot: &Slot, result: Result<RestoredEntity, RestoreError>) {
-        if !std::mem::take(&mut self.is_restoring) {
-            return;
-        }
-        if let Err(error) = result.map_err(CallError::from).and_then(|restored| self.install(slot, &restored)) {
-            tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
-            slot.get_host().metrics.restore_failures.increment(1);
-            std::mem::take(&mut self.deferred_jobs).into_iter().for_each(|job| job.refuse(&error));
+    pub fn finish_restore(&mut self, slot: &Slot, restore: Restore) {
+        match restore {
+            Restore::Prefetched(restored, _permit) if self.stored.is_none() => {
+                _ = self.install(slot, &restored)
+            }
+            Restore::Requested(result) if self.is_restoring => {
+                if let Err(error) =
+                    result.map_err(CallError::from).and_then(|restored| self.install(slot, &restored))
+                {
+                    tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
+                    slot.get_host().metrics.restore_failures.increment(1);
+                    self.is_restoring = false;
+                    std::mem::take(&mut self.deferred_jobs).into_iter().for_each(|job| job.refuse(&error));
+                }
+            }
+            _ => {}
         }
     }
 
     fn install(&mut self, slot: &Slot, restored: &RestoredEntity) -> Result<(), CallError> {
-        let archived = slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
-        if restored.metadata.sequence != archived {
-            let message = format!("sequence {} was restored, but {archived} is archived", restored.metadata.sequence);
+        // While this copy was being read, the entity may have been activated, written, archived and dropped.
+        let (sequence, archived_sequence) =
+            (restored.metadata.sequence, slot.load_archived_metadata().sequence);
+        if sequence != archived_sequence {
+            let message = format!("sequence {sequence} was restored, but {archived_sequence} is archived");
             return Err(CallError::not_applied(ErrorCode::Unavailable, message));
         }
         let database = slot.get_host().storage.install(restored)?;
-        self.set_stored(slot, StoredEntity::new(database, restored.metadata));
+        if matches!(restored.pages, RestoredPages::OnDemand(_)) {
+            slot.partition.tasks.spawn(page_in_database(slot.partition.clone(), database.clone()));
+        }
+        self.stored = Some(StoredEntity::new(database, restored.metadata));
+        self.is_restoring = false;
         Ok(())
-    }
-
-    fn set_stored(&mut self, slot: &Slot, stored: StoredEntity) {
-        slot.advance_gate(Ok(()), |gate| gate.confirm_sequence(stored.metadata.sequence));
-        self.stored = Some(stored);
     }
 }

@@ -69,7 +69,8 @@ impl AlarmQueue {
         }
         let (_, key) = index.by_time.pop_first().expect("an alarm is due");
         let alarm = index.by_key.get_mut(&key).expect("both indexes have the same keys");
-        alarm.due_time_ms = now_ms + (retry_delay_ms.max(1) << alarm.dispatch_count.min(MAX_BACKOFF_EXPONENT));
+        alarm.due_time_ms =
+            now_ms + (retry_delay_ms.max(1) << alarm.dispatch_count.min(MAX_BACKOFF_EXPONENT));
         alarm.dispatch_count += 1;
         index.by_time.insert((alarm.due_time_ms, key.clone()));
         Ok(key)

@@ -48,6 +48,8 @@ pub struct HostConfig {
     pub idempotency_min_lifetime_seconds: u64,
     /// How long an interactive SQL transaction may be idle before it is rolled back.
     pub transaction_idle_timeout_ms: u64,
+    /// How long an interactive SQL transaction may stay open.
+    pub transaction_timeout_ms: u64,
     /// How long a planned move waits for unanswered calls.
     pub partition_drain_timeout_ms: u64,
     /// How long, after a deploy, an entity's new calls wait for the old code's unanswered calls.
@@ -67,7 +69,7 @@ impl Default for HostConfig {
         Self {
             cache_mib: 512,
             spill_mib: 32 << 10,
-            max_database_mib: 16 << 10,
+            max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,
             max_threads: 512,
@@ -86,6 +88,7 @@ impl Default for HostConfig {
             idempotency_max_commits: 100_000,
             idempotency_min_lifetime_seconds: 600,
             transaction_idle_timeout_ms: 5_000,
+            transaction_timeout_ms: 60_000,
             partition_drain_timeout_ms: 5_000,
             deploy_drain_timeout_ms: 20_000,
             background_work_timeout_ms: 120_000,

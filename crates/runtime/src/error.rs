@@ -111,6 +111,9 @@ define_error_codes! {
     /// No application is loaded, or the entity's database cannot be read now.
     Unavailable = "unavailable", 503;
     DeadlineExceeded = "deadline_exceeded", 504;
+    /// An interactive SQL transaction was rolled back between two of its requests.
+    TransactionClosed = "transaction_closed", 422;
+    AlreadyExists = "already_exists", 409;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -177,7 +180,9 @@ impl From<rusqlite::Error> for CallError {
 impl From<StorageError> for CallError {
     fn from(error: StorageError) -> Self {
         let code = match error {
-            StorageError::DatabaseTooLarge { .. } | StorageError::CommitTooLarge { .. } => ErrorCode::TooLarge,
+            StorageError::DatabaseTooLarge { .. } | StorageError::CommitTooLarge { .. } => {
+                ErrorCode::TooLarge
+            }
             StorageError::Sql(_) | StorageError::TransactionAborted => ErrorCode::SqlError,
             StorageError::InvalidImport(_) => ErrorCode::BadRequest,
             StorageError::Corrupt(_) | StorageError::InvalidState(_) => ErrorCode::Internal,

@@ -86,7 +86,8 @@ impl EntityState {
             && let Some(instance) = &mut self.instance
             && let Some(call_id) = instance.activity.calls_by_key_hash.get(&fingerprint.key_hash)
         {
-            let first_call = instance.activity.calls.get_mut(call_id).expect("only unanswered calls are indexed");
+            let first_call =
+                instance.activity.calls.get_mut(call_id).expect("only unanswered calls are indexed");
             let first_fingerprint = first_call.fingerprint.as_ref().expect("an indexed call has a key");
             return match fingerprint.check_same_request(first_fingerprint).and_then(|()| responder.claim()) {
                 Ok(()) => first_call.retries.push(responder),
@@ -117,7 +118,8 @@ impl EntityState {
     pub fn handle_web_socket_event(&mut self, slot: &Arc<Slot>, job: WebSocketJob) {
         let WebSocketJob { socket_id, event, sender, responder } = job;
         let is_close = matches!(event, WebSocketEvent::Close { .. });
-        let kind = if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
+        let kind =
+            if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
         let checked = self.select_class(slot).and_then(|class| {
             match sender {
                 Some(sender) => self.web_sockets.insert(socket_id, sender, &slot.get_host().config)?,
@@ -175,7 +177,9 @@ impl EntityState {
 
         // Stopping a turn drops its instance, so a call can be cancelled only if it has the instance to itself.
         let is_alone = self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle());
-        let deadline = responder.as_ref().map_or_else(|| Instant::now() + HANDLER_TIMEOUT, |responder| responder.deadline);
+        let deadline = responder
+            .as_ref()
+            .map_or_else(|| Instant::now() + HANDLER_TIMEOUT, |responder| responder.deadline);
         let cpu_time = Duration::from_millis(host.config.max_turn_cpu_ms);
         let mut store = Store::open(slot, stored, class, cpu_time, is_alone.then_some(deadline))?;
         if let Some(fingerprint) = fingerprint
@@ -198,7 +202,10 @@ impl EntityState {
         };
 
         let activity = &mut instance.activity;
-        let call = PendingCall { initial_effect_count: activity.effect_count, ..call.take().expect("checked above") };
+        let call = PendingCall {
+            initial_effect_count: activity.effect_count,
+            ..call.take().expect("checked above")
+        };
         let (call_id, call_depth) = (CallId(host.allocate_id()), call.call_depth);
         if call.kind == CallKind::Alarm {
             let _drain_token = slot.partition.unfinished_work.token();
@@ -210,12 +217,23 @@ impl EntityState {
         turn.finish(result).map(|()| None)
     }
 
-    pub fn handle_completion(&mut self, slot: &Arc<Slot>, operation_id: OperationId, output: OperationOutput) {
+    pub fn handle_completion(
+        &mut self,
+        slot: &Arc<Slot>,
+        operation_id: OperationId,
+        output: OperationOutput,
+    ) {
         let (Some(instance), Some(stored)) = (self.instance.as_deref_mut(), &mut self.stored) else { return };
         let Some(operation) = instance.activity.operations.remove(&operation_id) else { return };
         let cpu_time = Duration::from_millis(slot.get_host().config.max_turn_cpu_ms);
         let result = Store::open(slot, stored, &instance.class, cpu_time, None).and_then(|store| {
-            let mut turn = ActiveTurn::new(store, &mut instance.activity, &mut self.web_sockets, operation.call_depth, None);
+            let mut turn = ActiveTurn::new(
+                store,
+                &mut instance.activity,
+                &mut self.web_sockets,
+                operation.call_depth,
+                None,
+            );
             let event = Event::OperationCompleted { operation_id, output };
             let result = catch_entity_panic(|| instance.entity.handle_event(event, &mut turn));
             turn.finish(result)
@@ -225,11 +243,16 @@ impl EntityState {
 
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { activity, .. }) = self.instance.as_deref() else { return };
-        let last_operation_id = activity.operations.last_key_value().map_or(0, |(operation_id, _)| operation_id.0);
+        let last_operation_id =
+            activity.operations.last_key_value().map_or(0, |(operation_id, _)| operation_id.0);
         if let Err(error) = result {
             self.reset_instance(slot, &error);
-        } else if activity.blocked_since_id.is_some_and(|blocked_since_id| last_operation_id < blocked_since_id) {
-            let message = "the entity blocked its events while waiting for something that only an event can provide";
+        } else if activity
+            .blocked_since_id
+            .is_some_and(|blocked_since_id| last_operation_id < blocked_since_id)
+        {
+            let message =
+                "the entity blocked its events while waiting for something that only an event can provide";
             self.reset_instance(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));
         } else if activity.is_stale {
             self.invalidate_instance();
@@ -299,6 +322,10 @@ impl EntityState {
         if has_committed {
             self.invalidate_instance();
         }
-        slot.send_output(self.get_stored().metadata.sequence, has_committed, Output::Response(responder, result));
+        slot.send_output(
+            self.get_stored().metadata.sequence,
+            has_committed,
+            Output::Response(responder, result),
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use pindb_protocol::{LogEnded, Sequence};
+use pindb_protocol::{EntityMetadata, LogEnded, Sequence};
 
 use crate::ErrorCode;
 use crate::responder::{CallResult, Responder};
@@ -42,15 +42,21 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct OutputGate {
     entries: VecDeque<Entry>,
-    confirmed_sequence: Sequence,
+    confirmed_metadata: EntityMetadata,
     requested_round: u64,
     confirmed_round: u64,
     has_failed: bool,
 }
 
 impl OutputGate {
-    pub fn confirm_sequence(&mut self, sequence: Sequence) {
-        self.confirmed_sequence = self.confirmed_sequence.max(sequence);
+    pub fn confirm_commit(&mut self, metadata: EntityMetadata) {
+        if metadata.sequence > self.confirmed_metadata.sequence {
+            self.confirmed_metadata = metadata;
+        }
+    }
+
+    pub fn get_confirmed_metadata(&self) -> EntityMetadata {
+        self.confirmed_metadata
     }
 
     /// Drops every present and future output.
@@ -60,7 +66,7 @@ impl OutputGate {
     }
 
     fn is_ready(&self, entry: &Entry) -> bool {
-        entry.sequence <= self.confirmed_sequence
+        entry.sequence <= self.confirmed_metadata.sequence
             && !matches!(entry.proof, OwnershipProof::QuorumRound(round) if round > self.confirmed_round)
     }
 }
@@ -71,7 +77,9 @@ impl Slot {
         let log = &self.partition.owned.log;
         let policy = match &output {
             // These refusals reveal no data, and must not wait for the quorum whose absence they report.
-            Output::Response(_, Err(error)) if matches!(error.code, ErrorCode::NoQuorum | ErrorCode::NotOwner) => {
+            Output::Response(_, Err(error))
+                if matches!(error.code, ErrorCode::NoQuorum | ErrorCode::NotOwner) =>
+            {
                 return self.release_entry(Entry { sequence, proof: OwnershipProof::Lease, output });
             }
             Output::Response(responder, _) => responder.read_policy,

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use pindb_storage::Storage;
 use pindb_transport::{Environment, TaskScope};
 
+use crate::activation::BackgroundActivation;
 use crate::admission::HostLoad;
 use crate::application::{Class, Deployment};
 use crate::host_metrics::HostMetrics;
@@ -29,6 +30,7 @@ pub(crate) struct Host {
     pub deployment: ArcSwapOption<Deployment>,
     pub router: ArcSwapOption<Arc<dyn Router>>,
     pub load: HostLoad,
+    pub activation: BackgroundActivation,
     pub instances: InstanceCache,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,

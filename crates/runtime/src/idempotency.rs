@@ -27,8 +27,14 @@ pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
         key_check INTEGER, request_hash INTEGER, time INTEGER, status INTEGER, body BLOB, \
         PRIMARY KEY (sequence, key_hash)) WITHOUT ROWID";
     session.prepare_internal(CREATE_TABLE)?.execute([])?;
-    session.prepare_internal("CREATE INDEX _pindb_results_by_key ON _pindb_results (key_hash)")?.execute([])?;
+    session
+        .prepare_internal("CREATE INDEX _pindb_results_by_key ON _pindb_results (key_hash)")?
+        .execute([])?;
     Ok(())
+}
+
+pub(crate) fn drop_table(session: &Session) -> rusqlite::Result<()> {
+    session.prepare_internal("DROP TABLE IF EXISTS _pindb_results")?.execute([]).map(drop)
 }
 
 /// What is recorded for a key.
@@ -69,13 +75,15 @@ impl Fingerprint {
 
     /// Returns the answer for a retry, or `None` if the key is new.
     pub fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
-        const SELECT: &str =
-            "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
+        const SELECT: &str = "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
         if !store.stored.exists() {
             return Ok(None);
         }
-        let row: Option<(i64, i64, u8, Vec<u8>)> =
-            store.begin()?.prepare_internal(SELECT)?.query_row(self.split_key_hash(), |row| row.try_into()).optional()?;
+        let row: Option<(i64, i64, u8, Vec<u8>)> = store
+            .begin()?
+            .prepare_internal(SELECT)?
+            .query_row(self.split_key_hash(), |row| row.try_into())
+            .optional()?;
         let Some((sequence, request_hash, status, body)) = row else { return Ok(None) };
         store.slot.get_host().metrics.replayed_requests.increment(1);
         self.check_same_request(&Self { request_hash, ..*self })?;

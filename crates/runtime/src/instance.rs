@@ -107,9 +107,15 @@ impl Instance {
     /// the old code receives only what those calls may depend on.
     pub fn accepts(&self, slot: &Slot, job: &Job) -> bool {
         match (job, self.activity.blocked_since_id) {
-            (Job::Completion(operation_id, _), blocked_since_id) => operation_id.0 > blocked_since_id.unwrap_or(0),
+            (Job::Completion(operation_id, _), blocked_since_id) => {
+                operation_id.0 > blocked_since_id.unwrap_or(0)
+            }
             (_, Some(_)) => false,
-            (Job::Request(request), None) if request.call_depth > 0 && self.may_be_caller(request.call_depth) => true,
+            (Job::Request(request), None)
+                if request.call_depth > 0 && self.may_be_caller(request.call_depth) =>
+            {
+                true
+            }
             _ => self.activity.calls.is_empty() || !self.is_outdated(slot),
         }
     }
@@ -117,19 +123,26 @@ impl Instance {
     /// Whether a request at `call_depth` may have been caused by this instance.
     fn may_be_caller(&self, call_depth: u32) -> bool {
         let mut operations = self.activity.operations.values();
-        operations.any(|operation| operation.kind == OperationKind::EntityCall && operation.call_depth < call_depth)
+        operations
+            .any(|operation| operation.kind == OperationKind::EntityCall && operation.call_depth < call_depth)
     }
 
     /// Describes the timeout that the instance has passed, if any.
     pub fn find_expired_timeout(&mut self, slot: &Slot, has_deferred_jobs: bool) -> Option<&'static str> {
         let (config, now) = (&slot.get_host().config, Instant::now());
         let work_timeout = Duration::from_millis(config.background_work_timeout_ms);
-        let mut deadlines = self.activity.calls.values().filter_map(|call| Some(call.responder.as_ref()?.deadline));
-        if now > self.last_deadline + work_timeout || deadlines.any(|deadline| now > deadline + work_timeout) {
+        let mut deadlines =
+            self.activity.calls.values().filter_map(|call| Some(call.responder.as_ref()?.deadline));
+        if now > self.last_deadline + work_timeout || deadlines.any(|deadline| now > deadline + work_timeout)
+        {
             return Some("the entity was reset because its work outlasted host.background_work_timeout_ms");
         }
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
-        (has_deferred_jobs && self.is_outdated(slot) && now > *self.outdated_since.get_or_insert(now) + drain_timeout)
-            .then_some("the entity was reset because the call outlasted host.deploy_drain_timeout_ms after a deploy")
+        (has_deferred_jobs
+            && self.is_outdated(slot)
+            && now > *self.outdated_since.get_or_insert(now) + drain_timeout)
+            .then_some(
+                "the entity was reset because the call outlasted host.deploy_drain_timeout_ms after a deploy",
+            )
     }
 }

@@ -37,7 +37,8 @@ impl Interrupt {
             && let Some(cpu_time) = scheduler::yield_if_long()
         {
             if cpu_time > limits.cpu_time {
-                let message = format!("the code passed its CPU time limit of {} ms", limits.cpu_time.as_millis());
+                let message =
+                    format!("the code passed its CPU time limit of {} ms", limits.cpu_time.as_millis());
                 self.stop(CallError::not_applied(ErrorCode::LimitExceeded, message));
             } else if limits.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 self.stop(CallError::deadline_exceeded());

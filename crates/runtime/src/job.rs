@@ -1,9 +1,13 @@
 //! The work items in an entity's inbox.
 
-use pindb_protocol::{RestoreError, RestoredEntity};
+use std::sync::Arc;
+
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::activation::Restore;
 use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::state::EntityState;
 use crate::web_socket::WebSocketSender;
 use crate::{CallError, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId};
 
@@ -23,20 +27,36 @@ pub(crate) struct WebSocketJob {
     pub responder: Option<Responder>,
 }
 
+/// A request whose input or output cannot be serialized.
+pub(crate) type Action = Box<dyn FnOnce(&mut EntityState, &Arc<Slot>, Responder) + Send>;
+
 pub(crate) enum Job {
     Request(RequestJob),
+    Action(Action, Responder),
     WebSocket(Box<WebSocketJob>),
     /// The permit bounds the partition's alarms that wait for a worker or a restore.
     Alarm(Option<OwnedSemaphorePermit>),
     Completion(OperationId, OperationOutput),
-    Restored(Box<Result<RestoredEntity, RestoreError>>),
+    Restored(Box<Restore>),
+    ContinueReplacement,
     CheckTimeouts,
 }
 
 impl Job {
+    pub fn needs_database(&self) -> bool {
+        match self {
+            Self::Request(request) => !matches!(request.operation, Operation::Delete),
+            Self::Action(..) | Self::WebSocket(_) | Self::Alarm(_) => true,
+            Self::Completion(..) | Self::Restored(_) | Self::ContinueReplacement | Self::CheckTimeouts => {
+                false
+            }
+        }
+    }
+
     pub fn get_responder(&mut self) -> Option<&mut Responder> {
         match self {
             Self::Request(request) => Some(&mut request.responder),
+            Self::Action(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder.as_mut(),
             _ => None,
         }
@@ -46,6 +66,7 @@ impl Job {
     pub fn refuse(self, error: &CallError) {
         let responder = match self {
             Self::Request(request) => Some(request.responder),
+            Self::Action(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder,
             _ => None,
         };

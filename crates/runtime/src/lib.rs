@@ -4,6 +4,7 @@
 //! `state`, which runs a `turn` on the `store`. The commit goes to the log, and the response waits at the `gate`.
 
 mod activation;
+mod administration;
 mod admission;
 mod alarms;
 mod application;
@@ -36,6 +37,9 @@ pub mod testing;
 mod turn;
 mod web_socket;
 
+pub use administration::{
+    DatabaseExport, EntityDescription, EntityListing, ImportOptions, ListQuery, SchemaObject,
+};
 pub use application::{Application, ClassDefinition};
 pub use config::HostConfig;
 pub use entity::*;
@@ -43,10 +47,12 @@ pub use error::{CallError, EntityError, ErrorCode, Outcome};
 pub use host::Router;
 pub use interrupt::Interrupt;
 pub use native::{NativeApplication, NativeClass};
-pub use panic_guard::is_in_entity_code;
 pub use pindb_storage::Session;
 pub use request::{Operation, Request, Response};
 pub use runtime::Runtime;
 pub use rusqlite;
-pub use sql::{SqlStatement, SqlValue};
+pub use sql::{
+    SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse, SqlValue,
+    StepCondition, StepError, StepOutput,
+};
 pub use web_socket::{RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};

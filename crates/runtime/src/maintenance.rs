@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use pindb_protocol::EntityKey;
+
 use crate::Runtime;
 use crate::partition::Partition;
 use crate::slot::Slot;
@@ -31,15 +33,23 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     let partitions = runtime.list_open_partitions();
     let mut entity_count = 0;
     // The starting point rotates, so that cache pressure does not always fall on the same partitions.
-    for (index, partition) in partitions.iter().enumerate().cycle().skip(round % partitions.len().max(1)).take(partitions.len()) {
+    for (index, partition) in
+        partitions.iter().enumerate().cycle().skip(round % partitions.len().max(1)).take(partitions.len())
+    {
         measure_load(partition, elapsed);
-        if (round + index) % ROUNDS_PER_SCAN == 0 || host.storage.get_excess_bytes() > 0 {
+        if (round + index).is_multiple_of(ROUNDS_PER_SCAN) || host.storage.get_excess_bytes() > 0 {
             drop_unused_entities(partition);
         }
         entity_count += partition.table.lock().slots.len();
     }
     host.metrics.cached_entities.set(entity_count as f64);
     host.metrics.active_requests.set(host.load.request_count.load(Ordering::Relaxed));
+}
+
+pub(crate) fn keep_highest_rates(rates: &mut Vec<(EntityKey, f64)>, limit: usize) {
+    rates.sort_by(|(_, left), (_, right)| right.total_cmp(left));
+    rates.truncate(limit);
+    rates.shrink_to_fit();
 }
 
 fn measure_load(partition: &Partition, elapsed: Duration) {
@@ -51,9 +61,7 @@ fn measure_load(partition: &Partition, elapsed: Duration) {
         })
         .collect();
     let calls_per_second = rates.iter().fold(0.0, |sum, (_, rate)| sum + rate);
-    rates.sort_by(|(_, left), (_, right)| right.total_cmp(left));
-    rates.truncate(HOT_ENTITIES_PER_PARTITION);
-    rates.shrink_to_fit();
+    keep_highest_rates(&mut rates, HOT_ENTITIES_PER_PARTITION);
     let mut load = partition.load.lock();
     (load.calls_per_second, load.hot_entities) = (calls_per_second, rates);
 }
@@ -63,8 +71,11 @@ fn drop_unused_entities(partition: &Partition) {
     let mut has_excess = partition.host.storage.get_excess_bytes() > 0;
     for slot in slots {
         let Some(mut state) = slot.state.try_lock() else { continue };
-        let is_empty = state.instance.is_none() && state.stored.as_ref().is_some_and(|stored| !stored.exists());
-        if (is_empty || (has_excess && !std::mem::take(&mut state.is_recently_used))) && state.try_drop_database(&slot) {
+        let is_empty =
+            state.instance.is_none() && state.stored.as_ref().is_some_and(|stored| !stored.exists());
+        if (is_empty || (has_excess && !std::mem::take(&mut state.is_recently_used)))
+            && state.try_drop_database(&slot)
+        {
             has_excess = partition.host.storage.get_excess_bytes() > 0;
         }
         if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
@@ -81,7 +92,8 @@ impl EntityState {
     /// Drops the database and the instance if no work needs them and the archive has the latest commit.
     pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
         let Some(stored) = &self.stored else { return false };
-        let archived_sequence = slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
+        let archived_sequence =
+            slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
         if archived_sequence != stored.metadata.sequence || !self.is_idle() {
             return false;
         }

@@ -13,14 +13,22 @@ use crate::{CallError, ErrorCode, idempotency};
 /// The version of the `_pindb_*` tables.
 const FORMAT_VERSION: u32 = 1;
 
+pub(crate) const TABLE_NAME: &str = "_pindb_schema";
 const CREATE_TABLE: &str = "CREATE TABLE _pindb_schema \
     (format_version INTEGER PRIMARY KEY, migration_count INTEGER NOT NULL) WITHOUT ROWID";
 
 pub(crate) fn create_internal_tables(session: &Session, migration_count: u32) -> rusqlite::Result<()> {
     session.prepare_internal(CREATE_TABLE)?.execute([])?;
     idempotency::create_table(session)?;
-    session.prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?)")?.execute([FORMAT_VERSION, migration_count])?;
+    session
+        .prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?)")?
+        .execute([FORMAT_VERSION, migration_count])?;
     Ok(())
+}
+
+pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
+    session.prepare_internal("DROP TABLE IF EXISTS _pindb_schema")?.execute([])?;
+    idempotency::drop_table(session)
 }
 
 /// Builds the whole schema in an empty database.
@@ -29,7 +37,11 @@ pub(crate) fn initialize(session: &Session, migrations: &[String]) -> Result<(),
     run_migrations(session, migrations, 0)
 }
 
-fn run_migrations(session: &Session, migrations: &[String], first_index: usize) -> Result<(), CallError> {
+pub(crate) fn run_migrations(
+    session: &Session,
+    migrations: &[String],
+    first_index: usize,
+) -> Result<(), CallError> {
     migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
         session.execute_batch(sql).map_err(|error| {
             CallError::not_applied(ErrorCode::MigrationFailed, format!("migrations[{index}] failed: {error}"))
@@ -42,10 +54,18 @@ pub(crate) fn read_migration_count(session: &Session) -> Result<u32, CallError> 
         .prepare_internal("SELECT format_version, migration_count FROM _pindb_schema")?
         .query_row([], |row| row.try_into())?;
     if format_version > FORMAT_VERSION {
-        let message = format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
+        let message =
+            format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
         return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
     }
     Ok(migration_count)
+}
+
+pub(crate) fn write_migration_count(session: &Session, migration_count: u32) -> rusqlite::Result<()> {
+    session
+        .prepare_internal("UPDATE _pindb_schema SET migration_count = ?")?
+        .execute([migration_count])
+        .map(drop)
 }
 
 /// Commits the pending migrations of an existing entity, all in one transaction. No request's deadline applies,
@@ -58,8 +78,12 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
     }
     let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
     let mut store = Store::open(slot, stored, class, cpu_time, None)?;
-    let result = store.begin().and_then(|session| {
-        let applied_count = read_migration_count(session)?;
+    store.begin()?;
+    if !store.stored.exists() {
+        return Ok(());
+    }
+    let session = &store.session;
+    let result = read_migration_count(session).and_then(|applied_count| {
         if applied_count > known_count {
             let message = format!(
                 "the entity has {applied_count} migrations, but the deployed class {} has only {known_count}",
@@ -69,7 +93,7 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
         }
         if applied_count < known_count {
             run_migrations(session, migrations, applied_count as usize)?;
-            session.prepare_internal("UPDATE _pindb_schema SET migration_count = ?")?.execute([known_count])?;
+            write_migration_count(session, known_count)?;
         }
         Ok(())
     });
@@ -80,10 +104,18 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
 }
 
 /// Like [`migrate`], but leaves the schema as it is if it is too new or a migration fails.
-pub(crate) fn migrate_if_possible(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class) -> Result<(), CallError> {
+pub(crate) fn migrate_if_possible(
+    slot: &Arc<Slot>,
+    stored: &mut StoredEntity,
+    class: &Class,
+) -> Result<(), CallError> {
     use ErrorCode::{LimitExceeded, MigrationFailed, SchemaTooNew, SqlError, TooLarge};
     match migrate(slot, stored, class) {
-        Err(error) if matches!(error.code, MigrationFailed | SchemaTooNew | SqlError | TooLarge | LimitExceeded) => Ok(()),
+        Err(error)
+            if matches!(error.code, MigrationFailed | SchemaTooNew | SqlError | TooLarge | LimitExceeded) =>
+        {
+            Ok(())
+        }
         result => result,
     }
 }
@@ -94,8 +126,10 @@ pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(
     const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
         WHERE type <> 'index' AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*' \
         ORDER BY type <> 'trigger', rootpage <> 0, rowid DESC";
-    let objects: Vec<(String, String)> =
-        session.prepare_internal(LIST_OBJECTS)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    let objects: Vec<(String, String)> = session
+        .prepare_internal(LIST_OBJECTS)?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
     session.execute_batch("PRAGMA defer_foreign_keys = ON")?;
     let result = objects.iter().try_for_each(|(kind, name)| {
         session.execute_batch(&format!("DROP {kind} IF EXISTS \"{}\"", name.replace('"', "\"\"")))

@@ -54,9 +54,12 @@ impl<S: Default + Send + 'static> NativeClass<S> {
     ) -> Self {
         let run_method = move |state: &mut S, turn: &mut dyn Turn, json: &str| {
             // Serde reads `()` from null, not from an empty array.
-            let arguments = serde_json::from_str(json)
-                .or_else(|error| if json == "[]" { serde_json::from_str("null").or(Err(error)) } else { Err(error) })
-                .map_err(|error| EntityError::new(format!("invalid arguments: {error}")))?;
+            let arguments =
+                serde_json::from_str(json)
+                    .or_else(|error| {
+                        if json == "[]" { serde_json::from_str("null").or(Err(error)) } else { Err(error) }
+                    })
+                    .map_err(|error| EntityError::new(format!("invalid arguments: {error}")))?;
             Ok(serde_json::to_vec(&method(state, turn, arguments)?)?.into())
         };
         self.definition.methods.insert(name.into());
@@ -69,7 +72,8 @@ impl<S: Default + Send + 'static> NativeClass<S> {
         mut self,
         handler: impl Fn(&mut S, &mut dyn Turn) -> Result<(), EntityError> + Send + Sync + 'static,
     ) -> Self {
-        self.alarm_handler = Some(Box::new(move |state, turn, _| handler(state, turn).map(|()| Bytes::new())));
+        self.alarm_handler =
+            Some(Box::new(move |state, turn, _| handler(state, turn).map(|()| Bytes::new())));
         self
     }
 }
@@ -82,14 +86,19 @@ struct NativeEntity<S> {
 impl<S: Send> Entity for NativeEntity<S> {
     fn handle_event(&mut self, event: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError> {
         let (call_id, handler, arguments) = match event {
-            Event::Call { call_id, method, arguments } => (call_id, self.class.methods.get(method), arguments),
+            Event::Call { call_id, method, arguments } => {
+                (call_id, self.class.methods.get(method), arguments)
+            }
             Event::Alarm { call_id, .. } => (call_id, self.class.alarm_handler.as_ref(), ""),
             Event::WebSocket { call_id, .. } => (call_id, None, ""),
             Event::OperationCompleted { .. } => return Ok(()),
         };
         let result = match handler {
             Some(handler) => handler(&mut self.state, turn, arguments),
-            None => Err(EntityError::new(format!("class {} has no handler for this event", self.class.definition.name))),
+            None => Err(EntityError::new(format!(
+                "class {} has no handler for this event",
+                self.class.definition.name
+            ))),
         };
         if result.is_err() {
             turn.roll_back();
@@ -134,6 +143,9 @@ impl Application for NativeApplication {
 
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
         let factory = self.factories.get(key.class());
-        Ok(factory.ok_or_else(|| EntityError::new(format!("the application has no class {:?}", key.class())))?(key))
+        Ok(factory
+            .ok_or_else(|| EntityError::new(format!("the application has no class {:?}", key.class())))?(
+            key
+        ))
     }
 }

@@ -6,7 +6,8 @@ use crate::{CallError, EntityError};
 
 pub(crate) fn catch_entity_panic<T>(run: impl FnOnce() -> Result<T, EntityError>) -> Result<T, CallError> {
     let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
-        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        let text =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(EntityError::new(format!("the entity panicked: {}", text.unwrap_or("no message"))))
     });
     Ok(result?)

@@ -8,10 +8,12 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
 use pindb_transport::TaskScope;
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::CallError;
+use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
 use crate::host::Host;
 use crate::slot::Slot;
@@ -28,6 +30,7 @@ pub(crate) struct Partition {
     pub owned: OwnedPartition,
     pub table: Mutex<EntityTable>,
     pub alarms: AlarmQueue,
+    pub restore_permits: Semaphore,
     pub load: Mutex<PartitionLoad>,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
@@ -43,13 +46,15 @@ pub(crate) struct Partition {
 
 impl Partition {
     pub fn new(host: Arc<Host>, owned: OwnedPartition) -> Arc<Self> {
-        let load = PartitionLoad { partition: owned.partition, calls_per_second: 0.0, hot_entities: Vec::new() };
+        let load =
+            PartitionLoad { partition: owned.partition, calls_per_second: 0.0, hot_entities: Vec::new() };
         Arc::new(Self {
             tasks: host.tasks.child(),
             host,
             owned,
             table: Mutex::default(),
             alarms: AlarmQueue::default(),
+            restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
             unfinished_work: TaskTracker::new(),
             unconfirmed_commits: TaskTracker::new(),

@@ -1,32 +1,47 @@
 //! Requests to an entity, and their responses. Nodes forward both.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pindb_protocol::{EntityKey, Sequence};
 use serde::{Deserialize, Serialize};
 
+use crate::SqlStreamRequest;
+
 /// Nodes exchange an operation by its index, so new operations go last.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum Operation {
     /// `arguments` is a JSON array, or empty for no arguments. The response is the method's result.
     Call { method: String, arguments: Bytes },
     /// `body` is `{"statements": [{"sql": …, "params": […]}]}`. The response is the array of results.
     Sql { body: Bytes, read_only: bool },
+    /// The response is read with [`crate::SqlStreamResponse::decode`].
+    SqlStream(Arc<SqlStreamRequest>),
+    /// The response is an [`crate::EntityDescription`].
+    Inspect,
+    /// Applies the pending migrations of an entity that exists. The response is `{"migrated": bool}`.
+    Migrate,
+    /// Deletes the database, the alarm and the idempotency keys. The response is `{"deleted": bool}`.
+    Delete,
 }
 
 impl Operation {
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Call { arguments: body, .. } | Self::Sql { body, .. } => body.len(),
+            Self::SqlStream(request) => request.get_payload_bytes(),
+            Self::Inspect | Self::Migrate | Self::Delete => 0,
         }
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Request {
     pub key: EntityKey,
     pub operation: Operation,
+    /// Only `Call` and `Sql` accept one.
     pub idempotency_key: Option<String>,
     /// The time from arrival to the deadline. `None` selects the host's default.
     pub timeout_ms: Option<u64>,

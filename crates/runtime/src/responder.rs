@@ -43,7 +43,11 @@ pub(crate) struct PendingResponse {
 }
 
 impl Responder {
-    pub fn new(permit: AdmissionPermit, deadline: Instant, read_policy: ReadPolicy) -> (Self, PendingResponse) {
+    pub fn new(
+        permit: AdmissionPermit,
+        deadline: Instant,
+        read_policy: ReadPolicy,
+    ) -> (Self, PendingResponse) {
         let (sender, receiver) = oneshot::channel();
         let state = Arc::new(AtomicU8::new(NO_EFFECT));
         let pending = PendingResponse { receiver, state: state.clone(), deadline };

@@ -22,8 +22,8 @@ use crate::partition::Partition;
 use crate::scheduler::{PageFaultObserver, WorkerPool};
 use crate::slot::Slot;
 use crate::{
-    Application, CallError, HostConfig, Request, Response, Router, WebSocketInput, WebSocketOutput, alarms,
-    maintenance, web_socket,
+    Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
+    WebSocketOutput, activation, alarms, maintenance, web_socket,
 };
 
 /// Runs the entities of the partitions that a node owns.
@@ -65,6 +65,7 @@ impl Runtime {
             deployment: Default::default(),
             router: Default::default(),
             load: Default::default(),
+            activation: Default::default(),
             instances: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),
@@ -89,12 +90,28 @@ impl Runtime {
 
     /// Runs `request` if this host owns its entity. Dropping the future cancels a request that has had no effect.
     pub async fn execute(&self, request: Request) -> Result<Response, CallError> {
-        let Request { key, operation, idempotency_key, timeout_ms, is_quorum_read, sender_time_ms, call_depth } = request;
-        if idempotency_key.as_ref().is_some_and(|key| key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES) {
-            return Err(CallError::bad_request(format!("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")));
+        let Request {
+            key,
+            operation,
+            idempotency_key,
+            timeout_ms,
+            is_quorum_read,
+            sender_time_ms,
+            call_depth,
+        } = request;
+        if idempotency_key.as_ref().is_some_and(|key| key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
+        {
+            return Err(CallError::bad_request(format!(
+                "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
+            )));
         }
-        let (byte_count, read_policy) = (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
-        let create_job = |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
+        if idempotency_key.is_some() && !matches!(operation, Operation::Call { .. } | Operation::Sql { .. }) {
+            return Err(CallError::bad_request("only calls and SQL batches accept an idempotency key"));
+        }
+        let (byte_count, read_policy) =
+            (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
+        let create_job =
+            |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
         self.get_slot(&key)?.submit_request(byte_count, timeout_ms, read_policy, create_job).await
     }
 
@@ -109,7 +126,11 @@ impl Runtime {
     }
 
     pub(crate) fn get_slot(&self, key: &EntityKey) -> Result<Arc<Slot>, CallError> {
-        let bound = PartitionId { group: key.placement_group(), first_hash: key.partition_hash(), last_hash: u64::MAX };
+        let bound = PartitionId {
+            group: key.placement_group(),
+            first_hash: key.partition_hash(),
+            last_hash: u64::MAX,
+        };
         match self.partitions.read().range(..=bound).next_back() {
             Some((partition_id, partition)) if partition_id.contains(key) => partition.get_slot(key),
             _ => Err(CallError::not_owner()),
@@ -122,12 +143,17 @@ impl Runtime {
 
     /// Removes and discards the partitions that match `predicate`.
     fn discard_matching(&self, predicate: impl Fn(&OwnedPartition) -> bool) {
-        let removed: Vec<_> = self.partitions.write().extract_if(.., |_, partition| predicate(&partition.owned)).collect();
-        removed.iter().filter(|(_, partition)| !partition.is_closed()).for_each(|(_, partition)| partition.discard());
+        let removed: Vec<_> =
+            self.partitions.write().extract_if(.., |_, partition| predicate(&partition.owned)).collect();
+        removed
+            .iter()
+            .filter(|(_, partition)| !partition.is_closed())
+            .for_each(|(_, partition)| partition.discard());
     }
 
     pub(crate) fn remove_closed_partitions(&self) {
-        let removed: Vec<_> = self.partitions.write().extract_if(.., |_, partition| partition.is_closed()).collect();
+        let removed: Vec<_> =
+            self.partitions.write().extract_if(.., |_, partition| partition.is_closed()).collect();
         self.host.instances.remove_closed_slots();
         drop(removed);
     }
@@ -139,6 +165,7 @@ impl PartitionHost for Runtime {
         self.discard_matching(|other| other.partition.overlaps(&partition_id));
         let partition = Partition::new(self.host.clone(), owned);
         alarms::start_alarms(&partition);
+        partition.tasks.spawn(activation::prefetch_partition(partition.clone()));
         self.partitions.write().insert(partition_id, partition);
     }
 

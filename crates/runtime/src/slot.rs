@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
+use tokio::task::JoinHandle;
 
 use crate::admission::{AdmissionPermit, EntityLoad};
 use crate::gate::{OutputGate, ReadPolicy};
-use crate::responder::{CallResult, Responder};
 use crate::host::Host;
 use crate::job::Job;
 use crate::partition::Partition;
+use crate::responder::{CallResult, Responder};
 use crate::scheduler::{SLICE_DURATION, Task};
 use crate::state::EntityState;
 
@@ -66,11 +67,29 @@ impl Slot {
         }
         let permit = AdmissionPermit::acquire(self, byte_count as u64)?;
         let config = &self.get_host().config;
-        let timeout = Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
+        let timeout =
+            Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
         let (responder, response) = Responder::new(permit, Instant::now() + timeout, read_policy);
         let _drain_token = self.partition.unfinished_work.token();
         self.enqueue(create_job(responder));
         response.receive().await
+    }
+
+    pub async fn submit_action(
+        self: &Arc<Self>,
+        timeout_ms: Option<u64>,
+        action: impl FnOnce(&mut EntityState, &Arc<Self>, Responder) + Send + 'static,
+    ) -> CallResult {
+        let create_job = |responder| Job::Action(Box::new(action), responder);
+        self.submit_request(0, timeout_ms, ReadPolicy::default(), create_job).await
+    }
+
+    pub fn enqueue_at(self: &Arc<Self>, time: Instant, job: Job) -> JoinHandle<Option<()>> {
+        let slot = self.clone();
+        self.partition.tasks.spawn(async move {
+            tokio::time::sleep_until(time.into()).await;
+            slot.enqueue(job);
+        })
     }
 
     pub fn enqueue(self: &Arc<Self>, job: Job) {
@@ -94,14 +113,16 @@ impl Slot {
 impl Task for Slot {
     fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
         let mut state = self.state.lock();
-        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.inbox.lock().jobs.pop_front()) {
+        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.inbox.lock().jobs.pop_front())
+        {
             state.handle_job(&self, job);
             if start_time.elapsed() >= SLICE_DURATION {
                 break;
             }
         }
         let has_resumable_job = state.has_resumable_job(&self);
-        let is_newly_cached = state.instance.is_some() && !std::mem::replace(&mut state.is_in_instance_cache, true);
+        let is_newly_cached =
+            state.instance.is_some() && !std::mem::replace(&mut state.is_in_instance_cache, true);
         drop(state);
         let has_work = {
             let mut inbox = self.inbox.lock();

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
+use crate::administration::Replacement;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
 use crate::slot::Slot;
@@ -10,12 +12,19 @@ use crate::store::StoredEntity;
 use crate::web_socket::WebSockets;
 use crate::{Operation, sql};
 
+/// Work that holds the database's session across jobs. All other jobs wait for it.
+pub(crate) enum ExclusiveWork {
+    SqlTransaction(Box<sql::OpenTransaction>),
+    Replacement(Box<Replacement>),
+}
+
 #[derive(Default)]
 pub(crate) struct EntityState {
     /// `None` implies that the archive has the entity's latest commit.
     pub stored: Option<StoredEntity>,
     pub instance: Option<Box<Instance>>,
     pub web_sockets: WebSockets,
+    pub exclusive_work: Option<ExclusiveWork>,
     /// Jobs that arrived while the entity could not run them, in order.
     pub deferred_jobs: VecDeque<Job>,
     pub is_restoring: bool,
@@ -29,12 +38,22 @@ impl EntityState {
     pub fn is_idle(&self) -> bool {
         self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle())
             && self.deferred_jobs.is_empty()
+            && self.exclusive_work.is_none()
             && !self.is_restoring
+    }
+
+    fn continues_transaction(&self, job: &Job) -> bool {
+        let Some(ExclusiveWork::SqlTransaction(open)) = &self.exclusive_work else { return false };
+        let Job::Request(RequestJob { operation: Operation::SqlStream(request), .. }) = job else {
+            return false;
+        };
+        request.stream_id == open.stream_id
     }
 
     fn can_run(&self, slot: &Slot, job: &Job) -> bool {
         match job {
-            Job::Restored(_) | Job::CheckTimeouts => true,
+            Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => true,
+            _ if self.exclusive_work.is_some() => self.continues_transaction(job),
             _ if self.is_restoring => false,
             _ => self.instance.as_ref().is_none_or(|instance| instance.accepts(slot, job)),
         }
@@ -79,7 +98,7 @@ impl EntityState {
         {
             return;
         }
-        if !matches!(job, Job::Restored(_) | Job::CheckTimeouts | Job::Completion(..)) {
+        if job.needs_database() {
             self.is_recently_used = true;
             self.activate(slot);
         }
@@ -98,16 +117,21 @@ impl EntityState {
             }
             Job::Completion(operation_id, output) => self.handle_completion(slot, operation_id, output),
             Job::Restored(result) => self.finish_restore(slot, *result),
-            Job::CheckTimeouts => self.check_instance_timeouts(slot),
+            Job::Action(action, responder) => action(self, slot, responder),
+            Job::ContinueReplacement => self.continue_replacement(slot),
+            Job::CheckTimeouts => {
+                self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
+                self.check_instance_timeouts(slot);
+            }
         }
     }
 
     /// Calls from other entities are part of work that has started, which a drain must let finish.
     fn starts_new_work(&self, job: &Job) -> bool {
         match job {
-            Job::Request(request) => request.call_depth == 0,
-            Job::WebSocket(_) | Job::Alarm(_) => true,
-            Job::Completion(..) | Job::Restored(_) | Job::CheckTimeouts => false,
+            Job::Request(request) => request.call_depth == 0 && !self.continues_transaction(job),
+            Job::Action(..) | Job::WebSocket(_) | Job::Alarm(_) => true,
+            Job::Completion(..) | Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => false,
         }
     }
 
@@ -127,6 +151,10 @@ impl EntityState {
                     sql::run_batch(store, responder, &body, read_only, idempotency_key)
                 });
             }
+            Operation::SqlStream(request) => self.handle_sql_stream(slot, &request, responder),
+            Operation::Inspect => self.handle_inspect(slot, responder),
+            Operation::Migrate => self.handle_migrate(slot, responder),
+            Operation::Delete => self.handle_delete(slot, responder),
         }
     }
 }

@@ -25,8 +25,10 @@ impl StoredEntity {
         Self { database, metadata, migration_count: None }
     }
 
+    /// An unfinished import leaves pages in an entity that does not exist. For a database that is paged in on
+    /// demand, that is known only once a transaction has begun.
     pub fn exists(&self) -> bool {
-        self.metadata.page_count > 0
+        self.migration_count.is_some() || self.database.get_size_bytes() > 0
     }
 
     /// Appends the next record to the log. After a success the caller must publish the commit.
@@ -45,11 +47,17 @@ impl StoredEntity {
             commit_time_ms: host.environment.get_wall_time_ms().max(self.metadata.commit_time_ms),
         };
         let byte_count = commit.deltas.len() as u64;
-        let (key, sequence) = (slot.key.clone(), metadata.sequence);
-        let record = LogRecord { key, partition: owned.partition, epoch: owned.epoch, metadata, deltas: commit.deltas };
+
+        let record = LogRecord {
+            key: slot.key.clone(),
+            partition: owned.partition,
+            epoch: owned.epoch,
+            metadata,
+            deltas: commit.deltas,
+        };
         let (token, confirmed_slot) = (slot.partition.begin_commit()?, slot.clone());
         let on_confirmed = Box::new(move |result| {
-            confirmed_slot.advance_gate(result, |gate| gate.confirm_sequence(sequence));
+            confirmed_slot.advance_gate(result, |gate| gate.confirm_commit(metadata));
             drop(token);
         });
         owned.log.try_append(record, on_confirmed)?;

@@ -67,7 +67,9 @@ impl<'a> ActiveTurn<'a> {
             && let Some(call) = self.activity.calls.get(&call_id)
         {
             claim_call(Some(call))?;
-            self.activity.calls_by_key_hash.extend(call.fingerprint.map(|fingerprint| (fingerprint.key_hash, call_id)));
+            self.activity
+                .calls_by_key_hash
+                .extend(call.fingerprint.map(|fingerprint| (fingerprint.key_hash, call_id)));
         }
         Ok(())
     }
@@ -90,7 +92,10 @@ impl<'a> ActiveTurn<'a> {
         }
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
         self.store.commit(|| claim_call(new_call))?;
-        assert!(self.store.has_committed || !has_started_calls, "an inserted row did not change the database");
+        assert!(
+            self.store.has_committed || !has_started_calls,
+            "an inserted row did not change the database"
+        );
         if has_alarm_change && let Some(alarm) = &mut self.activity.running_alarm {
             alarm.is_superseded = true;
         }
@@ -119,14 +124,16 @@ impl<'a> ActiveTurn<'a> {
         if fingerprints.peek().is_none() || (self.effects.is_empty() && !self.store.has_changes()?) {
             return Ok(false);
         }
-        fingerprints.try_for_each(|fingerprint| fingerprint.insert_row(&mut self.store, Progress::Started))?;
+        fingerprints
+            .try_for_each(|fingerprint| fingerprint.insert_row(&mut self.store, Progress::Started))?;
         Ok(true)
     }
 
     fn answer_call(&mut self, call_id: CallId, result: Result<Bytes, EntityError>) -> Result<(), CallError> {
         let Some(call) = self.activity.calls.get(&call_id) else { return self.end_transaction(None) };
         let slot = self.store.slot;
-        slot.get_host().check_response_size(result.as_ref().map_or_else(|error| error.message.len(), Bytes::len))?;
+        slot.get_host()
+            .check_response_size(result.as_ref().map_or_else(|error| error.message.len(), Bytes::len))?;
         let had_effect = call.initial_effect_count != self.activity.effect_count;
         let later_ids = (Bound::Excluded(OperationId(call_id.0)), Bound::Unbounded);
         let has_unfinished_work = self.activity.operations.range(later_ids).next().is_some();
@@ -134,7 +141,8 @@ impl<'a> ActiveTurn<'a> {
             claim_call(Some(call))?;
         }
         if let Some(fingerprint) = call.fingerprint {
-            let has_effect = had_effect || has_unfinished_work || !self.effects.is_empty() || self.store.has_changes()?;
+            let has_effect =
+                had_effect || has_unfinished_work || !self.effects.is_empty() || self.store.has_changes()?;
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
             }
@@ -142,7 +150,9 @@ impl<'a> ActiveTurn<'a> {
                 Ok(body) if has_effect || self.store.stored.exists() => {
                     fingerprint.insert_row(&mut self.store, Progress::Succeeded(body))?;
                 }
-                Err(error) if has_effect => fingerprint.insert_row(&mut self.store, Progress::Failed(&error.message))?,
+                Err(error) if has_effect => {
+                    fingerprint.insert_row(&mut self.store, Progress::Failed(&error.message))?
+                }
                 _ => {}
             }
         }
@@ -173,13 +183,17 @@ impl<'a> ActiveTurn<'a> {
         if let Some(fingerprint) = call.fingerprint {
             self.activity.calls_by_key_hash.remove(&fingerprint.key_hash);
         }
-        if call.kind == CallKind::Alarm && self.activity.running_alarm.take().is_some_and(|alarm| alarm.is_superseded) {
+        if call.kind == CallKind::Alarm
+            && self.activity.running_alarm.take().is_some_and(|alarm| alarm.is_superseded)
+        {
             // The next alarm may have come due, and been skipped, while this handler ran.
             slot.partition.alarms.schedule(&slot.key, self.store.get_alarm_time_ms());
         }
         match (call.kind, error) {
             (CallKind::WebSocketOpen(socket_id), Some(_)) => self.web_sockets.remove(socket_id),
-            (CallKind::Alarm, Some(error)) => tracing::warn!(entity = %slot.key, %error, "an alarm handler failed"),
+            (CallKind::Alarm, Some(error)) => {
+                tracing::warn!(entity = %slot.key, %error, "an alarm handler failed")
+            }
             _ => {}
         }
     }
@@ -193,11 +207,15 @@ impl<'a> ActiveTurn<'a> {
         let slot = self.store.slot.clone();
         let limit = slot.get_host().config.max_operations_per_entity;
         if self.activity.operations.len() >= limit {
-            return Err(EntityError::new(format!("the entity already has {limit} unfinished calls, timers and tasks")));
+            return Err(EntityError::new(format!(
+                "the entity already has {limit} unfinished calls, timers and tasks"
+            )));
         }
         let operation_id = OperationId(slot.get_host().allocate_id());
         let (abort_handle, registration) = AbortHandle::new_pair();
-        self.activity.operations.insert(operation_id, PendingOperation { call_depth: self.call_depth, abort_handle, kind });
+        self.activity
+            .operations
+            .insert(operation_id, PendingOperation { call_depth: self.call_depth, abort_handle, kind });
         let task = async move {
             if let Ok(output) = Abortable::new(operation, registration).await {
                 slot.enqueue(Job::Completion(operation_id, output));
@@ -263,7 +281,8 @@ impl Turn for ActiveTurn<'_> {
 
     fn roll_back(&mut self) {
         self.run_unless_failed(|turn| {
-            turn.activity.is_stale |= turn.store.get_failure().is_some() || turn.store.has_changes().unwrap_or(true);
+            turn.activity.is_stale |=
+                turn.store.get_failure().is_some() || turn.store.has_changes().unwrap_or(true);
             turn.store.get_failure().filter(|failure| failure.code != ErrorCode::SqlError).map_or(Ok(()), Err)
         });
         self.store.roll_back();
@@ -308,13 +327,21 @@ impl Turn for ActiveTurn<'_> {
         self.store.transaction.alarm_change = Some(time_ms);
     }
 
-    fn call_entity(&mut self, key: EntityKey, method: &str, arguments: Bytes) -> Result<OperationId, EntityError> {
+    fn call_entity(
+        &mut self,
+        key: EntityKey,
+        method: &str,
+        arguments: Bytes,
+    ) -> Result<OperationId, EntityError> {
         let host = self.store.slot.get_host();
         let limit = host.config.max_call_depth;
         if self.call_depth >= limit {
             return Err(EntityError::new(format!("the call passes the call depth limit of {limit}")));
         }
-        let router = host.router.load_full().ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
+        let router = host
+            .router
+            .load_full()
+            .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
         let mut request = Request::new(key, Operation::Call { method: method.into(), arguments });
         request.call_depth = self.call_depth + 1;
         let operation = async move {
@@ -364,6 +391,7 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn close_web_socket(&mut self, socket_id: WebSocketId, code: u16, reason: &str) {
-        self.effects.push(Effect::WebSocketFrame(socket_id, WebSocketFrame::Close { code, reason: reason.into() }));
+        self.effects
+            .push(Effect::WebSocketFrame(socket_id, WebSocketFrame::Close { code, reason: reason.into() }));
     }
 }

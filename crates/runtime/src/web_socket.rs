@@ -10,7 +10,9 @@ use tokio::sync::mpsc;
 use crate::gate::ReadPolicy;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
-use crate::{CallError, ErrorCode, HostConfig, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState};
+use crate::{
+    CallError, ErrorCode, HostConfig, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
+};
 
 /// "Service Restart": the entity has moved, and the client should connect again.
 pub const RECONNECT_CLOSE_CODE: u16 = 1012;
@@ -25,7 +27,10 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 pub enum WebSocketFrame {
     Message(WebSocketMessage),
     /// The last frame of a socket.
-    Close { code: u16, reason: String },
+    Close {
+        code: u16,
+        reason: String,
+    },
 }
 
 fn get_message_bytes(message: &WebSocketMessage) -> usize {
@@ -60,7 +65,12 @@ impl WebSockets {
         self.0.is_empty()
     }
 
-    pub fn insert(&mut self, socket_id: WebSocketId, sender: WebSocketSender, config: &HostConfig) -> Result<(), CallError> {
+    pub fn insert(
+        &mut self,
+        socket_id: WebSocketId,
+        sender: WebSocketSender,
+        config: &HostConfig,
+    ) -> Result<(), CallError> {
         if self.0.len() >= config.max_web_sockets_per_entity {
             let message = format!("the entity already has {} WebSockets", self.0.len());
             return Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(1000));
@@ -70,7 +80,11 @@ impl WebSockets {
     }
 
     pub fn check_open(&self, socket_id: WebSocketId) -> Result<(), CallError> {
-        if self.0.contains_key(&socket_id) { Ok(()) } else { Err(CallError::bad_request("the WebSocket is closed")) }
+        if self.0.contains_key(&socket_id) {
+            Ok(())
+        } else {
+            Err(CallError::bad_request("the WebSocket is closed"))
+        }
     }
 
     pub fn remove(&mut self, socket_id: WebSocketId) {
@@ -78,7 +92,8 @@ impl WebSockets {
     }
 
     pub fn list_ids(&self, tag: Option<&str>) -> Vec<WebSocketId> {
-        let has_tag = |state: &WebSocketState| tag.is_none_or(|tag| state.tags.iter().any(|other| other == tag));
+        let has_tag =
+            |state: &WebSocketState| tag.is_none_or(|tag| state.tags.iter().any(|other| other == tag));
         self.0.iter().filter(|(_, (_, state))| has_tag(state)).map(|(socket_id, _)| *socket_id).collect()
     }
 
@@ -87,12 +102,20 @@ impl WebSockets {
     }
 
     /// Reserves room for `frame`, or replaces it with a close frame if the client is too far behind.
-    pub fn prepare_frame(&mut self, socket_id: WebSocketId, mut frame: WebSocketFrame) -> Option<OutgoingFrame> {
+    pub fn prepare_frame(
+        &mut self,
+        socket_id: WebSocketId,
+        mut frame: WebSocketFrame,
+    ) -> Option<OutgoingFrame> {
         let (sender, _) = self.0.get(&socket_id)?;
         if let WebSocketFrame::Message(message) = &frame
-            && sender.backlog_bytes.fetch_add(get_message_bytes(message), Ordering::Relaxed) > sender.max_backlog_bytes
+            && sender.backlog_bytes.fetch_add(get_message_bytes(message), Ordering::Relaxed)
+                > sender.max_backlog_bytes
         {
-            frame = WebSocketFrame::Close { code: BACKLOG_CLOSE_CODE, reason: "the client reads too slowly".into() };
+            frame = WebSocketFrame::Close {
+                code: BACKLOG_CLOSE_CODE,
+                reason: "the client reads too slowly".into(),
+            };
         }
         let frames = sender.frames.clone();
         if matches!(frame, WebSocketFrame::Close { .. }) {
@@ -131,7 +154,8 @@ pub(crate) async fn open_web_socket(
     };
     host.metrics.web_sockets.increment(1);
     let socket_id = WebSocketId(host.allocate_id());
-    let input = WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
+    let input =
+        WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
     input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?;
     Ok((input, output))
 }
@@ -148,9 +172,19 @@ impl WebSocketInput {
         (self.close_code, self.close_reason) = (code, reason);
     }
 
-    async fn deliver_event(&self, event: WebSocketEvent, sender: Option<WebSocketSender>, byte_count: usize) -> Result<(), CallError> {
+    async fn deliver_event(
+        &self,
+        event: WebSocketEvent,
+        sender: Option<WebSocketSender>,
+        byte_count: usize,
+    ) -> Result<(), CallError> {
         let create_job = |responder| {
-            Job::WebSocket(Box::new(WebSocketJob { socket_id: self.socket_id, event, sender, responder: Some(responder) }))
+            Job::WebSocket(Box::new(WebSocketJob {
+                socket_id: self.socket_id,
+                event,
+                sender,
+                responder: Some(responder),
+            }))
         };
         self.slot.submit_request(byte_count, None, ReadPolicy::default(), create_job).await.map(drop)
     }
@@ -159,7 +193,8 @@ impl WebSocketInput {
 impl Drop for WebSocketInput {
     fn drop(&mut self) {
         self.slot.get_host().metrics.web_sockets.decrement(1);
-        let event = WebSocketEvent::Close { code: self.close_code, reason: std::mem::take(&mut self.close_reason) };
+        let event =
+            WebSocketEvent::Close { code: self.close_code, reason: std::mem::take(&mut self.close_reason) };
         let job = WebSocketJob { socket_id: self.socket_id, event, sender: None, responder: None };
         self.slot.enqueue(Job::WebSocket(Box::new(job)));
     }
@@ -172,6 +207,9 @@ impl WebSocketOutput {
         if let Some(WebSocketFrame::Message(message)) = &frame {
             self.backlog_bytes.fetch_sub(get_message_bytes(message), Ordering::Relaxed);
         }
-        frame.unwrap_or_else(|| WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, reason: "the entity has moved".into() })
+        frame.unwrap_or_else(|| WebSocketFrame::Close {
+            code: RECONNECT_CLOSE_CODE,
+            reason: "the entity has moved".into(),
+        })
     }
 }

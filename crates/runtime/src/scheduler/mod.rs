@@ -114,6 +114,15 @@ impl WorkerPool {
         self.submit(Arc::new(ClosureTask(Mutex::new(Some(closure)))));
     }
 
+    pub async fn run_closure<T: Send + 'static>(
+        self: &Arc<Self>,
+        closure: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.submit_closure(move || _ = sender.send(closure()));
+        receiver.await.expect("the pool runs every task")
+    }
+
     /// Makes each thread exit as soon as it finds no task.
     pub fn stop(&self) {
         let mut state = self.state.lock();

@@ -65,7 +65,8 @@ pub(crate) fn yield_if_long() -> Option<Duration> {
         }
         let cpu_time = thread_cpu_time - *worker.initial_cpu_time.get_or_insert(thread_cpu_time);
         // A slice that is long only because the kernel preempted it ends before it needs a permit.
-        let due_cpu_time = worker.permit_cpu_time.map_or(LONG_SLICE_DURATION, |time| time + BACKGROUND_QUANTUM);
+        let due_cpu_time =
+            worker.permit_cpu_time.map_or(LONG_SLICE_DURATION, |time| time + BACKGROUND_QUANTUM);
         if cpu_time >= due_cpu_time {
             worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
             worker.permit_cpu_time = Some(cpu_time);

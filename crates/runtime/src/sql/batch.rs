@@ -36,7 +36,8 @@ fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
     let mut statement = SqlStatement { sql: json.sql, ..Default::default() };
     let parameters = json.params.map_or("[]", RawValue::get);
     if let Ok(values) = serde_json::from_str::<Vec<&RawValue>>(parameters) {
-        statement.positional_parameters = values.iter().map(|value| parse_value(value.get())).collect::<Result<_, _>>()?;
+        statement.positional_parameters =
+            values.iter().map(|value| parse_value(value.get())).collect::<Result<_, _>>()?;
     } else {
         let values: BTreeMap<String, &RawValue> =
             serde_json::from_str(parameters).map_err(|_| "params must be an array or an object")?;
@@ -50,10 +51,13 @@ fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
 fn parse_batch(body: &[u8]) -> Result<Vec<SqlStatement>, CallError> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let batch: JsonBatch = serde_json::from_slice(body).map_err(|error| {
-        CallError::bad_request(format!(r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#))
+        CallError::bad_request(format!(
+            r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#
+        ))
     })?;
     let statements = batch.statements.into_iter().enumerate().map(|(index, json)| {
-        convert_statement(json).map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
+        convert_statement(json)
+            .map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
     });
     statements.collect()
 }
@@ -65,7 +69,12 @@ fn close_array(output: &mut Vec<u8>) {
 }
 
 /// Writes the statement's result. If its text holds several statements, the last one gives the result.
-fn run_statement(host: &Host, session: &Session, statement: &SqlStatement, output: &mut Vec<u8>) -> Result<(), CallError> {
+fn run_statement(
+    host: &Host,
+    session: &Session,
+    statement: &SqlStatement,
+    output: &mut Vec<u8>,
+) -> Result<(), CallError> {
     let (mut remaining_sql, result_offset) = (statement.sql.as_str(), output.len());
     while let Some((mut prepared, tail)) = session.prepare_first(remaining_sql)? {
         if output.len() > result_offset && !statement.positional_parameters.is_empty() {
@@ -74,7 +83,7 @@ fn run_statement(host: &Host, session: &Session, statement: &SqlStatement, outpu
         remaining_sql = tail;
         output.truncate(result_offset);
         output.extend_from_slice(br#"{"rows":["#);
-        let changed_row_count = statement.execute(session, &mut prepared, |row| {
+        let changed_row_count = statement.execute::<CallError>(session, &mut prepared, |row| {
             output.push(b'[');
             for index in 0..row.as_ref().column_count() {
                 write_value(output, row.get_ref(index)?);
@@ -88,7 +97,7 @@ fn run_statement(host: &Host, session: &Session, statement: &SqlStatement, outpu
         close_array(output);
         // A cached statement's columns are current only after it has run.
         output.extend_from_slice(br#","columns":"#);
-        write_json(output, &prepared.column_names());
+        write_json(output, &prepared.column_names().collect::<Vec<_>>());
         output.extend_from_slice(br#","rows_affected":"#);
         write_json(output, &changed_row_count);
         output.push(b'}');

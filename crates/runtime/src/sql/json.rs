@@ -18,7 +18,8 @@ enum TaggedValue {
 
 /// Converts the text of one valid JSON value.
 pub(super) fn parse_value(json: &str) -> Result<SqlValue, String> {
-    const UNSUPPORTED: &str = "a parameter must be null, a boolean, a number, a string or {\"$base64\": \"…\"}";
+    const UNSUPPORTED: &str =
+        "a parameter must be null, a boolean, a number, a string or {\"$base64\": \"…\"}";
     let parse_real = |text: &str| match text.parse::<f64>() {
         Ok(value) if !value.is_nan() => Ok(SqlValue::Real(value)),
         _ => Err(format!("{text:?} is not a number")),
@@ -36,7 +37,10 @@ pub(super) fn parse_value(json: &str) -> Result<SqlValue, String> {
             TaggedValue::Float(text) => parse_real(&text),
         },
         Some(_) if json.contains(['.', 'e', 'E']) => parse_real(json),
-        Some(_) => json.parse().map(SqlValue::Integer).map_err(|_| format!("{json} does not fit a signed 64-bit integer")),
+        Some(_) => json
+            .parse()
+            .map(SqlValue::Integer)
+            .map_err(|_| format!("{json} does not fit a signed 64-bit integer")),
     }
 }
 
@@ -51,9 +55,14 @@ pub(super) fn write_value(output: &mut Vec<u8>, value: ValueRef<'_>) {
         ValueRef::Integer(value) => write_json(output, &value),
         ValueRef::Real(value) if value.is_finite() => write_json(output, &value),
         ValueRef::Real(value) => {
-            write_json(output, &TaggedValue::Float(if value > 0.0 { "Infinity" } else { "-Infinity" }.into()));
+            write_json(
+                output,
+                &TaggedValue::Float(if value > 0.0 { "Infinity" } else { "-Infinity" }.into()),
+            );
         }
         ValueRef::Text(bytes) if let Ok(text) = std::str::from_utf8(bytes) => write_json(output, text),
-        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => write_json(output, &TaggedValue::Blob(STANDARD.encode(bytes))),
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => {
+            write_json(output, &TaggedValue::Blob(STANDARD.encode(bytes)))
+        }
     }
 }

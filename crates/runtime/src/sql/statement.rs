@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use pindb_storage::Session;
-use rusqlite::types::{ToSqlOutput, ValueRef};
-use rusqlite::{Row, Statement, ToSql};
+use rusqlite::types::ValueRef;
+use rusqlite::{Row, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::{CallError, ErrorCode};
@@ -17,15 +17,32 @@ pub enum SqlValue {
     Blob(Bytes),
 }
 
-impl ToSql for SqlValue {
-    fn to_sql(&self) -> rusqlite::Result<ToSqlOutput<'_>> {
-        Ok(ToSqlOutput::Borrowed(match self {
+impl SqlValue {
+    fn as_value_ref(&self) -> ValueRef<'_> {
+        match self {
             Self::Null => ValueRef::Null,
             Self::Integer(value) => ValueRef::Integer(*value),
             Self::Real(value) => ValueRef::Real(*value),
             Self::Text(text) => ValueRef::Text(text.as_bytes()),
             Self::Blob(bytes) => ValueRef::Blob(bytes),
-        }))
+        }
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.as_value_ref().as_bytes().map_or(0, <[u8]>::len)
+    }
+}
+
+/// Text that is not UTF-8 becomes a blob, so that no byte of it changes.
+impl From<ValueRef<'_>> for SqlValue {
+    fn from(value: ValueRef<'_>) -> Self {
+        match value {
+            ValueRef::Null => Self::Null,
+            ValueRef::Integer(value) => Self::Integer(value),
+            ValueRef::Real(value) => Self::Real(value),
+            ValueRef::Text(bytes) if let Ok(text) = std::str::from_utf8(bytes) => Self::Text(text.into()),
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Self::Blob(Bytes::copy_from_slice(bytes)),
+        }
     }
 }
 
@@ -43,9 +60,13 @@ pub(super) fn create_sql_error(message: impl Into<String>) -> CallError {
 
 impl SqlStatement {
     fn bind_parameters(&self, prepared: &mut Statement<'_>) -> Result<(), CallError> {
-        let (expected_count, positional_count) = (prepared.parameter_count(), self.positional_parameters.len());
-        if positional_count > expected_count || (positional_count < expected_count && self.named_parameters.is_empty()) {
-            let message = format!("the statement has {expected_count} parameters, but {positional_count} were given");
+        let (expected_count, positional_count) =
+            (prepared.parameter_count(), self.positional_parameters.len());
+        if positional_count > expected_count
+            || (positional_count < expected_count && self.named_parameters.is_empty())
+        {
+            let message =
+                format!("the statement has {expected_count} parameters, but {positional_count} were given");
             return Err(create_sql_error(message));
         }
         let named_values: std::collections::BTreeMap<&str, &SqlValue> =
@@ -59,18 +80,18 @@ impl SqlStatement {
                     *value.ok_or_else(|| create_sql_error(format!("parameter {name} has no value")))?
                 }
             };
-            prepared.raw_bind_parameter(index, value)?;
+            prepared.raw_bind_parameter(index, value.as_value_ref())?;
         }
         Ok(())
     }
 
     /// Runs `prepared` with this statement's parameters, and returns the number of rows that it changed.
-    pub(super) fn execute(
+    pub(super) fn execute<E: From<CallError> + From<rusqlite::Error>>(
         &self,
         session: &Session,
         prepared: &mut Statement<'_>,
         mut visit_row: impl FnMut(&Row<'_>) -> Result<(), CallError>,
-    ) -> Result<u64, CallError> {
+    ) -> Result<u64, E> {
         self.bind_parameters(prepared)?;
         let initial_changes = session.get_total_changes();
         let mut rows = prepared.raw_query();

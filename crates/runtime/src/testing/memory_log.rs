@@ -29,7 +29,11 @@ impl MemoryLog {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let (completions, receiver) = mpsc::channel::<(ConfirmCallback, _)>();
         std::thread::spawn(move || receiver.into_iter().for_each(|(callback, result)| callback(result)));
-        Arc::new(Self { id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)), state: Mutex::default(), completions })
+        Arc::new(Self {
+            id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+            state: Mutex::default(),
+            completions,
+        })
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut LogState) -> T) -> T {
@@ -86,7 +90,11 @@ impl CommitLog for MemoryLog {
 
     fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
         self.update_state(|state| {
-            state.is_sealed.then_some(LogEnded.into()).or_else(|| state.refusal.clone()).map_or(Ok(()), Err)?;
+            state
+                .is_sealed
+                .then_some(LogEnded.into())
+                .or_else(|| state.refusal.clone())
+                .map_or(Ok(()), Err)?;
             state.unconfirmed.push_back((Some(record), on_confirmed));
             Ok(())
         })

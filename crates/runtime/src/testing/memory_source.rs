@@ -8,7 +8,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
-use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity, RestoredPages};
+use pindb_protocol::{
+    EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity, RestoredPages,
+};
 
 #[derive(Default)]
 struct SourceState {
@@ -33,7 +35,12 @@ impl MemorySource {
     pub fn apply_record(&self, record: &LogRecord) {
         let mut state = self.0.lock();
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
-        assert_eq!(record.metadata.sequence, metadata.sequence.next(), "{} has a gap in its records", record.key);
+        assert_eq!(
+            record.metadata.sequence,
+            metadata.sequence.next(),
+            "{} has a gap in its records",
+            record.key
+        );
         apply_deltas(image, &record.deltas, record.metadata.page_count).expect("the deltas must apply");
         *metadata = record.metadata;
     }

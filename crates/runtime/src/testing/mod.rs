@@ -9,7 +9,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use memory_log::MemoryLog;
 pub use memory_source::MemorySource;
-use pindb_protocol::{CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup};
+use pindb_protocol::{
+    CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup,
+};
 use pindb_transport::{SystemEnvironment, TaskScope};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -17,7 +19,8 @@ use tempfile::TempDir;
 use crate::{Application, CallError, HostConfig, Operation, Request, Response, Router, Runtime};
 
 /// The one partition of a [`TestHost`]. It holds every name without a home site.
-pub const TEST_PARTITION: PartitionId = PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX };
+pub const TEST_PARTITION: PartitionId =
+    PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX };
 
 struct LocalRouter(Weak<Runtime>);
 
@@ -44,7 +47,8 @@ pub fn create_call_request(class: &str, name: &str, method: &str, arguments: &Va
 }
 
 pub fn create_sql_request(class: &str, name: &str, statements: &Value) -> Request {
-    let operation = Operation::Sql { body: json!({ "statements": statements }).to_string().into(), read_only: false };
+    let operation =
+        Operation::Sql { body: json!({ "statements": statements }).to_string().into(), read_only: false };
     Request::new(EntityKey::new(class, name).expect("the key must be valid"), operation)
 }
 
@@ -57,12 +61,18 @@ impl TestHost {
     pub fn start_with_config(application: Arc<dyn Application>, config: HostConfig) -> Self {
         let cache_directory = TempDir::new().expect("cannot create the cache directory");
         let environment = Arc::new(SystemEnvironment::default());
-        let runtime = Runtime::start_with_environment(config, cache_directory.path(), environment.clone(), &TaskScope::new())
-            .expect("cannot start the runtime");
+        let runtime = Runtime::start_with_environment(
+            config,
+            cache_directory.path(),
+            environment.clone(),
+            &TaskScope::new(),
+        )
+        .expect("cannot start the runtime");
         runtime.set_application(application);
         runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
         let (log, source) = (MemoryLog::start(), Arc::default());
-        let mut host = Self { runtime, log, source, environment, epoch: Epoch(0), _cache_directory: cache_directory };
+        let mut host =
+            Self { runtime, log, source, environment, epoch: Epoch(0), _cache_directory: cache_directory };
         host.open_partition();
         host
     }
@@ -70,7 +80,12 @@ impl TestHost {
     fn open_partition(&mut self) {
         self.epoch = self.epoch.next();
         let (log, source) = (self.log.clone(), self.source.clone());
-        self.runtime.open_partition(OwnedPartition { partition: TEST_PARTITION, epoch: self.epoch, log, source });
+        self.runtime.open_partition(OwnedPartition {
+            partition: TEST_PARTITION,
+            epoch: self.epoch,
+            log,
+            source,
+        });
     }
 
     /// Moves the confirmed records to the archive.
@@ -89,15 +104,23 @@ impl TestHost {
 
     /// Runs `request` and parses its response.
     pub async fn execute_json(&self, request: Request) -> Result<Value, CallError> {
-        Ok(serde_json::from_slice(&self.runtime.execute(request).await?.body).expect("the response must be JSON"))
+        Ok(serde_json::from_slice(&self.runtime.execute(request).await?.body)
+            .expect("the response must be JSON"))
     }
 
-    pub async fn call_method(&self, class: &str, name: &str, method: &str, arguments: Value) -> Result<Value, CallError> {
+    pub async fn call_method(
+        &self,
+        class: &str,
+        name: &str,
+        method: &str,
+        arguments: Value,
+    ) -> Result<Value, CallError> {
         self.execute_json(create_call_request(class, name, method, &arguments)).await
     }
 
     /// Runs one statement and returns its rows.
     pub async fn run_sql(&self, class: &str, name: &str, sql: &str) -> Result<Value, CallError> {
-        Ok(self.execute_json(create_sql_request(class, name, &json!([{ "sql": sql }]))).await?[0]["rows"].take())
+        Ok(self.execute_json(create_sql_request(class, name, &json!([{ "sql": sql }]))).await?[0]["rows"]
+            .take())
     }
 }

@@ -1,0 +1,77 @@
+//! A description of one entity.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::{CallError, migrations};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaObject {
+    /// `table`, `index`, `view` or `trigger`.
+    pub kind: String,
+    pub name: String,
+    pub sql: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntityDescription {
+    pub exists: bool,
+    pub sequence: u64,
+    pub size_bytes: u64,
+    /// The part of the database in the owner's memory or on its disk.
+    pub cached_bytes: u64,
+    pub commit_time_ms: u64,
+    pub alarm_time_ms: Option<u64>,
+    pub applied_migration_count: u32,
+    /// `None` if the class is not deployed.
+    pub deployed_migration_count: Option<usize>,
+    pub has_instance: bool,
+    pub unanswered_call_count: usize,
+    pub web_socket_count: usize,
+    pub schema: Vec<SchemaObject>,
+}
+
+impl EntityState {
+    pub fn handle_inspect(&mut self, slot: &Arc<Slot>, responder: Responder) {
+        let result = self.describe_entity(slot).map(|description| self.create_json_response(&description));
+        self.send_response(slot, responder, result);
+    }
+
+    fn describe_entity(&mut self, slot: &Slot) -> Result<EntityDescription, CallError> {
+        const LIST_OBJECTS: &str =
+            "SELECT type, name, sql FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB '_pindb_*'";
+        let (host, stored) = (slot.get_host(), self.get_stored());
+        let (mut applied_migration_count, mut schema) = Default::default();
+        if stored.exists() {
+            let session = host.storage.open(&stored.database)?;
+            session.begin()?;
+            applied_migration_count = migrations::read_migration_count(&session)?;
+            schema = (session.prepare_internal(LIST_OBJECTS)?)
+                .query_map([], |row| {
+                    Ok(SchemaObject { kind: row.get(0)?, name: row.get(1)?, sql: row.get(2)? })
+                })?
+                .collect::<Result<_, _>>()?;
+        }
+        Ok(EntityDescription {
+            exists: stored.exists(),
+            sequence: stored.metadata.sequence.0,
+            size_bytes: stored.database.get_size_bytes(),
+            cached_bytes: stored.database.get_cached_bytes(),
+            commit_time_ms: stored.metadata.commit_time_ms,
+            alarm_time_ms: stored.metadata.alarm_time_ms,
+            applied_migration_count,
+            deployed_migration_count: host
+                .find_class(slot.key.class())
+                .ok()
+                .map(|class| class.definition.migrations.len()),
+            has_instance: self.instance.is_some(),
+            unanswered_call_count: self.instance.as_ref().map_or(0, |instance| instance.activity.calls.len()),
+            web_socket_count: self.web_sockets.list_ids(None).len(),
+            schema,
+        })
+    }
+}

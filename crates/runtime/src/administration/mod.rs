@@ -1,0 +1,72 @@
+//! Operations on an entity as a whole.
+
+mod export;
+mod import;
+mod inspect;
+mod listing;
+mod replacement;
+
+use std::sync::Arc;
+
+pub use export::DatabaseExport;
+pub use import::ImportOptions;
+pub use inspect::{EntityDescription, SchemaObject};
+pub use listing::{EntityListing, ListQuery};
+use pindb_storage::PreparedCommit;
+pub(crate) use replacement::Replacement;
+use serde_json::json;
+
+use crate::gate::Output;
+use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::store::StoredEntity;
+use crate::{CallError, ErrorCode, Response, migrations};
+
+impl EntityState {
+    fn create_json_response(&mut self, value: &impl serde::Serialize) -> Response {
+        let body = serde_json::to_vec(value).expect("serialization into memory cannot fail").into();
+        Response { body, sequence: self.get_stored().metadata.sequence }
+    }
+
+    /// Ends everything that began before the database was deleted or replaced.
+    fn disconnect_from_old_database(&mut self, slot: &Arc<Slot>) {
+        let message = "the entity's database was deleted or replaced during the call";
+        self.reset_instance(slot, &CallError::not_applied(ErrorCode::CallInterrupted, message));
+        self.web_sockets = Default::default();
+        self.get_stored().migration_count = None;
+    }
+
+    pub fn handle_migrate(&mut self, slot: &Arc<Slot>, responder: Responder) {
+        let initial_sequence = self.get_stored().metadata.sequence;
+        let result = self.select_class(slot).and_then(|class| {
+            responder.claim()?;
+            migrations::migrate(slot, self.get_stored(), &class)?;
+            let has_migrated = self.get_stored().metadata.sequence != initial_sequence;
+            Ok(self.create_json_response(&json!({ "migrated": has_migrated })))
+        });
+        self.send_response(slot, responder, result);
+    }
+
+    /// Needs no restore, so it also removes an entity whose archived data is damaged.
+    pub fn handle_delete(&mut self, slot: &Arc<Slot>, responder: Responder) {
+        let metadata = match &self.stored {
+            Some(stored) => stored.metadata,
+            None => slot.load_archived_metadata(),
+        };
+        let mut deleted = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
+        let exists = metadata.page_count > 0;
+        if exists {
+            let commit = PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 };
+            if let Err(error) = responder.claim().and_then(|()| deleted.append_commit(slot, commit, None)) {
+                return responder.send(Err(error));
+            }
+        }
+        self.stored = Some(deleted);
+        if exists {
+            self.disconnect_from_old_database(slot);
+        }
+        let response = self.create_json_response(&json!({ "deleted": exists }));
+        slot.send_output(response.sequence, exists, Output::Response(responder, Ok(response)));
+    }
+}

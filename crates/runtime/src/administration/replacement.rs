@@ -1,0 +1,127 @@
+//! Replication of a replacement database. Each commit is small, and follows the confirmation of an earlier one,
+//! so that a replacement of any size fits the log's bounds. Only the last commit changes what the entity shows.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use pindb_protocol::Sequence;
+use pindb_storage::{Session, Snapshot};
+use serde_json::json;
+
+use super::ImportOptions;
+use crate::gate::Output;
+use crate::job::Job;
+use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::state::{EntityState, ExclusiveWork};
+use crate::store::StoredEntity;
+use crate::{CallError, ErrorCode};
+
+const MAX_UNCONFIRMED_COMMITS: usize = 4;
+
+pub(crate) struct Replacement {
+    session: Session,
+    responder: Responder,
+    final_alarm_time_ms: Option<u64>,
+    previous_sequence: Sequence,
+    size_bytes: u64,
+}
+
+impl Replacement {
+    /// Appends the next commit, and returns whether it was the last.
+    fn append_next_commit(&self, slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<bool, CallError> {
+        if self.responder.is_abandoned() {
+            return Err(CallError::deadline_exceeded());
+        }
+        let commit = self.session.prepare_replacement()?.expect("a replacement ends with its last commit");
+        let is_last = self.session.is_last_replacement_commit();
+        if is_last {
+            self.responder.claim()?;
+        }
+        let alarm_time_ms = if is_last { self.final_alarm_time_ms } else { stored.metadata.alarm_time_ms };
+        stored.append_commit(slot, commit, alarm_time_ms).inspect_err(|_| self.session.discard())?;
+        self.session.publish();
+        Ok(is_last)
+    }
+}
+
+fn open_replacement(
+    slot: &Slot,
+    stored: &StoredEntity,
+    snapshot: Snapshot,
+    options: ImportOptions,
+) -> Result<Session, CallError> {
+    let session = slot.get_host().storage.open(&stored.database)?;
+    session.begin_replacement(snapshot)?;
+    if options.requires_new_entity && stored.exists() {
+        return Err(CallError::not_applied(
+            ErrorCode::AlreadyExists,
+            format!("entity {} already exists", slot.key),
+        ));
+    }
+    Ok(session)
+}
+
+impl EntityState {
+    pub(super) fn begin_replacement(
+        &mut self,
+        slot: &Arc<Slot>,
+        snapshot: Snapshot,
+        options: ImportOptions,
+        responder: Responder,
+    ) {
+        let (metadata, size_bytes) = (self.get_stored().metadata, snapshot.get_size_bytes());
+        let session = match open_replacement(slot, self.get_stored(), snapshot, options) {
+            Ok(session) => session,
+            Err(error) => return self.send_response(slot, responder, Err(error)),
+        };
+        let final_alarm_time_ms = options.alarm_change.unwrap_or(metadata.alarm_time_ms);
+        let replacement = Replacement {
+            session,
+            responder,
+            final_alarm_time_ms,
+            previous_sequence: metadata.sequence,
+            size_bytes,
+        };
+        self.exclusive_work = Some(ExclusiveWork::Replacement(Box::new(replacement)));
+        (0..MAX_UNCONFIRMED_COMMITS).for_each(|_| slot.enqueue(Job::ContinueReplacement));
+    }
+
+    pub fn continue_replacement(&mut self, slot: &Arc<Slot>) {
+        let is_replacement = |work: &mut ExclusiveWork| matches!(work, ExclusiveWork::Replacement(_));
+        let Some(ExclusiveWork::Replacement(replacement)) = self.exclusive_work.take_if(is_replacement)
+        else {
+            return;
+        };
+        let result = replacement.append_next_commit(slot, self.get_stored());
+        let sequence = self.get_stored().metadata.sequence;
+        match result {
+            Ok(true) => {
+                self.disconnect_from_old_database(slot);
+                let summary = json!({ "previous_sequence": replacement.previous_sequence, "size_bytes": replacement.size_bytes });
+                let response = self.create_json_response(&summary);
+                return slot.send_output(
+                    sequence,
+                    true,
+                    Output::Response(replacement.responder, Ok(response)),
+                );
+            }
+            Ok(false) => {
+                let waiting_slot = slot.clone();
+                let task = async move { waiting_slot.enqueue(Job::ContinueReplacement) };
+                slot.send_output(sequence, true, Output::Task(task.boxed()));
+            }
+            Err(CallError { code: ErrorCode::ArchiveBacklog, retry_after_ms: Some(delay_ms), .. }) => {
+                drop(
+                    slot.enqueue_at(
+                        Instant::now() + Duration::from_millis(delay_ms),
+                        Job::ContinueReplacement,
+                    ),
+                );
+            }
+            Err(error) => return self.send_response(slot, replacement.responder, Err(error)),
+        }
+        self.exclusive_work = Some(ExclusiveWork::Replacement(replacement));
+    }
+}
