@@ -1,0 +1,61 @@
+// The entity classes that `pindb bench` deploys beside the example's.
+import { Entity } from "pindb:runtime";
+
+/** A bank account: an append-only table with integer keys, and a balance. */
+export class Account extends Entity {
+  static migrations = [
+    "CREATE TABLE entries (id INTEGER PRIMARY KEY, token TEXT NOT NULL, amount INTEGER NOT NULL)",
+    "CREATE TABLE balance AS SELECT 0 AS amount",
+  ];
+
+  /** @param {string} token @param {number} amount @returns {string} */
+  postEntry(token, amount) {
+    this.ctx.storage.sql.exec("INSERT INTO entries (token, amount) VALUES (?, ?)", token, amount);
+    this.ctx.storage.sql.exec("UPDATE balance SET amount = amount + ?", amount);
+    return token;
+  }
+
+  /** @param {number} limit @returns {unknown[]} */
+  listEntries(limit) {
+    return this.ctx.storage.sql.exec("SELECT * FROM entries ORDER BY id DESC LIMIT ?", limit).toArray();
+  }
+}
+
+/** A chat room with full-text search. */
+export class Room extends Entity {
+  static migrations = ["CREATE VIRTUAL TABLE messages USING fts5(token, body)"];
+
+  /** @param {string} token @param {string} body @returns {string} */
+  postMessage(token, body) {
+    this.ctx.storage.sql.exec("INSERT INTO messages VALUES (?, ?)", token, body);
+    return token;
+  }
+
+  /** @param {string} query @returns {unknown} */
+  findMessage(query) {
+    return this.ctx.storage.sql.exec("SELECT token FROM messages WHERE messages MATCH ?", query).one().token;
+  }
+}
+
+/** Stores payloads of any size. */
+export class Document extends Entity {
+  static migrations = ["CREATE TABLE revisions (token TEXT PRIMARY KEY, body TEXT NOT NULL)"];
+
+  /** @param {string} token @param {string} body @returns {string} */
+  putRevision(token, body) {
+    this.ctx.storage.sql.exec("INSERT INTO revisions VALUES (?, ?)", token, body);
+    return token;
+  }
+
+  /** @param {string} token @returns {unknown} */
+  getRevision(token) {
+    return this.ctx.storage.sql.exec("SELECT body FROM revisions WHERE token = ?", token).one().body;
+  }
+}
+
+export class Neighbor extends Entity {
+  /** @returns {never} */
+  loopForever() {
+    for (;;);
+  }
+}

@@ -1,0 +1,233 @@
+//! Times many kinds of call, one at a time: first at a light open-loop rate, then at saturation.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use pindb_client::Error;
+
+use crate::Report;
+use crate::flight::FlightSession;
+use crate::generator::{Pace, Sample, Schedule, Stream, run_streams};
+use crate::http_target::{CallPolicy, HttpSession, Route};
+use crate::progress::run_per_entity;
+use crate::runner::Runner;
+use crate::usage::UsageMonitor;
+use crate::workload::{Workload, WorkloadConfig, generate_run_id};
+use operations::{LARGE_PAYLOAD_BYTES, SMALL_PAYLOAD_BYTES, get_revision, put_revision};
+use token_table::TokenTable;
+
+mod operations;
+mod token_table;
+
+const WARMUP: Duration = Duration::from_millis(300);
+/// New entities get names for this rate.
+const MAX_CREATION_RATE: f64 = 100_000.0;
+
+#[derive(Clone, Copy)]
+struct Load {
+    light_rate: f64,
+    concurrency: usize,
+}
+
+const NORMAL_LOAD: Load = Load { light_rate: 500.0, concurrency: 1024 };
+const LARGE_PAYLOAD_LOAD: Load = Load { light_rate: 20.0, concurrency: 16 };
+
+struct Matrix<'a> {
+    runner: &'a Runner<'a>,
+    monitor: UsageMonitor<'a>,
+    report: &'a mut Report,
+    tables: Vec<Arc<TokenTable>>,
+}
+
+pub async fn run_matrix(runner: &Runner<'_>, report: &mut Report) -> anyhow::Result<()> {
+    let monitor = UsageMonitor::new(&runner.placement, runner.access.cluster_file.as_ref())?;
+    let mut matrix = Matrix { runner, monitor, report, tables: Vec::new() };
+    matrix.measure_flights().await?;
+    matrix.measure_schemas().await?;
+    matrix.measure_creation().await?;
+    matrix.measure_large_data().await?;
+    let session = runner.target.connect(CallPolicy::SETUP);
+    for verification in
+        run_per_entity("verifying", matrix.tables.iter().map(|table| table.verify(&session))).await?
+    {
+        matrix.report.verification.merge(verification);
+    }
+    Ok(())
+}
+
+impl Matrix<'_> {
+    async fn measure_case(
+        &mut self,
+        name: &str,
+        load: Load,
+        build_stream: impl Fn(&str, Pace) -> Stream,
+    ) -> anyhow::Result<()> {
+        let duration = self.runner.options.get_duration();
+        for (label, pace) in [
+            ("light", Pace::Open { rate_per_second: load.light_rate }),
+            ("saturated", Pace::Closed { concurrency: load.concurrency }),
+        ] {
+            let schedule = Schedule::new(Duration::ZERO, WARMUP, duration, duration);
+            let streams = vec![build_stream(&format!("{name}, {label}"), pace)];
+            let (mut reports, usage) =
+                tokio::try_join!(run_streams(streams, schedule), self.monitor.measure_usage(schedule))?;
+            let call_count = reports[0].goodput_per_second * duration.as_secs_f64();
+            reports[0].server_cpu_us_per_call =
+                matches!(pace, Pace::Closed { .. }).then(|| usage.cpu_seconds * 1e6 / call_count);
+            self.report.streams.append(&mut reports);
+        }
+        Ok(())
+    }
+
+    async fn measure_calls<T: Send + Sync + 'static, F: Future<Output = Result<Sample, Error>> + 'static>(
+        &mut self,
+        name: &str,
+        load: Load,
+        state: &Arc<T>,
+        operation: fn(Arc<T>, Rc<HttpSession>) -> F,
+    ) -> anyhow::Result<()> {
+        let target = &self.runner.target;
+        let build_stream = |name: &str, pace| {
+            let (target, state) = (target.clone(), state.clone());
+            Stream::new(
+                name,
+                pace,
+                move || target.connect(CallPolicy::SINGLE_ATTEMPT),
+                move |session| operation(state.clone(), session),
+            )
+        };
+        self.measure_case(name, load, build_stream).await
+    }
+
+    /// With `route`, the calls go to that node instead of the owner.
+    async fn create_table(
+        &mut self,
+        class: &str,
+        table_name: &'static str,
+        route: Option<Arc<Route>>,
+    ) -> anyhow::Result<Arc<TokenTable>> {
+        let mut entity = self.runner.placement.find_entities(class, &generate_run_id(), 1).await?.remove(0);
+        entity.route = route.unwrap_or(entity.route);
+        let table = TokenTable::new(entity, table_name);
+        self.tables.push(table.clone());
+        Ok(table)
+    }
+
+    async fn measure_flights(&mut self) -> anyhow::Result<()> {
+        let Runner { options, placement, target, .. } = self.runner;
+        let pace = Pace::Closed { concurrency: NORMAL_LOAD.concurrency };
+        let config = WorkloadConfig {
+            hot_pace: pace,
+            cold_pace: pace,
+            hot_flight_count: 1,
+            cold_flight_count: options.entities.get(),
+            max_size_kb: options.max_size_kb.min(50),
+            has_surrounding_traffic: false,
+            duration: options.get_duration() + WARMUP,
+            ..options.build_workload_config()
+        };
+        let workload = Workload::prepare(target.clone(), config, async |_, label, count| {
+            placement.find_entities("Flight", label, count).await
+        })
+        .await?;
+        self.measure_case("hot hold", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::hold_hot_seat)
+        })
+        .await?;
+        self.measure_case("hot read", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::read_hot_seat)
+        })
+        .await?;
+        self.measure_case("cold hold", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::hold_cold_seat)
+        })
+        .await?;
+        self.measure_case("cold read", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::read_cold_seat)
+        })
+        .await?;
+        self.measure_case("retried hold", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::retry_hold)
+        })
+        .await?;
+        self.measure_case("declined hold", NORMAL_LOAD, |name, pace| {
+            workload.build_stream(name, pace, Workload::hold_taken_seat)
+        })
+        .await?;
+        self.report.verification.merge(workload.verify().await?);
+        Ok(())
+    }
+
+    async fn measure_documents<const BYTES: usize>(
+        &mut self,
+        name: &str,
+        load: Load,
+        table: &Arc<TokenTable>,
+    ) -> anyhow::Result<()> {
+        self.measure_calls(&format!("{name} write"), load, table, put_revision::<BYTES>).await?;
+        self.measure_calls(&format!("{name} read"), load, table, get_revision::<BYTES>).await
+    }
+
+    async fn measure_schemas(&mut self) -> anyhow::Result<()> {
+        let account = self.create_table("Account", "entries", None).await?;
+        self.measure_calls("ledger entry", NORMAL_LOAD, &account, operations::post_entry).await?;
+        self.measure_calls("ledger list of 20", NORMAL_LOAD, &account, operations::list_entries).await?;
+        let room = self.create_table("Room", "messages", None).await?;
+        self.measure_calls("full-text insert", NORMAL_LOAD, &room, operations::post_message).await?;
+        self.measure_calls("full-text search", NORMAL_LOAD, &room, operations::find_message).await?;
+        let document = self.create_table("Document", "revisions", None).await?;
+        self.measure_calls("SQL insert", NORMAL_LOAD, &document, operations::insert_with_sql).await?;
+        self.measure_calls("SQL select", NORMAL_LOAD, &document, operations::select_with_sql).await?;
+        let document = self.create_table("Document", "revisions", None).await?;
+        self.measure_documents::<SMALL_PAYLOAD_BYTES>("100 B", NORMAL_LOAD, &document).await?;
+        let placement = &self.runner.placement;
+        let other_host = placement.nodes.iter().find(|node| node.is_host() && !placement.is_loaded(&node.id));
+        let route = Route::to_fixed_node(
+            &other_host.context("forwarded calls need a host that --host does not name")?.url,
+        );
+        let document = self.create_table("Document", "revisions", Some(route)).await?;
+        self.measure_documents::<SMALL_PAYLOAD_BYTES>("forwarded 100 B", NORMAL_LOAD, &document).await
+    }
+
+    async fn measure_creation(&mut self) -> anyhow::Result<()> {
+        let name_count =
+            (MAX_CREATION_RATE * (self.runner.options.get_duration() + WARMUP).as_secs_f64()) as usize;
+        let entities = self.runner.placement.find_entities("Account", &generate_run_id(), name_count).await?;
+        let tables: Vec<_> = entities.into_iter().map(|entity| TokenTable::new(entity, "entries")).collect();
+        let state = Arc::new((tables, AtomicUsize::new(0)));
+        self.measure_calls("entity creation", NORMAL_LOAD, &state, |state, session| async move {
+            let (tables, next_index) = &*state;
+            match tables.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+                Some(table) => operations::post_entry(table.clone(), session).await,
+                None => Ok(Sample::Skipped),
+            }
+        })
+        .await?;
+        let used_count = state.1.load(Ordering::Relaxed);
+        ensure!(
+            used_count <= name_count,
+            "entities were created faster than {MAX_CREATION_RATE} per second, and names ran out"
+        );
+        self.tables.extend_from_slice(&state.0[..used_count]);
+        Ok(())
+    }
+
+    async fn measure_large_data(&mut self) -> anyhow::Result<()> {
+        let size_kb = self.runner.options.max_size_kb;
+        if size_kb >= 1000 {
+            let document = self.create_table("Document", "revisions", None).await?;
+            self.runner.target.connect(CallPolicy::SETUP).add_padding(&document.entity, size_kb).await?;
+            self.measure_documents::<SMALL_PAYLOAD_BYTES>(
+                &format!("{} MB database", size_kb / 1000),
+                NORMAL_LOAD,
+                &document,
+            )
+            .await?;
+        }
+        let document = self.create_table("Document", "revisions", None).await?;
+        self.measure_documents::<LARGE_PAYLOAD_BYTES>("1 MB", LARGE_PAYLOAD_LOAD, &document).await
+    }
+}

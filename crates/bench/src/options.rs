@@ -1,0 +1,64 @@
+//! The options of a run.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+
+use serde::Serialize;
+
+use crate::Scenario;
+
+#[derive(Clone, Debug, Serialize, clap::Args)]
+pub struct Options {
+    #[arg(default_value = "peak")]
+    pub scenario: Scenario,
+    /// The measured time [default: 30; 60 for archive; 2 per case for matrix]
+    #[arg(long, value_name = "SECONDS")]
+    pub duration: Option<NonZeroU64>,
+    /// The time under load before the measurement starts
+    #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+    pub warmup: u64,
+    /// Holds per second over the hot flights [default: 3000; 30000 for overload; 0 for archive]
+    #[arg(long, value_name = "RATE")]
+    pub hot_rate: Option<u32>,
+    /// Holds per second over the cold flights [default: 300; 208 for archive]
+    #[arg(long, value_name = "RATE")]
+    pub cold_rate: Option<u32>,
+    /// The number of cold flights
+    #[arg(long, value_name = "COUNT", default_value = "30000")]
+    pub entities: NonZeroUsize,
+    /// The number of hot flights
+    #[arg(long, value_name = "COUNT", default_value = "1")]
+    pub hot_entities: NonZeroUsize,
+    /// Caps the sizes of the cold flights (50 KB, 250 KB, 5 MB and 1 GB). 0 adds no padding
+    #[arg(long, value_name = "KB", default_value_t = 1_000_000)]
+    pub max_size_kb: u64,
+    /// The number of clients in scenarios that saturate the host
+    #[arg(long, value_name = "COUNT", default_value = "2048")]
+    pub concurrency: NonZeroUsize,
+    /// The ids of the hosts that own the flights, or `all` [default: the first host]
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    pub host: Vec<String>,
+    /// Give the flights this home site
+    #[arg(long)]
+    pub site: Option<String>,
+    /// The start of every entity's name. Generators that run together need different ones
+    #[arg(long, value_name = "TEXT", default_value = "bench")]
+    pub name_prefix: String,
+    /// Begin the warm-up at this Unix time, so that several generators run together
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// Send only holds: no reads, declined holds, retries, expiry or new flights
+    #[arg(long)]
+    pub holds_only: bool,
+    /// Retry failed calls with their keys, as the failover scenarios do
+    #[arg(long)]
+    pub retry: bool,
+    /// Use HTTP/1.1 instead of HTTP/2
+    #[arg(long)]
+    pub http1: bool,
+    /// Do not read the nodes' metrics. Of several generators, one needs to
+    #[arg(long)]
+    pub no_server_metrics: bool,
+    /// The resolution of the timeline
+    #[arg(long, value_name = "MS", default_value = "1000")]
+    pub timeline_interval_ms: NonZeroU64,
+}

@@ -1,0 +1,152 @@
+//! Finds entity names that particular hosts own.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt};
+use pindb_client::{Client, Method};
+use pindb_protocol::EntityKey;
+use serde::Deserialize;
+
+use crate::Options;
+use crate::http_target::{EntityAddress, Route};
+
+/// After this many names in a row on other hosts, the selected hosts evidently own no partition.
+const MAX_CONSECUTIVE_MISSES: usize = 1_000_000;
+
+#[derive(Clone, Deserialize)]
+pub struct Node {
+    pub id: String,
+    pub site: String,
+    pub roles: Vec<String>,
+    pub url: String,
+}
+
+impl Node {
+    pub fn is_host(&self) -> bool {
+        self.roles.iter().any(|role| role == "host")
+    }
+}
+
+struct Partition {
+    last_hash: u64,
+    owner: String,
+    route: Arc<Route>,
+}
+
+pub struct Placement {
+    pub client: Client,
+    pub nodes: Vec<Node>,
+    /// The hosts that receive the load. Never empty.
+    pub loaded_hosts: Vec<Node>,
+    name_prefix: String,
+    /// The partitions seen so far, by first hash. All names are in one placement group.
+    partitions: RefCell<BTreeMap<u64, Rc<Partition>>>,
+}
+
+fn parse_hash_range(partition: &str) -> Option<(u64, u64)> {
+    let mut numbers = partition.split('-').skip(1).map(|text| u64::from_str_radix(text, 16).ok());
+    numbers.next()?.zip(numbers.next()?)
+}
+
+impl Placement {
+    pub async fn discover(client: Client, options: &Options) -> anyhow::Result<Self> {
+        #[derive(Deserialize)]
+        struct NodeList {
+            nodes: Vec<Node>,
+        }
+        let NodeList { mut nodes } =
+            client.request_json(Method::GET, "/v1/nodes", None).await.context("cannot list the nodes")?;
+        nodes.sort_by(|left, right| left.id.cmp(&right.id));
+        let hosts = nodes
+            .iter()
+            .filter(|node| node.is_host() && options.site.as_ref().is_none_or(|site| node.site == *site));
+        let loaded_hosts: Vec<Node> = match &options.host[..] {
+            [] => hosts.take(1).cloned().collect(),
+            ids => hosts.filter(|node| ids == ["all"] || ids.contains(&node.id)).cloned().collect(),
+        };
+        ensure!(
+            loaded_hosts.len() >= options.host.len().max(1),
+            "--host {:?} and --site {:?} name a host that does not exist",
+            options.host,
+            options.site
+        );
+        let site_prefix = options.site.as_ref().map(|site| format!("site:{site}:")).unwrap_or_default();
+        Ok(Self {
+            client,
+            nodes,
+            loaded_hosts,
+            name_prefix: site_prefix + &options.name_prefix,
+            partitions: RefCell::default(),
+        })
+    }
+
+    pub fn is_loaded(&self, node_id: &str) -> bool {
+        self.loaded_hosts.iter().any(|host| host.id == node_id)
+    }
+
+    /// Returns the first `count` names with `label` that the loaded hosts own.
+    pub async fn find_entities(
+        &self,
+        class: &str,
+        label: &str,
+        count: usize,
+    ) -> anyhow::Result<Vec<EntityAddress>> {
+        self.find_entities_where(class, label, count, |owner| self.is_loaded(owner)).await
+    }
+
+    pub async fn find_entities_where(
+        &self,
+        class: &str,
+        label: &str,
+        count: usize,
+        accepts_owner: impl Fn(&str) -> bool,
+    ) -> anyhow::Result<Vec<EntityAddress>> {
+        let locate_candidate = async |index: u64| -> anyhow::Result<_> {
+            let name = format!("{}-{label}-{index}", self.name_prefix);
+            Ok((self.find_partition(class, &name).await?, name))
+        };
+        let mut candidates = futures::stream::iter(0..).map(locate_candidate).buffered(32);
+        let (mut addresses, mut miss_count) = (Vec::with_capacity(count), 0);
+        while addresses.len() < count
+            && let Some((partition, name)) = candidates.try_next().await?
+        {
+            if accepts_owner(&partition.owner) {
+                addresses.push(EntityAddress::new(class, name, partition.route.clone())?);
+                miss_count = 0;
+            } else {
+                miss_count += 1;
+                ensure!(
+                    miss_count < MAX_CONSECUTIVE_MISSES,
+                    "the hosts for the {label} entities own no partition"
+                );
+            }
+        }
+        Ok(addresses)
+    }
+
+    async fn find_partition(&self, class: &str, name: &str) -> anyhow::Result<Rc<Partition>> {
+        let hash = EntityKey::new(class, name)?.partition_hash();
+        if let Some((_, partition)) = self.partitions.borrow().range(..=hash).next_back()
+            && hash <= partition.last_hash
+        {
+            return Ok(partition.clone());
+        }
+        let location = self
+            .client
+            .get_entity(class, name)?
+            .get_location()
+            .await
+            .with_context(|| format!("cannot locate {class}/{name}"))?;
+        let (first_hash, last_hash) = location
+            .partition
+            .as_deref()
+            .and_then(parse_hash_range)
+            .context("the location names no partition")?;
+        let partition = Partition { last_hash, owner: location.owner, route: Route::to_owner(&location.url) };
+        Ok(self.partitions.borrow_mut().entry(first_hash).or_insert(Rc::new(partition)).clone())
+    }
+}

@@ -1,0 +1,177 @@
+//! The results of a run, as they are stored and merged.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use pindb_client::{Error, ErrorKind, Outcome};
+use pindb_object_store::Counters;
+use serde::{Deserialize, Serialize};
+
+use crate::statistics::{Latencies, StreamReport};
+
+pub const FORMAT_VERSION: u32 = 1;
+const MAX_VIOLATION_EXAMPLES: usize = 20;
+const WRONG_ANSWER_CODE: &str = "wrong_answer";
+
+/// Returns an error that counts as a violation.
+pub fn create_wrong_answer(message: String) -> Error {
+    Error::new(ErrorKind::Internal, WRONG_ANSWER_CODE, message, Outcome::Unknown)
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verification {
+    pub entity_count: u64,
+    /// Acknowledged writes that were found in their databases.
+    pub verified_write_count: u64,
+    /// Writes with the outcome `not_applied` that are absent from their databases.
+    pub verified_refusal_count: u64,
+    /// Lost or unexpected writes, and wrong answers.
+    pub violation_count: u64,
+    pub violation_examples: Vec<String>,
+}
+
+impl Verification {
+    pub fn add_violation(&mut self, description: String) {
+        self.merge(Self { violation_count: 1, violation_examples: vec![description], ..Self::default() });
+    }
+
+    /// Records `error` if it is a wrong answer and not a mere failure.
+    pub fn inspect_error(&mut self, error: &Error) {
+        if error.code == WRONG_ANSWER_CODE {
+            self.add_violation(error.message.clone());
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.entity_count += other.entity_count;
+        self.verified_write_count += other.verified_write_count;
+        self.verified_refusal_count += other.verified_refusal_count;
+        self.violation_count += other.violation_count;
+        self.violation_examples.extend(other.violation_examples);
+        self.violation_examples.truncate(MAX_VIOLATION_EXAMPLES);
+    }
+}
+
+/// What the servers used during the measured interval.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerUsage {
+    /// All nodes, and the object store of a local cluster.
+    pub cpu_seconds: f64,
+    /// The loaded hosts' part of `cpu_seconds`.
+    pub host_cpu_seconds: f64,
+    /// The largest loaded host's memory at the end.
+    pub host_resident_bytes: u64,
+    /// Nodes that are left out because they did not answer.
+    pub unmeasured_node_count: usize,
+    pub object_store: Option<Counters>,
+}
+
+/// The time from the fault to each entity's first acknowledged write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Failover {
+    pub all: Latencies,
+    pub by_size: BTreeMap<String, Latencies>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemorySample {
+    pub entity_count: usize,
+    pub resident_bytes: u64,
+    pub file_descriptor_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub format_version: u32,
+    /// The options of the first generator.
+    pub options: serde_json::Value,
+    pub generator_count: usize,
+    pub duration_seconds: f64,
+    pub timeline_interval_ms: u64,
+    /// The goodput of the streams of committed holds.
+    pub writes_per_second: f64,
+    pub server_cpu_us_per_write: Option<f64>,
+    pub object_store_puts_per_1000_writes: Option<f64>,
+    pub usage: Option<ServerUsage>,
+    /// Whether the first flight had another epoch after the run than before it.
+    pub has_owner_changed: bool,
+    /// When the fault began, from the start of the measured interval.
+    pub fault_offset_ms: Option<u64>,
+    pub verification: Verification,
+    pub failover: Option<Failover>,
+    pub memory: Vec<MemorySample>,
+    pub streams: Vec<StreamReport>,
+}
+
+impl Report {
+    pub fn find_stream(&self, name: &str) -> Option<&StreamReport> {
+        self.streams.iter().find(|stream| stream.name == name)
+    }
+
+    /// Computes the rate of writes and the costs per write from the streams and the usage.
+    pub fn update_totals(&mut self) {
+        let write_streams =
+            ["hot_hold", "cold_hold", "survivor_hold"].into_iter().filter_map(|name| self.find_stream(name));
+        self.writes_per_second = write_streams.map(|stream| stream.goodput_per_second).sum();
+        let write_count = self.writes_per_second * self.duration_seconds;
+        let usage = self.usage.as_ref().filter(|_| write_count > 0.0);
+        self.server_cpu_us_per_write = usage.map(|usage| usage.cpu_seconds * 1e6 / write_count);
+        self.object_store_puts_per_1000_writes = usage
+            .and_then(|usage| usage.object_store)
+            .map(|counters| counters.put_count as f64 * 1000.0 / write_count);
+    }
+
+    /// Adds the report of another generator that loaded the same cluster at the same time.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        for key in ["scenario", "start_at", "warmup", "duration", "timeline_interval_ms"] {
+            ensure!(self.options[key] == other.options[key], "the reports differ in the option {key}");
+        }
+        ensure!(!self.options["start_at"].is_null(), "only runs with the same --start-at can be merged");
+        self.generator_count += other.generator_count;
+        self.usage = self.usage.take().or(other.usage);
+        self.has_owner_changed |= other.has_owner_changed;
+        self.fault_offset_ms = self.fault_offset_ms.or(other.fault_offset_ms);
+        self.verification.merge(other.verification);
+        if let Some(other) = other.failover {
+            let failover = self.failover.get_or_insert_default();
+            failover.all.merge(&other.all);
+            for (label, latencies) in other.by_size {
+                failover.by_size.entry(label).or_default().merge(&latencies);
+            }
+        }
+        for other in other.streams {
+            match self.streams.iter_mut().find(|stream| stream.name == other.name) {
+                Some(stream) => stream.merge(other),
+                None => self.streams.push(other),
+            }
+        }
+        self.update_totals();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn merging_adds_the_writes_but_not_the_shared_cluster_usage() {
+        let create_report = |start_at: u64| Report {
+            options: json!({"start_at": start_at}),
+            duration_seconds: 10.0,
+            usage: Some(ServerUsage { cpu_seconds: 2.0, ..ServerUsage::default() }),
+            streams: vec![StreamReport {
+                name: "hot_hold".to_owned(),
+                goodput_per_second: 1000.0,
+                ..StreamReport::default()
+            }],
+            ..Report::default()
+        };
+        let mut report = create_report(1);
+        report.merge(create_report(1)).unwrap();
+        assert_eq!((report.writes_per_second, report.server_cpu_us_per_write), (2000.0, Some(100.0)));
+        assert!(report.merge(create_report(2)).is_err());
+    }
+}

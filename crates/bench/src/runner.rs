@@ -1,0 +1,200 @@
+//! Runs one scenario against a pindb cluster.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use pindb_client::{Client, ClientConfig, ClusterFile, Entity};
+use serde::Deserialize;
+
+use crate::failover::{wait_for_host_failure, write_every_flight};
+use crate::faults::{FaultEndpoint, inject_fault};
+use crate::generator::{Pace, Sample, Schedule, Stream, run_streams};
+use crate::http_target::{CallPolicy, HttpSession, HttpTarget, Route};
+use crate::matrix::run_matrix;
+use crate::memory::sample_memory;
+use crate::neighbors::build_neighbor_stream;
+use crate::placement::Placement;
+use crate::report::{FORMAT_VERSION, Failover, Report};
+use crate::usage::{UsageMonitor, connect_to_node};
+use crate::workload::{FlightGroup, Workload};
+use crate::{Options, Scenario};
+
+const FLOOR_PROBE_RATE: f64 = 200.0;
+
+pub struct ClusterAccess {
+    pub client_config: ClientConfig,
+    /// Present for a local cluster, whose object store can then be measured.
+    pub cluster_file: Option<ClusterFile>,
+    /// Whether the cluster exists for this run alone, so that faults may be injected into it.
+    pub is_temporary: bool,
+}
+
+pub(crate) struct Runner<'a> {
+    pub options: &'a Options,
+    pub access: &'a ClusterAccess,
+    pub placement: Placement,
+    pub target: Arc<HttpTarget>,
+}
+
+pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow::Result<Report> {
+    ensure!(
+        access.is_temporary || !options.scenario.needs_temporary_cluster(),
+        "this scenario stops nodes or needs its own classes, so it runs only with --local"
+    );
+    let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
+    let urls = placement.nodes.iter().filter(|node| node.is_host()).map(|node| node.url.clone()).collect();
+    let target = HttpTarget::new(&ClientConfig { urls, ..access.client_config.clone() }, options.http1)?;
+    let runner = Runner { options, access, placement, target };
+    if let Some(cluster) = runner.get_temporary_cluster() {
+        FaultEndpoint::new(cluster)?.simulate_cloud_object_store().await?;
+    }
+    let mut report = Report {
+        format_version: FORMAT_VERSION,
+        options: serde_json::to_value(options)?,
+        generator_count: 1,
+        duration_seconds: options.get_duration().as_secs_f64(),
+        timeline_interval_ms: options.timeline_interval_ms.get(),
+        ..Report::default()
+    };
+    match options.scenario {
+        Scenario::Matrix => run_matrix(&runner, &mut report).await?,
+        Scenario::Memory => {
+            let session = runner.target.connect(CallPolicy::SETUP);
+            report.memory =
+                sample_memory(options, &runner.placement, &*session, access.cluster_file.as_ref()).await?;
+        }
+        _ => runner.run_workload(&mut report).await?,
+    }
+    report.update_totals();
+    Ok(report)
+}
+
+impl Runner<'_> {
+    fn get_temporary_cluster(&self) -> Option<&ClusterFile> {
+        self.access.cluster_file.as_ref().filter(|_| self.access.is_temporary)
+    }
+
+    async fn run_workload(&self, report: &mut Report) -> anyhow::Result<()> {
+        let Self { options, placement, target, .. } = self;
+        let is_survivor = |id: &str| {
+            let is_in_dead_site = options.scenario == Scenario::SiteDeath
+                && placement
+                    .nodes
+                    .iter()
+                    .any(|node| node.id == id && node.site == placement.loaded_hosts[0].site);
+            !placement.is_loaded(id) && !is_in_dead_site
+        };
+        let locate_flights = async |group: FlightGroup, label: &str, count: usize| match group {
+            FlightGroup::Survivor => placement.find_entities_where("Flight", label, count, is_survivor).await,
+            _ => placement.find_entities("Flight", label, count).await,
+        };
+        let workload =
+            Workload::prepare(target.clone(), options.build_workload_config(), locate_flights).await?;
+        let first_flight = &workload
+            .hot_flights
+            .first()
+            .or(workload.cold_flights.first())
+            .context("both rates are 0")?
+            .address;
+        let entity = placement.client.get_entity("Flight", &first_flight.name)?;
+        let initial_epoch = entity.get_location().await?.epoch;
+
+        let mut streams = workload.build_streams();
+        streams.extend(build_neighbor_stream(options.scenario, placement, target.clone()).await?);
+        streams
+            .extend(options.has_floor_probe().then(|| self.build_floor_stream(first_flight.route.clone())));
+        let monitor = (!options.no_server_metrics)
+            .then(|| UsageMonitor::new(placement, self.access.cluster_file.as_ref()))
+            .transpose()?;
+        let schedule = self.build_schedule()?;
+        let measure_usage = async {
+            OptionFuture::from(monitor.as_ref().map(|monitor| monitor.measure_usage(schedule)))
+                .await
+                .transpose()
+        };
+        let fault_time;
+        (report.streams, report.usage, (fault_time, report.failover)) = tokio::try_join!(
+            run_streams(streams, schedule),
+            measure_usage,
+            self.run_fault(&workload, &entity, schedule)
+        )?;
+
+        report.fault_offset_ms = fault_time.map(|time| (time - schedule.start).as_millis() as u64);
+        report.has_owner_changed = entity.get_location().await?.epoch != initial_epoch;
+        report.verification = workload.verify().await?;
+        Ok(())
+    }
+
+    fn build_schedule(&self) -> anyhow::Result<Schedule> {
+        let delay = match self.options.start_at {
+            Some(seconds) => Duration::from_secs(seconds)
+                .checked_sub(SystemTime::UNIX_EPOCH.elapsed()?)
+                .context("--start-at passed before the flights were prepared")?,
+            None => Duration::ZERO,
+        };
+        let timeline_interval = Duration::from_millis(self.options.timeline_interval_ms.get());
+        Ok(Schedule::new(
+            delay,
+            Duration::from_secs(self.options.warmup),
+            self.options.get_duration(),
+            timeline_interval,
+        ))
+    }
+
+    /// The floor is timed by the host: a bare message to its relays, their fdatasync, and the third reply.
+    fn build_floor_stream(&self, route: Arc<Route>) -> Stream {
+        #[derive(Deserialize)]
+        struct Probe {
+            elapsed_us: u64,
+        }
+        let (target, policy) = (self.target.clone(), self.options.build_workload_config().policy);
+        let send_probe = move |session: Rc<HttpSession>| {
+            let route = route.clone();
+            async move {
+                let probe: Probe = session.post(&route, "/v1/probe", Bytes::new(), None).await?;
+                Ok(Sample::Measured(Duration::from_micros(probe.elapsed_us)))
+            }
+        };
+        Stream::new(
+            "floor",
+            Pace::Open { rate_per_second: FLOOR_PROBE_RATE },
+            move || target.connect(policy),
+            send_probe,
+        )
+    }
+
+    /// Causes the scenario's fault, if any, a third into the measured interval, and times the failover.
+    async fn run_fault(
+        &self,
+        workload: &Arc<Workload>,
+        entity: &Entity,
+        schedule: Schedule,
+    ) -> anyhow::Result<(Option<Instant>, Option<Failover>)> {
+        let scenario = self.options.scenario;
+        let fault_time = if scenario == Scenario::ExternalFailover {
+            tokio::time::sleep_until(schedule.start.into()).await;
+            wait_for_host_failure(
+                &connect_to_node(&self.placement, &self.placement.loaded_hosts[0])?,
+                schedule.end,
+            )
+            .await
+        } else if let Some(cluster) = self.get_temporary_cluster() {
+            if scenario != Scenario::SlowRelays {
+                tokio::time::sleep_until((schedule.start + (schedule.end - schedule.start) / 3).into()).await;
+            }
+            inject_fault(scenario, cluster, &entity.get_location().await?).await?
+        } else {
+            None
+        };
+        match fault_time {
+            Some(time) if scenario.has_failover() => {
+                Ok((fault_time, Some(write_every_flight(workload, time).await?)))
+            }
+            _ => Ok((fault_time, None)),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The scenarios, and the load and fault that each stands for.
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::Options;
+use crate::generator::Pace;
+use crate::http_target::CallPolicy;
+use crate::workload::WorkloadConfig;
+
+const SURVIVOR_FLIGHT_COUNT: usize = 2_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// One hot flight and many cold ones, with reads, declined holds, retries, expiry and new flights
+    Peak,
+    /// Closed-loop holds on the hot flight: its throughput, and CPU per write
+    Saturation,
+    /// Closed-loop holds over the cold flights
+    ColdSaturation,
+    /// An average host's cold holds: object store requests per write
+    Archive,
+    /// The host's memory and file descriptors per idle entity
+    Memory,
+    /// Latency and throughput of many kinds of call, one at a time
+    Matrix,
+    /// Peak, with ten times the hot load from clients that retry without backoff
+    Overload,
+    /// Peak, beside an entity that commits 100 MB at a time
+    LargeCommit,
+    /// Peak, beside an entity that builds an index over a million rows
+    IndexBuild,
+    /// Peak, beside an entity in an endless loop
+    EndlessLoop,
+    /// Peak, with 50 ms added to the messages and syncs of two of the host's relays
+    SlowRelays,
+    /// Peak, while one of the host's relays is killed
+    RelayDeath,
+    /// Peak, while the host is stopped for 400 ms
+    ShortPause,
+    /// Peak, while the host gets SIGTERM and hands its partitions over
+    Handoff,
+    /// Peak, while the host is killed: the time until every entity has acknowledged a write
+    HostDeath,
+    /// The same, with two of its relays killed too
+    HostAndRelaysDeath,
+    /// The same, with the host stopped instead of killed
+    HostPause,
+    /// The same, with every node of the host's site killed
+    SiteDeath,
+    /// The same, for a fault that you cause, timed from the host's last answer
+    ExternalFailover,
+}
+
+impl Scenario {
+    /// Whether the scenario deploys classes or injects faults, which only a temporary cluster may get.
+    pub fn needs_temporary_cluster(self) -> bool {
+        use Scenario::*;
+        self.needs_benchmark_classes()
+            || matches!(self, SlowRelays | RelayDeath | ShortPause | Handoff)
+            || (self.has_failover() && self != ExternalFailover)
+    }
+
+    pub fn needs_benchmark_classes(self) -> bool {
+        matches!(self, Self::Matrix | Self::EndlessLoop)
+    }
+
+    pub fn has_failover(self) -> bool {
+        use Scenario::*;
+        matches!(self, HostDeath | HostAndRelaysDeath | HostPause | SiteDeath | ExternalFailover)
+    }
+}
+
+impl Options {
+    pub(crate) fn get_duration(&self) -> Duration {
+        let default_seconds = match self.scenario {
+            Scenario::Archive => 60,
+            Scenario::Matrix => 2,
+            _ => 30,
+        };
+        Duration::from_secs(self.duration.map_or(default_seconds, Into::into))
+    }
+
+    pub(crate) fn build_workload_config(&self) -> WorkloadConfig {
+        use Scenario::*;
+        let open =
+            |rate: Option<u32>, default: u32| Pace::Open { rate_per_second: rate.unwrap_or(default).into() };
+        let closed = Pace::Closed { concurrency: self.concurrency.get() };
+        let (hot_pace, cold_pace) = match self.scenario {
+            Saturation => (closed, open(self.cold_rate, 0)),
+            ColdSaturation => (open(self.hot_rate, 0), closed),
+            Archive => (open(self.hot_rate, 0), open(self.cold_rate, 208)),
+            Overload => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
+            _ => (open(self.hot_rate, 3_000), open(self.cold_rate, 300)),
+        };
+        let count_if_loaded = |pace: Pace, count: usize| if pace == open(None, 0) { 0 } else { count };
+        let has_failover = self.scenario.has_failover();
+        let policy = if self.retry || has_failover || self.scenario == Handoff {
+            CallPolicy::RETRY
+        } else {
+            CallPolicy::SINGLE_ATTEMPT
+        };
+        let has_survivors = has_failover && self.host != ["all"] && self.site.is_none();
+        WorkloadConfig {
+            hot_pace,
+            cold_pace,
+            hot_policy: if self.scenario == Overload { CallPolicy::RETRY_WITHOUT_BACKOFF } else { policy },
+            policy,
+            hot_flight_count: count_if_loaded(hot_pace, self.hot_entities.get()),
+            cold_flight_count: count_if_loaded(cold_pace, self.entities.get()),
+            survivor_flight_count: if has_survivors {
+                SURVIVOR_FLIGHT_COUNT.min(self.entities.get())
+            } else {
+                0
+            },
+            max_size_kb: self.max_size_kb,
+            has_surrounding_traffic: !self.holds_only && self.has_floor_probe(),
+            duration: self.get_duration() + Duration::from_secs(self.warmup),
+        }
+    }
+
+    /// Scenarios that measure a cost per write send nothing but holds.
+    pub(crate) fn has_floor_probe(&self) -> bool {
+        !matches!(self.scenario, Scenario::Saturation | Scenario::ColdSaturation | Scenario::Archive)
+    }
+}

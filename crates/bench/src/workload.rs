@@ -1,0 +1,318 @@
+//! The seat hold workload: its flights, its streams of calls and its verification.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use pindb_client::Error;
+
+use crate::flight::{Flight, FlightSession, MIN_SEAT_COUNT, Target, check_answer};
+use crate::generator::{Pace, Sample, Stream};
+use crate::http_target::{CallPolicy, EntityAddress};
+use crate::progress::run_per_entity;
+use crate::report::Verification;
+
+/// Sizes in kilobytes, and how many of 30,000 cold flights have at least that size.
+const SIZE_MIX: [(u64, usize); 4] = [(1_000_000, 1), (5_000, 100), (250, 1_000), (50, 30_000)];
+/// Closed-loop streams get seats for this rate.
+const MAX_CLOSED_LOOP_RATE: f64 = 200_000.0;
+const SHORT_TTL_MS: u64 = 20;
+/// The surrounding traffic, in calls per second.
+const READ_RATE: f64 = 300.0;
+const REPEAT_RATE: f64 = 30.0;
+const EXPIRY_RATE: f64 = 10.0;
+const CREATION_RATE: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlightGroup {
+    Hot,
+    Cold,
+    /// Flights on the hosts that survive a fault.
+    Survivor,
+    Expiring,
+    /// Flights that the run creates.
+    New,
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkloadConfig {
+    pub hot_pace: Pace,
+    pub cold_pace: Pace,
+    pub hot_policy: CallPolicy,
+    /// The policy of every other stream.
+    pub policy: CallPolicy,
+    pub hot_flight_count: usize,
+    pub cold_flight_count: usize,
+    /// These get the cold flights' pace.
+    pub survivor_flight_count: usize,
+    /// Caps the size mix. With 0 no flight is padded.
+    pub max_size_kb: u64,
+    /// Whether reads, declined holds, retries, expiry and new flights run beside the holds.
+    pub has_surrounding_traffic: bool,
+    /// The duration of the warm-up and the measurement together.
+    pub duration: Duration,
+}
+
+/// Returns an identifier that is unique to a run and rises with time.
+pub fn generate_run_id() -> Arc<str> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    format!("{:011x}{:04x}", now.as_millis(), rand::random::<u16>()).into()
+}
+
+impl WorkloadConfig {
+    /// Returns a count of calls to one of `flight_count` flights that a run practically never exceeds.
+    fn estimate_max_calls(&self, pace: Pace, flight_count: usize) -> u32 {
+        let rate = match pace {
+            Pace::Open { rate_per_second } => rate_per_second,
+            Pace::Closed { .. } => MAX_CLOSED_LOOP_RATE,
+        };
+        let mean = rate * self.duration.as_secs_f64() / flight_count.max(1) as f64;
+        (mean + 8.0 * mean.sqrt() + 16.0) as u32
+    }
+
+    fn get_cold_size_kb(&self, index: usize) -> u64 {
+        let size_class =
+            SIZE_MIX.into_iter().find(|(_, count)| index < self.cold_flight_count * count / 30_000);
+        size_class.map_or(0, |(size_kb, _)| size_kb.min(self.max_size_kb))
+    }
+}
+
+pub struct Workload {
+    pub target: Arc<dyn Target>,
+    config: WorkloadConfig,
+    pub hot_flights: Vec<Flight>,
+    pub cold_flights: Vec<Flight>,
+    survivor_flights: Vec<Flight>,
+    expiring_flights: Vec<Flight>,
+    unused_addresses: Mutex<Vec<EntityAddress>>,
+    created_addresses: Mutex<Vec<EntityAddress>>,
+    last_cold_index: AtomicUsize,
+    wrong_answers: Mutex<Verification>,
+}
+
+fn choose_flight(flights: &[Flight]) -> &Flight {
+    &flights[rand::random_range(0..flights.len())]
+}
+
+impl Workload {
+    /// Creates the flights. `locate_flights` returns that many addresses for a group, with a label in their names.
+    pub async fn prepare(
+        target: Arc<dyn Target>,
+        config: WorkloadConfig,
+        locate_flights: impl AsyncFn(FlightGroup, &str, usize) -> anyhow::Result<Vec<EntityAddress>>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (session, run_id) = (target.clone().open_session(CallPolicy::SETUP), generate_run_id());
+        let prepare_group = async |group: FlightGroup, label: &str, count: usize, pace: Pace| {
+            let flights =
+                locate_flights(group, label, count).await?.into_iter().enumerate().map(|(index, address)| {
+                    let size_kb = if group == FlightGroup::Cold { config.get_cold_size_kb(index) } else { 0 };
+                    Flight::prepare(
+                        &*session,
+                        address,
+                        run_id.clone(),
+                        size_kb,
+                        config.estimate_max_calls(pace, count),
+                    )
+                });
+            run_per_entity("preparing", flights).await
+        };
+        let (expiring_count, new_count) = match config.has_surrounding_traffic {
+            true => {
+                (16, config.estimate_max_calls(Pace::Open { rate_per_second: CREATION_RATE }, 1) as usize)
+            }
+            false => (0, 0),
+        };
+        // Cold flights are reused because they are slow to fill. Hot flights are new, so that runs are alike.
+        Ok(Arc::new(Self {
+            cold_flights: prepare_group(
+                FlightGroup::Cold,
+                "cold",
+                config.cold_flight_count,
+                config.cold_pace,
+            )
+            .await?,
+            hot_flights: prepare_group(
+                FlightGroup::Hot,
+                &format!("hot-{run_id}"),
+                config.hot_flight_count,
+                config.hot_pace,
+            )
+            .await?,
+            survivor_flights: prepare_group(
+                FlightGroup::Survivor,
+                "survivor",
+                config.survivor_flight_count,
+                config.cold_pace,
+            )
+            .await?,
+            expiring_flights: prepare_group(
+                FlightGroup::Expiring,
+                "expiring",
+                expiring_count,
+                Pace::Open { rate_per_second: EXPIRY_RATE },
+            )
+            .await?,
+            unused_addresses: Mutex::new(
+                locate_flights(FlightGroup::New, &format!("new-{run_id}"), new_count).await?,
+            ),
+            created_addresses: Mutex::default(),
+            last_cold_index: 0.into(),
+            wrong_answers: Mutex::default(),
+            target,
+            config,
+        }))
+    }
+
+    /// Builds a stream whose wrong answers fail the verification.
+    pub fn build_stream<F: Future<Output = Result<Sample, Error>> + 'static>(
+        self: &Arc<Self>,
+        name: &str,
+        pace: Pace,
+        operation: fn(Arc<Self>, Rc<dyn FlightSession>) -> F,
+    ) -> Stream {
+        let (workload, target) = (self.clone(), self.target.clone());
+        let policy = if name == "hot_hold" { self.config.hot_policy } else { self.config.policy };
+        let run_operation = move |session| {
+            let workload = workload.clone();
+            async move {
+                operation(workload.clone(), session).await.inspect_err(|error| workload.inspect_error(error))
+            }
+        };
+        Stream::new(name, pace, move || target.clone().open_session(policy), run_operation)
+    }
+
+    pub(crate) fn inspect_error(&self, error: &Error) {
+        self.wrong_answers.lock().inspect_error(error);
+    }
+
+    pub fn build_streams(self: &Arc<Self>) -> Vec<Stream> {
+        let WorkloadConfig { hot_pace, cold_pace, has_surrounding_traffic, .. } = self.config;
+        let surround =
+            |rate: f64| Pace::Open { rate_per_second: if has_surrounding_traffic { rate } else { 0.0 } };
+        let mut streams = Vec::new();
+        if !self.hot_flights.is_empty() {
+            streams.push(self.build_stream("hot_hold", hot_pace, Self::hold_hot_seat));
+            streams.push(self.build_stream("hot_read", surround(READ_RATE), Self::read_hot_seat));
+        }
+        if !self.cold_flights.is_empty() {
+            streams.push(self.build_stream("cold_hold", cold_pace, Self::hold_cold_seat));
+            streams.push(self.build_stream("cold_read", surround(READ_RATE), Self::read_cold_seat));
+        }
+        if !self.survivor_flights.is_empty() {
+            streams.push(self.build_stream("survivor_hold", cold_pace, Self::hold_survivor_seat));
+        }
+        streams.extend([
+            self.build_stream("declined", surround(REPEAT_RATE), Self::hold_taken_seat),
+            self.build_stream("retry", surround(REPEAT_RATE), Self::retry_hold),
+            self.build_stream("expiry", surround(EXPIRY_RATE), Self::expire_hold),
+            self.build_stream("creation", surround(CREATION_RATE), Self::create_flight),
+        ]);
+        streams
+    }
+
+    pub async fn hold_hot_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        choose_flight(&self.hot_flights).hold_next_seat(&*session, None).await.map(|_| Sample::Elapsed)
+    }
+
+    pub async fn hold_cold_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let index = rand::random_range(0..self.cold_flights.len());
+        self.cold_flights[index].hold_next_seat(&*session, None).await?;
+        self.last_cold_index.store(index, Ordering::Relaxed);
+        Ok(Sample::Elapsed)
+    }
+
+    async fn hold_survivor_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        choose_flight(&self.survivor_flights).hold_next_seat(&*session, None).await.map(|_| Sample::Elapsed)
+    }
+
+    pub async fn read_hot_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        choose_flight(&self.hot_flights).read_seat(&*session).await.map(|()| Sample::Elapsed)
+    }
+
+    pub async fn read_cold_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        choose_flight(&self.cold_flights).read_seat(&*session).await.map(|()| Sample::Elapsed)
+    }
+
+    fn choose_recent_flight(&self) -> Option<&Flight> {
+        let cold_flight = self.cold_flights.get(self.last_cold_index.load(Ordering::Relaxed));
+        cold_flight.filter(|_| rand::random()).or(self.hot_flights.first())
+    }
+
+    pub async fn hold_taken_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let Some(flight) = self.choose_recent_flight() else { return Ok(Sample::Skipped) };
+        let Some(mut request) = flight.get_last_acknowledged() else { return Ok(Sample::Skipped) };
+        request.hold.hold_id.push_str("-second");
+        request.idempotency_key = rand::random();
+        check_answer(
+            "a hold of a taken seat",
+            &flight.address,
+            session.hold_seat(&flight.address, &request).await?,
+            None,
+        )?;
+        Ok(Sample::Elapsed)
+    }
+
+    /// Repeats an acknowledged hold with its key. If the method ran again, it would decline the hold.
+    pub async fn retry_hold(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let Some(flight) = self.choose_recent_flight() else { return Ok(Sample::Skipped) };
+        let Some(request) = flight.get_last_acknowledged() else { return Ok(Sample::Skipped) };
+        let hold_id = session.hold_seat(&flight.address, &request).await?;
+        check_answer("a retried hold", &flight.address, hold_id, Some(request.hold.hold_id))?;
+        Ok(Sample::Elapsed)
+    }
+
+    /// Holds a seat briefly, times the call that expires the hold, and checks that the seat is free again.
+    async fn expire_hold(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let flight = choose_flight(&self.expiring_flights);
+        let seat = flight.hold_next_seat(&*session, Some(SHORT_TTL_MS)).await?;
+        tokio::time::sleep(Duration::from_millis(10 * SHORT_TTL_MS)).await;
+        let start = Instant::now();
+        session.expire_holds(&flight.address).await?;
+        let latency = start.elapsed();
+        check_answer(
+            "an expired hold",
+            &flight.address,
+            session.get_seat_hold(&flight.address, seat).await?,
+            None,
+        )?;
+        Ok(Sample::Measured(latency))
+    }
+
+    async fn create_flight(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let Some(address) = self.unused_addresses.lock().pop() else { return Ok(Sample::Skipped) };
+        let availability = session.add_seats(&address, MIN_SEAT_COUNT).await?;
+        check_answer("the free seats of a new flight", &address, availability.free_count, MIN_SEAT_COUNT)?;
+        self.created_addresses.lock().push(address);
+        Ok(Sample::Elapsed)
+    }
+
+    /// Checks every flight that the run wrote to against its database.
+    pub async fn verify(&self) -> anyhow::Result<Verification> {
+        let session = self.target.clone().open_session(CallPolicy::SETUP);
+        let groups = [&self.hot_flights, &self.cold_flights, &self.survivor_flights, &self.expiring_flights];
+        let flights: Vec<&Flight> =
+            groups.into_iter().flatten().filter(|flight| flight.has_holds()).collect();
+        let mut verification = self.wrong_answers.lock().clone();
+        for flight_verification in
+            run_per_entity("verifying", flights.iter().map(|flight| flight.verify(&*session))).await?
+        {
+            verification.merge(flight_verification);
+        }
+        let created_addresses = self.created_addresses.lock().clone();
+        let checks = created_addresses.iter().map(async |address| {
+            Ok(check_answer(
+                "the seats of a created flight",
+                address,
+                session.add_seats(address, 1).await?.seat_count,
+                MIN_SEAT_COUNT,
+            ))
+        });
+        for result in run_per_entity("verifying", checks).await? {
+            verification.entity_count += 1;
+            result.unwrap_or_else(|error| verification.inspect_error(&error));
+        }
+        Ok(verification)
+    }
+}
