@@ -1,0 +1,175 @@
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use pindb_protocol::RestoreError;
+
+use crate::fixtures::*;
+
+const CREATE_LARGE_TABLE: &str = "CREATE TABLE large AS SELECT randomblob(8000000) AS data";
+
+async fn export_file(host: &TestHost, name: &str) -> Vec<Bytes> {
+    host.runtime.export_database(&create_key(name)).await.unwrap().chunks.try_collect().await.unwrap()
+}
+
+fn import_file(
+    host: &TestHost,
+    name: &str,
+    chunks: Vec<Bytes>,
+    options: ImportOptions,
+) -> impl Future<Output = Result<Response, CallError>> + use<> {
+    let (runtime, key) = (host.runtime.clone(), create_key(name));
+    async move { runtime.import_database(&key, stream::iter(chunks.into_iter().map(Ok)), options).await }
+}
+
+#[tokio::test]
+async fn an_export_is_a_snapshot_and_its_import_is_a_fork() {
+    let mut host = start_host();
+    host.execute_json(with_key(create_call("add", json!([1])), "key")).await.unwrap();
+    host.run_sql("Counter", "a", CREATE_LARGE_TABLE).await.unwrap();
+    let export = host.runtime.export_database(&create_key("a")).await.unwrap();
+    call_counter(&host, "add", json!([10])).await.unwrap();
+    let chunks: Vec<Bytes> = export.chunks.try_collect().await.unwrap();
+    assert_eq!((export.metadata.sequence.0, chunks.concat().len() as u64), (2, export.size_bytes));
+
+    let options = ImportOptions { requires_new_entity: true, ..Default::default() };
+    assert_refused(import_file(&host, "a", chunks.clone(), options).await, ErrorCode::AlreadyExists);
+    import_file(&host, "fork", chunks, options).await.unwrap();
+    host.fail_over();
+    assert_eq!(
+        host.execute_json(with_key(create_call_request("Counter", "fork", "add", &json!([1])), "key"))
+            .await
+            .unwrap(),
+        2
+    );
+    assert_eq!(get_value(&host, "Counter", "a").await, 11);
+}
+
+#[tokio::test]
+async fn a_failover_during_an_import_keeps_the_old_database() {
+    let mut host = start_host();
+    host.run_sql("Counter", "source", &format!("UPDATE counter SET value = 50; {CREATE_LARGE_TABLE}"))
+        .await
+        .unwrap();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let chunks = export_file(&host, "source").await;
+    for (name, old_value) in [("a", 1), ("new", 0)] {
+        host.log.set_paused(true);
+        let import = tokio::spawn(import_file(&host, name, chunks.clone(), ImportOptions::default()));
+        wait_for_unconfirmed(&host, 4).await;
+        (0..2).for_each(|_| host.log.confirm_next());
+        host.fail_over();
+        assert_refused(import.await.unwrap(), ErrorCode::NotOwner);
+        let request = with_key(create_call_request("Counter", name, "add", &json!([1])), "key");
+        assert_eq!(host.execute_json(request).await.unwrap(), old_value + 1);
+        import_file(&host, name, chunks.clone(), ImportOptions::default()).await.unwrap();
+        host.fail_over();
+        assert_eq!(host.call_method("Counter", name, "add", json!([1])).await.unwrap(), 51);
+    }
+}
+
+#[tokio::test]
+async fn a_file_from_elsewhere_gets_only_the_migrations_that_it_lacks() {
+    let host = TestHost::start(create_application(
+        create_counter_class().with_migration("ALTER TABLE counter ADD note DEFAULT 'new'"),
+    ));
+    let directory = tempfile::tempdir().unwrap();
+    for (name, sql, expected) in [
+        ("none", "CREATE TABLE other (id)", json!([[0, "new"]])),
+        ("first", "CREATE TABLE counter AS SELECT 5 AS value", json!([[5, "new"]])),
+        ("both", "CREATE TABLE counter AS SELECT 6 AS value, 'old' AS note", json!([[6, "old"]])),
+    ] {
+        let path = directory.path().join(name);
+        rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+        import_file(&host, name, vec![std::fs::read(path).unwrap().into()], ImportOptions::default())
+            .await
+            .unwrap();
+        assert_eq!(host.run_sql("Counter", name, "SELECT * FROM counter").await.unwrap(), expected);
+    }
+    assert_refused(
+        import_file(&host, "both", vec!["text".into()], ImportOptions::default()).await,
+        ErrorCode::BadRequest,
+    );
+    assert_eq!(get_value(&host, "Counter", "both").await, 6);
+}
+
+#[tokio::test]
+async fn listing_and_inspection_follow_creation_and_deletion() {
+    let mut host = start_host();
+    for name in ["a1", "a2", "a3", "b"] {
+        host.call_method("Counter", name, "add", json!([1])).await.unwrap();
+    }
+    host.fail_over();
+    host.call_method("Counter", "a4", "add", json!([1])).await.unwrap();
+    host.call_method("Counter", "a5", "get", json!([])).await.unwrap();
+    for expected in [true, false] {
+        let description =
+            host.execute_json(Request::new(create_key("a2"), Operation::Inspect)).await.unwrap();
+        assert_eq!(
+            (&description["exists"], description["schema"][0]["name"] == "counter"),
+            (&json!(expected), expected)
+        );
+        assert_eq!(
+            host.execute_json(Request::new(create_key("a2"), Operation::Delete)).await.unwrap()["deleted"],
+            expected
+        );
+    }
+    let list_keys = |after| {
+        let listing = host.runtime.list_entities(&ListQuery {
+            class: Some("Counter".into()),
+            name_prefix: "a".into(),
+            after,
+            limit: 2,
+        });
+        listing.entities.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
+    };
+    assert_eq!(list_keys(None), ["a1", "a3"].map(create_key));
+    assert_eq!(list_keys(Some(create_key("a3"))), [create_key("a4")]);
+
+    let response =
+        host.runtime.execute(create_call_request("Counter", "a2", "add", &json!([7]))).await.unwrap();
+    assert_eq!((&response.body[..], response.sequence.0), (&b"7"[..], 3));
+    host.fail_over();
+    assert_eq!(get_value(&host, "Counter", "a2").await, 7);
+}
+
+#[tokio::test]
+async fn a_failed_restore_is_an_error_and_never_an_empty_database() {
+    let mut host = start_host();
+    for name in ["a", "b"] {
+        host.call_method("Counter", name, "add", json!([1])).await.unwrap();
+    }
+    host.source.set_error(Some(RestoreError::Corrupt("an object is missing".into())));
+    host.fail_over();
+    assert_refused(call_counter(&host, "add", json!([1])).await, ErrorCode::Internal);
+    assert_eq!(
+        host.execute_json(Request::new(create_key("b"), Operation::Delete)).await.unwrap()["deleted"],
+        true
+    );
+    host.source.set_error(None);
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 2);
+}
+
+#[tokio::test]
+async fn a_full_cache_drops_archived_databases_and_restores_them() {
+    let host = start_host_with(HostConfig { cache_mib: 16, spill_mib: 16, ..Default::default() });
+    let run_until_admitted = async |index: usize, sql: &str| {
+        let mut rows = Value::Null;
+        wait_until(async || match host.run_sql("Counter", &index.to_string(), sql).await {
+            Ok(result) => !std::mem::replace(&mut rows, result).is_array(),
+            result => assert_refused(result, ErrorCode::Unavailable).is_empty(),
+        })
+        .await;
+        host.archive_log();
+        rows
+    };
+    for index in 0..60 {
+        run_until_admitted(
+            index,
+            &format!("CREATE TABLE large AS SELECT randomblob(1000000), {index} AS id"),
+        )
+        .await;
+    }
+    for index in 0..60 {
+        assert_eq!(run_until_admitted(index, "SELECT id FROM large").await, json!([[index]]));
+    }
+    assert!(host.source.get_restore_count() > 0);
+}

@@ -1,0 +1,89 @@
+use crate::fixtures::*;
+
+#[tokio::test]
+async fn a_retry_returns_the_first_response_also_after_a_failover() {
+    let mut host = start_host();
+    let requests = [
+        with_key(create_call("add", json!([1])), "write"),
+        with_key(create_call("get", json!([])), "read"),
+        with_key(
+            create_sql_request("Counter", "a", &json!([{"sql": "UPDATE counter SET value = value + 1"}])),
+            "sql",
+        ),
+    ];
+    let mut responses = Vec::new();
+    for request in &requests {
+        responses.push(host.runtime.execute(request.clone()).await.unwrap());
+    }
+    for _ in 0..2 {
+        for (request, expected) in requests.iter().zip(&responses) {
+            assert_eq!(host.runtime.execute(request.clone()).await.unwrap(), *expected);
+        }
+        host.fail_over();
+    }
+    assert_refused(
+        host.execute_json(with_key(create_call("add", json!([2])), "write")).await,
+        ErrorCode::IdempotencyKeyReused,
+    );
+    assert_eq!(get_value(&host, "Counter", "a").await, 2);
+}
+
+#[tokio::test]
+async fn a_retry_waits_for_the_first_commit_and_shares_its_loss() {
+    let mut host = start_host();
+    let request = with_key(create_call("add", json!([1])), "key");
+    host.log.set_paused(true);
+    let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request.clone())];
+    wait_for_unconfirmed(&host, 1).await;
+    sleep_briefly().await;
+    host.fail_over();
+    for attempt in attempts {
+        attempt.await.unwrap().unwrap_err();
+    }
+    assert_eq!(host.execute_json(request).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_retry_joins_an_asynchronous_call_that_is_running() {
+    let host = start_host();
+    let request = with_key(create_script(json!([["add", 1], ["sleep", 50], ["add", 1]])), "key");
+    let (first, second) =
+        tokio::join!(host.execute_json(request.clone()), host.execute_json(request.clone()));
+    assert_eq!([first.unwrap(), second.unwrap(), host.execute_json(request).await.unwrap()], [2, 2, 2]);
+}
+
+#[tokio::test]
+async fn a_partly_applied_call_is_never_repeated() {
+    let mut host = start_host();
+    let failing =
+        with_key(create_script(json!([["add", 1], ["sleep", 0], ["add", 10], ["fail"]])), "failing");
+    for _ in 0..2 {
+        assert_error(host.execute_json(failing.clone()).await, ErrorCode::ApplicationError, Outcome::Unknown);
+    }
+    let interrupted = with_key(create_script(json!([["add", 1], ["sleep", 600_000]])), "interrupted");
+    let first = spawn_request(&host, interrupted.clone());
+    wait_until(async || get_value(&host, "Script", "a").await == 2).await;
+    host.fail_over();
+    assert_error(first.await.unwrap(), ErrorCode::NoOwner, Outcome::Unknown);
+    assert_error(host.execute_json(interrupted).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    assert_eq!(get_value(&host, "Script", "a").await, 2);
+}
+
+#[tokio::test]
+async fn keys_expire_by_age_and_sooner_on_a_busy_entity() {
+    for (max_commits, age_seconds, is_expired) in
+        [(10, 500, false), (10, 700, true), (9999, 700, false), (9999, 90_000, true)]
+    {
+        let host = start_host_with(HostConfig { idempotency_max_commits: max_commits, ..Default::default() });
+        let add = async |index: u32| {
+            host.execute_json(with_key(create_call("add", json!([1])), &index.to_string())).await.unwrap()
+        };
+        add(0).await;
+        host.environment.set_wall_clock_offset_ms(age_seconds * 1000);
+        for index in 1..300 {
+            add(index).await;
+        }
+        assert_eq!(add(0).await, if is_expired { 301 } else { 1 });
+        assert_eq!(add(1).await, 2);
+    }
+}

@@ -1,0 +1,71 @@
+use std::sync::{Arc, Barrier};
+
+use crate::fixtures::*;
+
+#[tokio::test]
+async fn endless_turns_do_not_delay_other_entities_on_one_worker() {
+    let mut host =
+        start_host_with(HostConfig { worker_threads: 1, max_turn_cpu_ms: 600_000, ..Default::default() });
+    let mut endless: Vec<_> = (0..4)
+        .map(|index| {
+            spawn_request(&host, create_call_request("Counter", &index.to_string(), "addAndLoop", &json!([])))
+        })
+        .collect();
+    endless
+        .push(spawn_request(&host, create_sql_request("Counter", "sql", &json!([{ "sql": ENDLESS_QUERY }]))));
+    for expected in 1..=100 {
+        assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), expected);
+    }
+    host.fail_over();
+    for request in endless {
+        assert_refused(request.await.unwrap(), ErrorCode::NotOwner);
+    }
+    assert_eq!(get_value(&host, "Counter", "0").await, 0);
+}
+
+#[tokio::test]
+async fn a_blocked_entity_fills_only_its_own_queue() {
+    let barrier = Arc::new(Barrier::new(2));
+    let entity_barrier = barrier.clone();
+    let class = create_counter_class()
+        .with_method("block", move |_, _, ()| Ok([(); 2].map(|()| entity_barrier.wait().is_leader())));
+    let config = HostConfig { worker_threads: 1, max_queued_requests_per_entity: 3, ..Default::default() };
+    let host = TestHost::start_with_config(create_application(class), config);
+    let mut admitted = vec![spawn_request(&host, create_call("block", json!([])))];
+    tokio::task::yield_now().await;
+    barrier.wait();
+    admitted.extend((0..3).map(|_| spawn_request(&host, create_call("add", json!([1])))));
+    tokio::task::yield_now().await;
+
+    let error = call_counter(&host, "add", json!([1])).await.unwrap_err();
+    assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some(), "{error:?}");
+    assert_eq!(host.call_method("Counter", "b", "add", json!([1])).await.unwrap(), 1);
+    barrier.wait();
+    for request in admitted {
+        request.await.unwrap().unwrap();
+    }
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 4);
+}
+
+#[tokio::test]
+async fn a_turn_ends_at_its_cpu_limit_or_deadline_even_if_it_ignores_the_error() {
+    let host = start_host_with(HostConfig { max_turn_cpu_ms: 20, ..Default::default() });
+    assert_refused(call_counter(&host, "addAndLoop", json!([])).await, ErrorCode::LimitExceeded);
+    let sql = format!("UPDATE counter SET value = 5; {ENDLESS_QUERY}");
+    assert_refused(call_counter(&host, "ignoreError", json!([sql])).await, ErrorCode::LimitExceeded);
+    let request = with_timeout(create_sql_request("Counter", "a", &json!([{ "sql": sql }])), 50);
+    assert_refused(host.execute_json(request).await, ErrorCode::DeadlineExceeded);
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn idle_instances_are_evicted() {
+    let host = start_host_with(HostConfig { max_cached_instances: 4, ..Default::default() });
+    for expected in 0..2 {
+        assert_eq!(call_counter(&host, "countCalls", json!([])).await.unwrap(), expected);
+    }
+    for index in 0..50 {
+        host.call_method("Counter", &index.to_string(), "add", json!([1])).await.unwrap();
+    }
+    assert_eq!(call_counter(&host, "countCalls", json!([])).await.unwrap(), 0);
+}

@@ -1,0 +1,13 @@
+//! The runtime on real storage, with an in-memory log and archive.
+
+mod administration;
+mod alarms;
+mod asynchronous_calls;
+mod fixtures;
+mod idempotency;
+mod isolation;
+mod migrations;
+mod output_gate;
+mod sql_batches;
+mod sql_streams;
+mod web_sockets;

@@ -1,0 +1,80 @@
+use crate::fixtures::*;
+
+const SECOND_MIGRATION: &str = "ALTER TABLE counter ADD note TEXT; UPDATE counter SET value = value * 10";
+
+#[tokio::test]
+async fn reading_a_name_that_was_never_written_stores_nothing() {
+    let host = start_host();
+    let requests = [
+        with_key(create_call("get", json!([])), "key"),
+        with_key(create_script(json!([["sleep", 0]])), "key"),
+        with_key(
+            create_sql_request("Counter", "a", &json!([{"sql": "DELETE FROM counter WHERE value = 5"}])),
+            "key",
+        ),
+    ];
+    for request in requests {
+        assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
+    }
+    call_counter(&host, "addAndFail", json!([])).await.unwrap_err();
+    assert_eq!(host.log.take_confirmed_records(), []);
+
+    for (name, sql) in [("b", "CREATE TABLE other (id)"), ("c", "PRAGMA user_version = 3")] {
+        host.run_sql("Counter", name, sql).await.unwrap();
+        assert_eq!(host.log.take_confirmed_records().len(), 1, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_migration_runs_once_and_old_code_refuses_its_schema() {
+    let mut host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.runtime.set_application(create_application(create_counter_class().with_migration(SECOND_MIGRATION)));
+    for expected in [true, false] {
+        assert_eq!(
+            host.execute_json(Request::new(create_key("a"), Operation::Migrate)).await.unwrap()["migrated"],
+            expected
+        );
+        assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 10);
+        host.fail_over();
+    }
+    host.runtime.set_application(create_application(create_counter_class()));
+    assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::SchemaTooNew);
+}
+
+#[tokio::test]
+async fn a_failed_migration_is_rolled_back_and_sql_can_repair_the_data() {
+    let host = start_host();
+    host.run_sql("Counter", "a", "UPDATE counter SET value = 1; INSERT INTO counter VALUES (1)")
+        .await
+        .unwrap();
+    let class = create_counter_class()
+        .with_migration(SECOND_MIGRATION)
+        .with_migration("CREATE UNIQUE INDEX one ON counter (value)");
+    host.runtime.set_application(create_application(class));
+    let message = assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
+    assert!(message.contains("migrations[2]") && message.contains("UNIQUE"), "{message}");
+    assert_eq!(
+        host.run_sql("Counter", "a", "DELETE FROM counter WHERE rowid = 2 RETURNING *").await.unwrap(),
+        json!([[1]])
+    );
+    assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 10);
+}
+
+#[tokio::test]
+async fn delete_all_drops_every_table_and_keeps_idempotency_keys() {
+    let mut host = start_host();
+    let request = with_key(create_call("add", json!([1])), "key");
+    host.execute_json(request.clone()).await.unwrap();
+    let sql = r#"CREATE TABLE child (id REFERENCES "pa""rent" ON DELETE RESTRICT); CREATE TABLE "pa""rent" (id INTEGER PRIMARY KEY);
+        INSERT INTO "pa""rent" VALUES (1); INSERT INTO child VALUES (1); CREATE VIRTUAL TABLE notes USING fts5(body);
+        CREATE VIEW children AS SELECT * FROM child"#;
+    host.run_sql("Counter", "a", sql).await.unwrap();
+    call_counter(&host, "deleteAll", json!([])).await.unwrap();
+    host.fail_over();
+    let tables =
+        host.run_sql("Counter", "a", "SELECT name FROM sqlite_schema WHERE name NOT GLOB '_pindb*'").await;
+    assert_eq!(tables.unwrap(), json!([["counter"]]));
+    assert_eq!(host.execute_json(request).await.unwrap(), 1);
+    assert_eq!(get_value(&host, "Counter", "a").await, 0);
+}

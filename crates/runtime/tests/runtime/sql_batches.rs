@@ -1,0 +1,47 @@
+use crate::fixtures::*;
+
+fn create_raw_request(body: &str, read_only: bool) -> Request {
+    Request::new(create_key("a"), Operation::Sql { body: body.to_owned().into(), read_only })
+}
+
+#[tokio::test]
+async fn values_cross_json_exactly() {
+    let host = start_host();
+    let values =
+        json!([null, i64::MAX, i64::MIN, 0.1, 2.0, "é\u{0}\"", {"$base64": "AP8="}, {"$float": "-Infinity"}]);
+    let statements = json!([
+        {"sql": "SELECT ?, ?, ?, ?, ?, ?, ?, ?", "params": values},
+        {"sql": "INSERT INTO counter VALUES (:a), (@b) RETURNING value AS v", "params": {"a": true, "@b": 7}},
+        {"sql": "SELECT CAST(x'ff' AS TEXT) AS t"},
+    ]);
+    let results = host.execute_json(create_sql_request("Counter", "a", &statements)).await.unwrap();
+    assert_eq!(results[0]["rows"][0], values);
+    assert_eq!(results[1], json!({"columns": ["v"], "rows": [[1], [7]], "rows_affected": 2}));
+    assert_eq!(results[2], json!({"columns": ["t"], "rows": [[{"$base64": "/w=="}]], "rows_affected": 0}));
+}
+
+#[tokio::test]
+async fn a_bad_statement_fails_the_whole_batch() {
+    let host = start_host_with(HostConfig { max_response_mib: 1, ..Default::default() });
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    for (statement, code) in [
+        (r#"{"sql": "SELEC"}"#, ErrorCode::SqlError),
+        (r#"{"sql": ""}"#, ErrorCode::SqlError),
+        (r#"{"sql": "COMMIT"}"#, ErrorCode::SqlError),
+        (r#"{"sql": "DELETE FROM _pindb_results"}"#, ErrorCode::SqlError),
+        (r#"{"sql": "SELECT ?"}"#, ErrorCode::SqlError),
+        (r#"{"sql": "SELECT :a", "params": {"b": 1}}"#, ErrorCode::SqlError),
+        (r#"{"sql": "SELECT ?; SELECT ?", "params": [1]}"#, ErrorCode::SqlError),
+        (r#"{"sql": "SELECT ?", "params": [9223372036854775808]}"#, ErrorCode::BadRequest),
+        (r#"{"sql": "SELECT ?", "params": [[1]]}"#, ErrorCode::BadRequest),
+        (r#"{"query": "SELECT 1"}"#, ErrorCode::BadRequest),
+        (r#"{"sql": "SELECT zeroblob(2000000)"}"#, ErrorCode::TooLarge),
+    ] {
+        let body = format!(r#"{{"statements": [{{"sql": "UPDATE counter SET value = 9"}}, {statement}]}}"#);
+        assert_refused(host.execute_json(create_raw_request(&body, false)).await, code);
+    }
+    let write = r#"{"statements": [{"sql": "UPDATE counter SET value = 9"}]}"#;
+    assert_refused(host.execute_json(create_raw_request(write, true)).await, ErrorCode::SqlError);
+    let read = create_raw_request(r#"{"statements": [{"sql": "SELECT value FROM counter"}]}"#, true);
+    assert_eq!(host.execute_json(read).await.unwrap()[0]["rows"], json!([[1]]));
+}

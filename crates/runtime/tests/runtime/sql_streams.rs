@@ -1,0 +1,83 @@
+use std::sync::Arc;
+
+use crate::fixtures::*;
+
+fn create_step(sql: &str, condition: Option<StepCondition>) -> SqlStep {
+    let statement = SqlStatement { sql: sql.into(), ..Default::default() };
+    SqlStep { condition, command: SqlCommand::Execute { statement, returns_rows: true } }
+}
+
+async fn run_steps(
+    host: &TestHost,
+    is_in_transaction: bool,
+    steps: Vec<SqlStep>,
+) -> Result<SqlStreamResponse, CallError> {
+    let request = SqlStreamRequest { stream_id: 7, is_in_transaction, read_only: false, steps };
+    SqlStreamResponse::decode(
+        &host.runtime.execute(Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)))).await?,
+    )
+}
+
+async fn begin_update(host: &TestHost) {
+    let steps =
+        vec![create_step("BEGIN IMMEDIATE", None), create_step("UPDATE counter SET value = 10", None)];
+    assert!(run_steps(host, false, steps).await.unwrap().is_in_transaction);
+}
+
+#[tokio::test]
+async fn an_open_transaction_holds_back_other_requests() {
+    let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 60_000, ..Default::default() });
+    begin_update(&host).await;
+    let call = spawn_request(&host, create_call("add", json!([1])));
+    sleep_briefly().await;
+    assert!(!call.is_finished());
+    let steps = vec![create_step("SELECT value FROM counter", None), create_step("COMMIT", None)];
+    let response = run_steps(&host, true, steps).await.unwrap();
+    let output = response.results[0].clone().unwrap().unwrap();
+    assert_eq!(output.rows, [[SqlValue::Integer(10)]]);
+    assert_eq!(output.columns, [SqlColumn { name: "value".into(), declared_type: Some("INTEGER".into()) }]);
+    assert!(!response.is_in_transaction);
+    assert_eq!(call.await.unwrap().unwrap().body, "11");
+}
+
+#[tokio::test]
+async fn no_step_runs_after_a_transaction_has_timed_out() {
+    let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 20, ..Default::default() });
+    begin_update(&host).await;
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+    assert_refused(
+        run_steps(&host, true, vec![create_step("DELETE FROM counter", None)]).await,
+        ErrorCode::TransactionClosed,
+    );
+    assert_eq!(get_value(&host, "Counter", "a").await, 1);
+}
+
+#[tokio::test]
+async fn conditions_select_between_commit_and_rollback() {
+    let host = start_host();
+    let script = "CREATE UNIQUE INDEX one ON counter (value); BEGIN; INSERT INTO counter VALUES (1); COMMIT;";
+    let steps = vec![
+        SqlStep { condition: None, command: SqlCommand::ExecuteScript(script.into()) },
+        create_step("BEGIN", Some(StepCondition::Succeeded(0))),
+        create_step("INSERT INTO counter VALUES (2)", None),
+        create_step("INSERT INTO counter VALUES (1)", None),
+        create_step("COMMIT", Some(StepCondition::Succeeded(3))),
+        create_step("ROLLBACK", Some(StepCondition::Not(StepCondition::Succeeded(4).into()))),
+        create_step("SAVEPOINT outside", None),
+        create_step("BEGIN TRANSACTION READONLY", None),
+        create_step("DELETE FROM counter", None),
+        SqlStep { condition: None, command: SqlCommand::Close },
+    ];
+    let results = run_steps(&host, false, steps).await.unwrap().results;
+    let summary: String = results
+        .iter()
+        .map(|result| result.as_ref().map_or('-', |result| if result.is_ok() { 'S' } else { 'F' }))
+        .collect();
+    assert_eq!(summary, "SSSF-SFSFS");
+    assert_eq!(results[2].clone().unwrap().unwrap().last_insert_rowid, Some(3));
+    assert_eq!(
+        results[3].clone().unwrap().unwrap_err().sqlite_code,
+        Some(rusqlite::ffi::SQLITE_CONSTRAINT_UNIQUE)
+    );
+    assert_eq!(host.run_sql("Counter", "a", "SELECT value FROM counter").await.unwrap(), json!([[0], [1]]));
+}

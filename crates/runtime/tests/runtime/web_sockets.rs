@@ -1,0 +1,46 @@
+use futures::FutureExt;
+use pindb_protocol::EntityKey;
+
+use crate::fixtures::*;
+
+async fn open_socket(host: &TestHost) -> (WebSocketInput, WebSocketOutput) {
+    host.runtime
+        .open_web_socket(&EntityKey::new("Script", "a").unwrap(), "/".into(), Vec::new())
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn only_messages_of_confirmed_transactions_reach_a_socket() {
+    let mut host = start_host_with(HostConfig { max_cached_instances: 0, ..Default::default() });
+    let ((input, _), (_other_input, mut output)) = (open_socket(&host).await, open_socket(&host).await);
+    let failing = WebSocketMessage::Text(json!([["broadcast", "rolled back"], ["fail"]]).to_string());
+    assert_refused(input.deliver_message(failing).await, ErrorCode::ApplicationError);
+    input.close(1000, String::new());
+    wait_until(async || get_value(&host, "Script", "a").await == 1000).await;
+
+    host.log.set_paused(true);
+    for text in ["confirmed", "lost"] {
+        drop(spawn_request(&host, create_script(json!([["broadcast", text], ["add", 1]]))));
+    }
+    wait_for_unconfirmed(&host, 2).await;
+    assert_eq!(output.receive_frame().now_or_never(), None);
+    host.log.confirm_next();
+    assert_eq!(
+        output.receive_frame().await,
+        WebSocketFrame::Message(WebSocketMessage::Text("confirmed".into()))
+    );
+    host.fail_over();
+    assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, .. }));
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_is_disconnected() {
+    let host = start_host_with(HostConfig { max_web_socket_backlog_kib: 1, ..Default::default() });
+    let (_input, mut output) = open_socket(&host).await;
+    for _ in 0..3 {
+        host.execute_json(create_script(json!([["broadcast", "x".repeat(2000)]]))).await.unwrap();
+    }
+    assert!(matches!(output.receive_frame().await, WebSocketFrame::Message(_)));
+    assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: 1013, .. }));
+}
