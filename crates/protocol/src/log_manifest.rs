@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Ensemble, Generation, LogId, NodeInstance, SegmentReference};
+use crate::{BatchIndex, Ensemble, Generation, LogId, Mutation, NodeInstance, SegmentReference};
 
 /// The authority on one log. It changes only by a conditional put of the result of [`LogChange::apply`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ impl LogChange {
             }
             (Self::Close { .. }, Some(_)) => {}
             (Self::Close { generation, segments, end_index }, None) => {
-                if *generation != manifest.ensemble.generation {
+                if *generation != manifest.ensemble.generation && !Mutation::R8CloseAnyEnsemble.is_active() {
                     return Err(ensemble_changed);
                 }
                 changed.append_segments(segments)?;

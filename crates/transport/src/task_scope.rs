@@ -1,27 +1,45 @@
 //! Groups of tasks that stop together.
 
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+/// Called before each poll of a task. While it returns `Pending`, the task does not run.
+pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
+
 /// Spawns tasks that are dropped when the scope, or a scope above it, is cancelled.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct TaskScope {
     runtime: Handle,
     cancellation: CancellationToken,
     is_single_threaded: bool,
+    gate: Option<TaskGate>,
 }
 
 impl TaskScope {
     /// Creates a scope on the current tokio runtime.
     #[expect(clippy::new_without_default, reason = "it panics outside of a runtime")]
     pub fn new() -> Self {
-        Self { runtime: Handle::current(), cancellation: CancellationToken::new(), is_single_threaded: false }
+        Self {
+            runtime: Handle::current(),
+            cancellation: CancellationToken::new(),
+            is_single_threaded: false,
+            gate: None,
+        }
     }
 
     /// Creates a scope whose `run_blocking` uses the calling thread, which keeps a simulation deterministic.
     pub fn new_single_threaded() -> Self {
         Self { is_single_threaded: true, ..Self::new() }
+    }
+
+    /// Lets a simulation pause the tasks of this scope and of its children.
+    #[must_use]
+    pub fn with_gate(self, gate: TaskGate) -> Self {
+        Self { gate: Some(gate), ..self }
     }
 
     #[must_use]
@@ -35,8 +53,15 @@ impl TaskScope {
         F: Future + Send + 'static,
         F::Output: Send + 'static,
     {
-        let cancellation = self.cancellation.clone();
+        let (cancellation, gate) = (self.cancellation.clone(), self.gate.clone());
         self.runtime.spawn(async move {
+            let mut future = std::pin::pin!(future);
+            let future = std::future::poll_fn(|context| {
+                if let Some(gate) = &gate {
+                    ready!(gate(context));
+                }
+                future.as_mut().poll(context)
+            });
             tokio::select! {
                 biased;
                 () = cancellation.cancelled() => None,

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::seal::{RecoveryBlocked, SealOutcome, SealedMember, evaluate_seal};
 use crate::{
-    Batch, BatchIndex, LogChange, LogId, LogManifest, LogRejection, MemberStatus, NodeId, RecoveryReply,
-    RecoveryRequest, RelayMessage, SegmentReference,
+    Batch, BatchIndex, LogChange, LogId, LogManifest, LogRejection, MemberStatus, Mutation, NodeId,
+    RecoveryReply, RecoveryRequest, RelayMessage, SegmentReference,
 };
 
 /// How often a blocked recovery says so, and looks whether another one has closed the log.
@@ -337,7 +337,9 @@ impl Recovery {
             if !is_reading && pending_upload_count < self.config.max_concurrent_uploads.max(1) {
                 self.read_tail(manifest, outcome.end_index);
             }
-        } else if pending_upload_count == 0 && self.poll_deadline(now, outcome.lease_end) {
+        } else if pending_upload_count == 0
+            && (self.poll_deadline(now, outcome.lease_end) || Mutation::R9SkipLeaseWait.is_active())
+        {
             self.phase = Phase::Closing;
             self.actions.push_back(RecoveryAction::ChangeManifest(LogChange::Close {
                 generation: manifest.ensemble.generation,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::{BatchIndex, Ensemble, LogId, MemberStatus, NodeId, WRITE_QUORUM};
+use crate::{BatchIndex, Ensemble, LogId, MemberStatus, Mutation, NodeId, WRITE_QUORUM};
 
 /// One member's seal reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,7 +37,7 @@ pub enum RecoveryBlocked {
     Unreachable { log_id: LogId, unreachable_nodes: Vec<NodeId> },
     #[error(
         "the relays {} have lost their copies of log {log_id}, so acknowledged writes may be missing; restore one of \
-         their disks, or run `pindb log recover {log_id} --accept-loss`",
+         their disks, or run `pindb recovery accept-loss {log_id}`",
         join_nodes(lost_nodes)
     )]
     PossibleLoss { log_id: LogId, lost_nodes: Vec<NodeId> },
@@ -56,13 +56,19 @@ pub fn evaluate_seal(
 ) -> Result<SealOutcome, RecoveryBlocked> {
     assert_eq!(replies.len(), ensemble.members.len());
     let received = || replies.iter().flatten();
-    let end_index = received().map(|reply| reply.last_index).max().unwrap_or_default();
+    let last_indexes = received().map(|reply| reply.last_index);
+    let end_index =
+        if Mutation::R8TakeShortestTail.is_active() { last_indexes.min() } else { last_indexes.max() };
+    let end_index = end_index.unwrap_or_default();
 
     // A lease needs one of any `members - 2` members, so those whose leases end first bound it.
-    let running = received().filter(|reply| reply.status == MemberStatus::Running);
+    let running = received().filter(|reply| {
+        reply.status == MemberStatus::Running || Mutation::R7TrustRestartedMembers.is_active()
+    });
     let mut lease_ends: Vec<_> = running.map(|reply| reply.lease_end).collect();
     lease_ends.sort_unstable();
-    if let Some(&lease_end) = lease_ends.get(ensemble.get_seal_quorum() - 1) {
+    let quorum = ensemble.get_seal_quorum() - usize::from(Mutation::R7SealTooFewMembers.is_active());
+    if let Some(&lease_end) = lease_ends.get(quorum.saturating_sub(1)) {
         return Ok(SealOutcome { end_index, lease_end });
     }
 

@@ -21,6 +21,8 @@ const REQUIRED_READ_COUNT: u32 = 5;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Vote {
     node_id: NodeId,
+    /// Since when this member's votes have arrived without a break.
+    first_receive_time: Duration,
     receive_time: Duration,
     silence: Duration,
 }
@@ -105,8 +107,9 @@ impl FailureDetector {
         silence: Duration,
     ) {
         self.description.get_or_insert(description);
-        self.votes.retain(|vote| vote.node_id != *node_id);
-        self.votes.push(Vote { node_id: node_id.clone(), receive_time: now, silence });
+        let previous = self.votes.extract_if(.., |vote| vote.node_id == *node_id).last();
+        let first_receive_time = previous.map_or(now, |vote| vote.first_receive_time);
+        self.votes.push(Vote { node_id: node_id.clone(), first_receive_time, receive_time: now, silence });
     }
 
     pub fn handle_manifest(
@@ -202,9 +205,11 @@ impl FailureDetector {
             actions.push_back(RelayAction::Send { recipients, message });
         }
 
-        let voters =
-            || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote.silence)));
-        let vote_count = 1 + voters().filter(|(_, silence)| *silence >= lease_period).count();
+        let voters = || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote)));
+        // When a partition heals, the writer's next heartbeat must be able to overtake the votes.
+        let is_valid =
+            |vote: &Vote| vote.silence >= lease_period && vote.first_receive_time + lease_period / 4 <= now;
+        let vote_count = 1 + voters().filter(|(_, vote)| is_valid(vote)).count();
         if !self.is_sealed && (silence < lease_period || vote_count < ensemble.get_seal_quorum()) {
             suspicion.justified_time = None;
             return;

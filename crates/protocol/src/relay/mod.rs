@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use self::failure_detector::{CHECK_INTERVAL, FailureDetector};
 use crate::{
-    Batch, BatchIndex, BootId, Generation, LogId, LogManifest, MemberStatus, NodeId, NodeInstance,
+    Batch, BatchIndex, BootId, Generation, LogId, LogManifest, MemberStatus, Mutation, NodeId, NodeInstance,
     RelayMessage, RelayProgress, RelayResponse, SealReply, WriterMessage,
 };
 
@@ -275,7 +275,8 @@ impl RelayCore {
         log.detector.handle_writer_message(now);
         log.writer.get_or_insert_with(|| writer.node_id.clone());
         self.trim_log(log_id, archived_index);
-        let is_member = boot_ids.contains(&self.instance.boot_id) && !self.has_disk_failed;
+        let is_named = boot_ids.contains(&self.instance.boot_id) || Mutation::R4IgnoreBootIds.is_active();
+        let is_member = is_named && !self.has_disk_failed;
         if !is_member {
             self.reply(&writer.node_id, log_id, RelayResponse::NotMember);
         }
@@ -338,7 +339,12 @@ impl RelayCore {
     /// The logs' credits add up to the free space, so many logs cannot fill the disk together (R12).
     fn get_progress(&self, log: &RelayLog) -> RelayProgress {
         let share_bytes = self.free_bytes.saturating_sub(self.unsynced_bytes) / self.active_log_count.max(1);
-        RelayProgress { durable_index: log.durable_index, credit_bytes: log.unsynced_bytes + share_bytes }
+        let durable_index = if Mutation::R2AcknowledgeBeforeSync.is_active() {
+            log.received_index
+        } else {
+            log.durable_index
+        };
+        RelayProgress { durable_index, credit_bytes: log.unsynced_bytes + share_bytes }
     }
 
     fn reply(&mut self, writer: &NodeId, log_id: LogId, response: RelayResponse) {

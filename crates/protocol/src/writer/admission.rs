@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::member::Member;
 use super::{LogWriter, State};
-use crate::{AppendRefusal, LogEnded, LogRecord};
+use crate::{AppendRefusal, LogEnded, LogRecord, Mutation};
 
 const MAX_SHARE_OF_FREE_SPACE: u64 = 2;
 /// A full relay outside the quorum reduces the credit to this fraction of the quorum's credit, and not to zero.
@@ -33,6 +33,7 @@ impl<T> LogWriter<T> {
         let remaining_bytes = self.get_free_bytes(now).saturating_sub(commit_bytes);
         if self.queue.get_unarchived_bytes(&record.key) + commit_bytes
             > MAX_SHARE_OF_FREE_SPACE * remaining_bytes
+            && !Mutation::R12AdmitEverything.is_active()
         {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{LogWriter, State, WriterAction};
-use crate::{Ensemble, HeartbeatRound, LogDescription, RelayMessage};
+use crate::{Ensemble, HeartbeatRound, LogDescription, Mutation, RelayMessage};
 
 impl<T> LogWriter<T> {
     /// Reads may be answered locally while the time is less than the result. The result can decrease in
@@ -12,6 +12,9 @@ impl<T> LogWriter<T> {
         let round = self.get_confirmed_round();
         if round.number == 0 || self.state >= State::Closing {
             return Duration::ZERO;
+        }
+        if Mutation::R6NeverEndLease.is_active() {
+            return round.send_time + Duration::from_secs(3600);
         }
         round.send_time + Duration::from_millis(self.config.lease_period_ms - self.config.lease_margin_ms)
     }
@@ -56,6 +59,11 @@ impl<T> LogWriter<T> {
             for member in &mut self.membership.members {
                 member.handle_heartbeat_interval(self.tail.get_last_index(), &self.config);
             }
+            if Mutation::R3ReuseBatchIndexes.is_active()
+                && !self.membership.get_quorum_value(|member| member.is_responsive())
+            {
+                self.tail.truncate(self.commit_index);
+            }
             self.send_heartbeat(now);
             self.request_due_selection(now);
         } else if self.get_quorum_round_time().is_some_and(|time| time <= now) {
@@ -84,7 +92,11 @@ impl<T> LogWriter<T> {
         RelayMessage::Heartbeat {
             log_id: self.log_id,
             boot_ids: self.membership.boot_ids.clone(),
-            archived_index: self.tail.get_archived_index(),
+            archived_index: if Mutation::R10TrimBeforeRecording.is_active() {
+                self.commit_index
+            } else {
+                self.tail.get_archived_index()
+            },
             round: self.round,
             description,
             is_object_store_unreachable: self.is_object_store_unreachable,

@@ -11,7 +11,9 @@ use std::time::Duration;
 use super::LogWriterConfig;
 use super::member::Member;
 use super::tail::Tail;
-use crate::{BatchIndex, BootId, ENSEMBLE_SIZE, Ensemble, Generation, NodeId, NodeInstance, WRITE_QUORUM};
+use crate::{
+    BatchIndex, BootId, ENSEMBLE_SIZE, Ensemble, Generation, Mutation, NodeId, NodeInstance, WRITE_QUORUM,
+};
 
 /// How long a relay that was dropped for its health is not selected again.
 const EXCLUSION_PERIOD: Duration = Duration::from_secs(10);
@@ -70,6 +72,7 @@ impl Membership {
         let recorded_value = self.get_recorded_value(&get_value);
         match self.candidate {
             None | Some((_, Phase::CatchingUp)) => recorded_value,
+            Some(_) if Mutation::R5SkipJointQuorum.is_active() => recorded_value,
             Some(_) => recorded_value.min(self.get_candidate_value(&get_value)),
         }
     }
@@ -167,7 +170,8 @@ impl Membership {
         let is_near = tail.get_creation_time(candidate_index.next()).map(|time| time + MAX_CANDIDATE_LAG)
             >= tail.get_creation_time(recorded_index);
         let (ensemble, phase) = self.candidate.as_mut()?;
-        *phase = if is_usable && candidate_index >= commit_index {
+        let has_caught_up = candidate_index >= commit_index || Mutation::R5RecordBeforeCatchUp.is_active();
+        *phase = if is_usable && has_caught_up {
             Phase::Recording
         } else if is_usable && is_near {
             Phase::Joint

@@ -20,7 +20,7 @@ use self::membership::Membership;
 use self::tail::Tail;
 use crate::{
     Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
-    LogManifest, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+    LogManifest, Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -168,7 +168,10 @@ impl<T> LogWriter<T> {
             return;
         }
         let members = &mut self.membership.members;
-        let member = members.iter_mut().find(|member| member.instance.boot_id == sender.boot_id);
+        let member = members.iter_mut().find(|member| {
+            member.instance.boot_id == sender.boot_id
+                || Mutation::R4IgnoreBootIds.is_active() && member.instance.node_id == sender.node_id
+        });
         match (message.response, member) {
             (RelayResponse::Sealed, _) => self.end(),
             (RelayResponse::Appended(progress), Some(member)) => member.handle_progress(progress, &self.tail),
@@ -243,7 +246,7 @@ impl<T> LogWriter<T> {
         let quorum_tokens = std::mem::take(&mut self.quorum_waiters).into_iter().map(|(_, token)| token);
         let archive_tokens = std::mem::take(&mut self.archiver).waiters.into_iter().map(|(_, token)| token);
         self.fail_tokens(record_tokens.chain(quorum_tokens).chain(archive_tokens));
-        self.tail.discard_batches();
+        self.tail.truncate(self.tail.get_archived_index());
         self.actions.push_back(WriterAction::Ended { is_closed });
     }
 
@@ -297,7 +300,12 @@ impl<T> LogWriter<T> {
     }
 
     fn complete_records(&mut self) {
-        while let Some(token) = self.queue.pop_confirmed(self.commit_index) {
+        let index = if Mutation::R1ConfirmBeforeQuorum.is_active() {
+            self.tail.get_last_index()
+        } else {
+            self.commit_index
+        };
+        while let Some(token) = self.queue.pop_confirmed(index) {
             self.actions.push_back(WriterAction::Complete { token, result: Ok(()) });
         }
     }

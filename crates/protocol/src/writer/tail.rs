@@ -73,8 +73,9 @@ impl Tail {
         self.batches.range(range.start..range.end.min(size_limit)).map(|batch| batch.batch.clone()).collect()
     }
 
-    pub fn discard_batches(&mut self) {
-        self.batches = VecDeque::new();
+    pub fn truncate(&mut self, last_index: BatchIndex) {
+        self.batches.truncate((last_index.0 - self.archived_index.0) as usize);
+        self.batches.shrink_to_fit();
     }
 
     pub fn trim(&mut self, archived_index: BatchIndex) {

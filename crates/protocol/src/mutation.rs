@@ -1,0 +1,49 @@
+//! Deliberate violations of the rules R1 to R12, with which the simulation shows that its checks can fail.
+//!
+//! The `mutations` feature is off by default, because these lose data. Without it `is_active` is constantly false,
+//! and no mutation can be switched on. Turn it on only for that test (journal/simulation.md).
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    R1ConfirmBeforeQuorum,
+    R2AcknowledgeBeforeSync,
+    R3ReuseBatchIndexes,
+    R4IgnoreBootIds,
+    R5RecordBeforeCatchUp,
+    R5SkipJointQuorum,
+    R6NeverEndLease,
+    R7SealTooFewMembers,
+    R7TrustRestartedMembers,
+    R8TakeShortestTail,
+    R8CloseAnyEnsemble,
+    R9SkipLeaseWait,
+    R10TrimBeforeRecording,
+    R11AssumeFailedPutApplied,
+    R11DeletePendingLayers,
+    R12AdmitEverything,
+}
+
+#[cfg(feature = "mutations")]
+thread_local! {
+    static ACTIVE_MUTATION: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "mutations")]
+impl Mutation {
+    /// Applies to the calling thread.
+    pub fn set_active(mutation: Option<Self>) {
+        ACTIVE_MUTATION.set(mutation);
+    }
+
+    pub fn is_active(self) -> bool {
+        ACTIVE_MUTATION.get() == Some(self)
+    }
+}
+
+#[cfg(not(feature = "mutations"))]
+impl Mutation {
+    #[inline(always)]
+    pub const fn is_active(self) -> bool {
+        false
+    }
+}
