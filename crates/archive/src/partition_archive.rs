@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{EntityKey, EntityMetadata, LogManifest, PartitionSource, RestoreError, RestoredEntity};
 use pindb_transport::TaskScope;
@@ -20,7 +20,6 @@ use crate::store::read_cache::ReadMode;
 
 /// For this long after a partition is opened, most of its entities are expected to be restored.
 const BULK_RESTORE_PERIOD: Duration = Duration::from_secs(10);
-const CONCURRENT_PREFETCH_GROUPS: usize = 2;
 
 /// Follows the segments that this process records, and checkpoints, compacts and collects the partition's
 /// garbage until it is stopped or dropped.
@@ -118,18 +117,7 @@ impl PartitionSource for PartitionArchive {
     }
 
     fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
-        let reader = self.reader.clone();
-        self.maintenance.spawn(fill_read_cache(reader.clone()));
-        stream::iter(reader.group_keys())
-            .map(move |keys| {
-                let task_reader = reader.clone();
-                reader.archive.spawn_operation(async move {
-                    task_reader.restore_entities(&keys, ReadMode::Extents).await
-                })
-            })
-            .buffered(CONCURRENT_PREFETCH_GROUPS)
-            .flat_map(|group| stream::iter(group.unwrap_or_else(|error| vec![Err(error)])))
-            .err_into()
-            .boxed()
+        self.maintenance.spawn(fill_read_cache(self.reader.clone()));
+        self.reader.clone().stream_entities().err_into().boxed()
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use futures::{Stream, StreamExt, stream};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 
 use super::page_source::ArchivedPages;
@@ -16,6 +17,7 @@ use crate::store::read_cache::ReadMode;
 
 /// A larger database is paged in on demand.
 const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
+const CONCURRENT_GROUPS: usize = 2;
 const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 
 pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
@@ -46,6 +48,18 @@ impl PartitionReader {
             Ok(self.archive.run_decoder(build_entities).await)
         })
         .await
+    }
+
+    /// Restores all entities, at the pace at which the stream is polled.
+    pub fn stream_entities(self: Arc<Self>) -> impl Stream<Item = Result<RestoredEntity>> {
+        stream::iter(self.group_keys())
+            .map(move |keys| {
+                let reader = self.clone();
+                self.archive
+                    .spawn_operation(async move { reader.restore_entities(&keys, ReadMode::Extents).await })
+            })
+            .buffered(CONCURRENT_GROUPS)
+            .flat_map(|group| stream::iter(group.unwrap_or_else(|error| vec![Err(error)])))
     }
 
     pub fn plan_restores(&self, keys: &[EntityKey]) -> (Vec<PieceQuery>, Vec<EntityMetadata>) {

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{EntityKey, EntityMetadata, PartitionId};
+use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, RestoredEntity};
 
 use super::reader::PartitionReader;
 use super::view::LogSource;
@@ -25,6 +27,16 @@ impl Archive {
         entities.retain(|(_, metadata)| metadata.page_count > 0);
         entities.sort_by(|left, right| left.0.cmp(&right.0));
         Ok(entities)
+    }
+
+    /// Restores the last archived commit of every entity of `partition` and its descendants, deleted ones included.
+    pub async fn restore_partition(
+        &self,
+        partition: PartitionId,
+    ) -> Result<BoxStream<'_, Result<RestoredEntity>>> {
+        let readers = stream::iter(self.read_leaf_manifests(partition).await?)
+            .then(|manifest| self.open_snapshot(manifest));
+        Ok(readers.map_ok(PartitionReader::stream_entities).try_flatten().boxed())
     }
 
     /// Opens a partition from a recent `manifest`. Its owner can record a checkpoint and prune the log meanwhile,

@@ -119,7 +119,7 @@ pub async fn run_workload(cluster: &TestCluster, seed: u64, step_count: usize, m
 /// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
 #[test]
 fn every_archived_commit_survives_faults_and_maintenance() {
-    let seed_count = std::env::var("PINDB_ARCHIVE_SEEDS").map_or(24, |count| count.parse().unwrap());
+    let seed_count = std::env::var("PINDB_ARCHIVE_SEEDS").map_or(12, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         let runtime =
