@@ -15,7 +15,7 @@ use crate::config::ClusterConfig;
 use crate::fact::Fact;
 use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
 use crate::groups::{initialize_group, load_groups};
-use crate::membership::registration::register_node;
+use crate::membership::registration::{monitor_registration, register_node};
 use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
 use crate::ownership::claim::WarmManifests;
@@ -102,6 +102,7 @@ impl Cluster {
             relays: Vec::new(),
         });
         tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
+        tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
         }

@@ -115,7 +115,7 @@ impl Directory {
         let continued = previous.filter(|previous| {
             previous.record.instance == record.instance && previous.record.log_id == record.log_id
         });
-        if continued.is_none() {
+        if previous.is_none_or(|previous| previous.record.instance != record.instance) {
             self.last_join_time = now;
         }
         let entry = NodeEntry {
@@ -202,7 +202,7 @@ impl Directory {
         &self.pins
     }
 
-    /// The monotonic time at which a node last started or changed its log.
+    /// The monotonic time at which a node last started.
     pub fn last_join_time(&self) -> Duration {
         self.last_join_time
     }
@@ -259,6 +259,11 @@ impl Directory {
 
     pub fn count_unserved_routes(&self) -> usize {
         self.routes.count_entries() - self.served_route_count
+    }
+
+    /// Whether the cluster is past its start.
+    pub fn is_mostly_served(&self) -> bool {
+        self.served_route_count > self.count_unserved_routes()
     }
 
     /// The available hosts in which `group` is at home, ordered by id.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use pindb_protocol::{NodeId, NodeInstance, decode_versioned, encode_versioned};
+use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
 use pindb_transport::{Responder, Service};
 
 use crate::Cluster;
@@ -18,7 +18,7 @@ pub(crate) fn register_service(cluster: &Arc<Cluster>) {
         let Some(cluster) = weak_cluster.upgrade() else { return };
         match decode_versioned(MESSAGE_VERSION, &payload) {
             Ok(_) if cluster.membership.context.tasks.is_cancelled() => {}
-            Ok(request) => handle_request(cluster, sender.node_id.clone(), request, responder),
+            Ok(request) => handle_request(cluster, sender.clone(), request, responder),
             Err(error) => tracing::warn!(sender = %sender.node_id, %error, "cannot decode a cluster request"),
         }
     };
@@ -31,7 +31,12 @@ fn send_reply<R: RequestBody>(responder: Option<Responder>, reply: R::Reply) {
     }
 }
 
-fn handle_request(cluster: Arc<Cluster>, sender: NodeId, request: Request, responder: Option<Responder>) {
+fn handle_request(
+    cluster: Arc<Cluster>,
+    sender: NodeInstance,
+    request: Request,
+    responder: Option<Responder>,
+) {
     let membership = cluster.membership.clone();
     let tasks = &membership.context.tasks;
     match request {
@@ -71,8 +76,9 @@ fn handle_request(cluster: Arc<Cluster>, sender: NodeId, request: Request, respo
             send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
         }
         Request::Claim(claim) => {
-            let reply =
-                cluster.get_accepting_log().map(|owned| start_claims(&cluster, &owned, claim, Some(sender)));
+            let reply = cluster
+                .get_accepting_log()
+                .map(|owned| start_claims(&cluster, &owned, claim, Some(sender.node_id)));
             send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
         }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
-use pindb_protocol::NodeId;
+use pindb_protocol::{NodeId, NodeInstance};
 use pindb_transport::TaskScope;
 
 use super::Membership;
@@ -77,8 +77,15 @@ impl Coordinator {
         self.tasks.cancel();
     }
 
-    pub async fn handle_poll(&self, membership: &Arc<Membership>, sender: &NodeId, poll: Poll) -> PollReply {
+    pub async fn handle_poll(
+        &self,
+        membership: &Arc<Membership>,
+        instance: &NodeInstance,
+        poll: Poll,
+    ) -> PollReply {
+        let sender = &instance.node_id;
         let start_time = membership.get_time();
+        *membership.contact_time.lock() = start_time;
         match &poll.subscriber {
             Subscriber::Member => drop(self.member_times.lock().insert(sender.clone(), start_time)),
             Subscriber::Coordinator { site, term }
@@ -94,7 +101,10 @@ impl Coordinator {
             return reply;
         }
         let _ = tokio::time::timeout(membership.config.get_heartbeat_interval(), change).await;
-        let reply = self.build_poll_reply(membership, &poll);
+        let mut reply = self.build_poll_reply(membership, &poll);
+        // This tells a process that its id was taken.
+        let record = membership.read_directory().get_node(sender).map(|entry| entry.record.clone());
+        reply.facts.extend(record.filter(|record| record.instance != *instance).map(Fact::Node));
         PollReply { held_for: membership.get_time().saturating_sub(start_time), ..reply }
     }
 

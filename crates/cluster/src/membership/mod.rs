@@ -42,6 +42,8 @@ pub(crate) struct Membership {
     /// Present while this node is a coordinator.
     coordinator: Mutex<Option<Arc<Coordinator>>>,
     version_watchers: Mutex<BTreeMap<String, watch::Sender<u64>>>,
+    /// The monotonic time of the last poll or poll reply from any node.
+    contact_time: Mutex<Duration>,
     is_superseded: watch::Sender<bool>,
 }
 
@@ -57,6 +59,7 @@ impl Membership {
             outbox_changed: Notify::new(),
             coordinator: Mutex::default(),
             version_watchers: Mutex::default(),
+            contact_time: Mutex::default(),
             is_superseded: watch::Sender::new(false),
         }
     }

@@ -1,5 +1,7 @@
 //! The manifest of a node, which orders the processes that use its id.
 
+use std::sync::Arc;
+
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_protocol::{BootId, LogId, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
@@ -71,6 +73,19 @@ pub(crate) async fn update_registration(
         Err(UpdateError::Rejected(())) => {
             membership.mark_superseded();
             std::future::pending().await
+        }
+    }
+}
+
+/// Peers stop talking to a process whose id was taken, so a node that hears nothing checks its manifest.
+pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: Archive) {
+    let timeout = membership.config.get_node_timeout();
+    loop {
+        tokio::time::sleep(timeout).await;
+        if *membership.contact_time.lock() + timeout < membership.get_time()
+            && let Err(error) = update_registration(&membership, &archive, |_| {}).await
+        {
+            tracing::warn!(%error, "this node reaches neither another node nor the object store");
         }
     }
 }

@@ -54,6 +54,7 @@ impl<'a> Subscription<'a> {
         let timeout = membership.config.get_node_timeout();
         let reply = send_request(&membership.context, self.source, poll, timeout).await??;
         let round_trip = membership.get_time().saturating_sub(start_time).saturating_sub(reply.held_for);
+        *membership.contact_time.lock() = membership.get_time();
         self.cursor = reply.cursor;
         if let Some(view) = reply.site_view {
             membership.set_site_view(view);

@@ -47,8 +47,9 @@ async fn wait_for_relays(cluster: &Cluster) {
     let membership = &cluster.membership;
     let selector = DirectorySelector(membership.clone());
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
-    let deadline = membership.get_time() + startup_wait;
+    let deadline = membership.get_time() + 4 * startup_wait;
     loop {
+        let is_serving = membership.read_directory().is_mostly_served();
         let (host_count, last_join_time) = {
             let directory = membership.read_directory();
             (directory.iter_nodes().filter(|entry| entry.record.is_host).count(), directory.last_join_time())
@@ -57,7 +58,7 @@ async fn wait_for_relays(cluster: &Cluster) {
         let is_cluster_complete = host_count >= membership.config.initial_hosts
             && (now >= last_join_time + startup_wait / 6
                 || selector.select_relays(&[], &[]).len() == ENSEMBLE_SIZE);
-        if is_cluster_complete || now >= deadline {
+        if is_cluster_complete || is_serving || now >= deadline.min(last_join_time + startup_wait) {
             return;
         }
         tokio::time::sleep(startup_wait / 30).await;

@@ -63,10 +63,12 @@ async fn move_partition(
         send_request(&membership.context, successor, build_claim(), membership.get_reply_timeout(successor));
     let is_claimed = |directory: &Directory| {
         let entry = directory.routes().find_entry(partition.group, partition.first_hash)?;
-        (entry.epoch > epoch).then_some(())
+        let has_failed = directory.get_node(successor).is_none_or(|entry| entry.get_open_log().is_none());
+        (entry.epoch > epoch || has_failed).then_some(entry.epoch > epoch)
     };
     if matches!(reply.await, Ok(Ok(())))
-        && tokio::time::timeout(SUCCESSOR_TIMEOUT, membership.wait_for_directory(is_claimed)).await.is_ok()
+        && tokio::time::timeout(SUCCESSOR_TIMEOUT, membership.wait_for_directory(is_claimed)).await
+            == Ok(true)
     {
         let duration = membership.get_time() - start_time;
         tracing::debug!(%partition, %successor, ?release_duration, ?duration, "moved a partition");

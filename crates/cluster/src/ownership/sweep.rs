@@ -12,7 +12,7 @@ use pindb_protocol::{Epoch, NodeId, PartitionId};
 use super::claim::start_claims;
 use super::owned_log::OwnedLog;
 use crate::Cluster;
-use crate::directory::Directory;
+use crate::directory::{Directory, NodeEntry};
 use crate::messages::Claim;
 use crate::routing_table::{Ownership, RouteEntry};
 
@@ -67,9 +67,13 @@ async fn wait_for_hosts(cluster: &Cluster) {
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
     let is_settled = || {
         let directory = membership.read_directory();
+        let quiet_duration = membership.get_time().saturating_sub(directory.last_join_time());
+        let is_opening_log =
+            |entry: &NodeEntry| entry.record.is_host && entry.is_available() && !entry.is_available_host();
         directory.count_open_logs() >= membership.config.initial_hosts
-            || membership.get_time() >= directory.last_join_time() + startup_wait
-            || directory.count_unserved_routes() < directory.routes().count_entries() / 2
+            || directory.is_mostly_served()
+            || quiet_duration >= 2 * startup_wait
+            || quiet_duration >= startup_wait && !directory.iter_nodes().any(is_opening_log)
     };
     while !is_settled() {
         tokio::time::sleep(startup_wait / 30).await;

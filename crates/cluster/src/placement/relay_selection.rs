@@ -154,7 +154,11 @@ impl<'a> Selection<'a> {
         let host_rank = site_hosts.take_while(|entry| entry.record.node_id() < self.host).count();
         let start = (compute_hash(self.host_site) as u32 as usize + host_rank) % candidates.len();
         let choices = candidates.iter().cycle().skip(start).take(LOAD_CHOICE_COUNT.min(candidates.len()));
-        let relay = choices.min_by_key(|relay| count_relayed_logs(self.directory, &relay.node_id));
+        // Below the usual load the first choice stands, since the counts lag while many hosts choose.
+        let get_load = |relay: &&&NodeInstance| {
+            count_relayed_logs(self.directory, &relay.node_id).max(ENSEMBLE_SIZE - 1)
+        };
+        let relay = choices.min_by_key(get_load);
         (*relay.expect("the site has a candidate")).clone()
     }
 }

@@ -9,6 +9,9 @@ use crate::directory::Directory;
 use crate::fact::compute_hash;
 use crate::node_record::NodeRecord;
 
+/// A site with fewer eligible hosts than this shares the default group's partitions with other sites.
+const MIN_SITE_HOSTS: usize = 8;
+
 pub(crate) type Assignment = BTreeMap<NodeId, Vec<PartitionId>>;
 
 /// Spreads `partitions` over as many hosts as possible. A pinned partition goes to its target, and one of a
@@ -34,6 +37,7 @@ pub(crate) fn assign_successors(
         (is_other_site, is_far, compute_hash((previous_owner, host.node_id())))
     });
     let groups: Vec<_> = hosts.iter().map(|host| PlacementGroup::for_site(host.site.as_str())).collect();
+    let site_host_count = hosts.partition_point(|host| owner.is_some_and(|owner| owner.site == host.site));
     let mut assigned_counts = vec![0_usize; hosts.len()];
     let mut assignment = Assignment::new();
     for partition in partitions {
@@ -44,7 +48,7 @@ pub(crate) fn assign_successors(
         let choice = pin
             .and_then(|(_, target)| choose_host(&|index| target.matches(hosts[index])))
             .or_else(|| choose_host(&|index| groups[index] == partition.group))
-            .or_else(|| choose_host(&|_| true));
+            .or_else(|| choose_host(&|index| index < site_host_count || site_host_count < MIN_SITE_HOSTS));
         if let Some(index) = choice {
             assigned_counts[index] += 1;
             assignment.entry(hosts[index].node_id().clone()).or_default().push(*partition);
