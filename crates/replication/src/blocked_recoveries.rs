@@ -6,6 +6,8 @@ use pindb_protocol::{LogId, NodeId, RecoveryBlocked, decode_versioned, encode_ve
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
 
+use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
+
 const REPORT_DIRECTORY: &str = "recovery/blocked";
 const FORMAT_VERSION: u8 = 1;
 const MAX_CONCURRENT_READS: usize = 16;
@@ -45,19 +47,30 @@ pub(crate) async fn report_blocked_recovery(
     }
 }
 
-/// Returns the reports of logs that are still open, and deletes the others.
-pub async fn list_blocked_recoveries(archive: &Archive) -> Result<Vec<BlockedRecovery>, ArchiveError> {
+/// Returns the reports of open logs whose writers are not heard, and deletes the others.
+pub async fn list_blocked_recoveries(
+    context: &NodeContext,
+    archive: &Archive,
+) -> Result<Vec<BlockedRecovery>, ArchiveError> {
     let paths = archive.list_paths(REPORT_DIRECTORY).await?;
-    let reads = stream::iter(paths).map(|path| read_report(archive, path)).buffered(MAX_CONCURRENT_READS);
+    let reads =
+        stream::iter(paths).map(|path| read_report(context, archive, path)).buffered(MAX_CONCURRENT_READS);
     Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
-async fn read_report(archive: &Archive, path: String) -> Result<Option<BlockedRecovery>, ArchiveError> {
+async fn read_report(
+    context: &NodeContext,
+    archive: &Archive,
+    path: String,
+) -> Result<Option<BlockedRecovery>, ArchiveError> {
     let report: BlockedRecovery = match archive.get_object(&path).await {
         Err(ArchiveError::NotFound(_)) => return Ok(None),
         content => decode_versioned(FORMAT_VERSION, &content?)?,
     };
-    if archive.read_log_manifest(report.log_id).await?.is_some_and(|manifest| !manifest.is_closed()) {
+    if let Some(manifest) = archive.read_log_manifest(report.log_id).await?
+        && !manifest.is_closed()
+        && probe_writer_liveness(context, &manifest).await != WriterLiveness::Heard
+    {
         return Ok(Some(report));
     }
     archive.delete_object(&path).await?;

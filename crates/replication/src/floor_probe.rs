@@ -28,7 +28,7 @@ pub struct ProbeError {
 pub async fn probe_floor(context: &NodeContext, relays: &[NodeId]) -> Result<Duration, ProbeError> {
     let start_time = context.environment.get_monotonic_time();
     let replies = send_probes(context, relays, &ProbeRequest::Sync, PROBE_TIMEOUT);
-    match replies.filter(|reply| ready(*reply == ProbeReply::Synced)).take(WRITE_QUORUM).count().await {
+    match replies.filter(|(_, reply)| ready(*reply == ProbeReply::Synced)).take(WRITE_QUORUM).count().await {
         WRITE_QUORUM => Ok(context.environment.get_monotonic_time() - start_time),
         reply_count => Err(ProbeError { reply_count }),
     }

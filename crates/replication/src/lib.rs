@@ -14,6 +14,7 @@ mod recovery;
 mod relay_config;
 mod relay_service;
 mod wakeup;
+mod writer_liveness;
 
 pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries};
 pub use floor_probe::{ProbeError, probe_floor};

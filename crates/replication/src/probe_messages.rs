@@ -31,12 +31,16 @@ pub(crate) fn send_probes(
     relays: &[NodeId],
     request: &ProbeRequest,
     timeout: Duration,
-) -> impl Stream<Item = ProbeReply> + use<> {
+) -> impl Stream<Item = (NodeId, ProbeReply)> + use<> {
     let payload = request.encode();
     relays
         .iter()
-        .map(|relay| context.network.request(relay, Service::Probe, Lane::Control, payload.clone(), timeout))
+        .map(|relay| {
+            let reply =
+                context.network.request(relay, Service::Probe, Lane::Control, payload.clone(), timeout);
+            let relay = relay.clone();
+            async move { Some((relay, ProbeReply::decode(&reply.await.ok()?).ok()?)) }
+        })
         .collect::<FuturesUnordered<_>>()
-        .filter_map(|reply| std::future::ready(reply.ok().and_then(|reply| ProbeReply::decode(&reply).ok())))
-        .boxed()
+        .filter_map(std::future::ready)
 }

@@ -1,6 +1,5 @@
 //! Connects [`Recovery`] to the network and the archive.
 
-use std::future::ready;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -9,17 +8,15 @@ use futures::{FutureExt, StreamExt};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{
     LogId, LogManifest, LogRejection, Recovery, RecoveryAction, RecoveryBlocked, RecoveryConfig,
-    RecoveryReply, RecoveryRequest, RequestId, SegmentReference, WireMessage,
+    RecoveryReply, RecoveryRequest, RequestId, SegmentReference, WRITE_QUORUM, WireMessage,
 };
 use pindb_transport::{Lane, NodeContext, Service};
 
 use crate::archive_requests::{change_manifest, upload_segment};
 use crate::blocked_recoveries::report_blocked_recovery;
 use crate::messaging::send_to_relays;
-use crate::probe_messages::{ProbeReply, ProbeRequest, send_probes};
+use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
 use crate::{OperatorDecisions, read_operator_decisions};
-
-const SILENCE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The log may be sealed on some relays, and is still open. A later attempt can succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -56,29 +53,23 @@ pub async fn recover_log_if_silent(
     log_id: LogId,
 ) -> Result<Option<LogManifest>, RecoveryError> {
     let manifest = read_manifest(archive, log_id).await?;
-    if !manifest.is_closed() && !is_writer_silent(context, &manifest).await {
-        return Ok(None);
+    if manifest.is_closed() {
+        return Ok(Some(manifest));
+    }
+    match probe_writer_liveness(context, &manifest).await {
+        WriterLiveness::Silent => {}
+        WriterLiveness::Heard => return Ok(None),
+        WriterLiveness::Unknown { mut unreachable_nodes } => {
+            let removed_nodes = read_operator_decisions(archive).await?.removed_nodes;
+            unreachable_nodes.retain(|node_id| !removed_nodes.contains(node_id));
+            if unreachable_nodes.len() >= WRITE_QUORUM {
+                let blocked = RecoveryBlocked::Unreachable { log_id, unreachable_nodes };
+                report_blocked_recovery(context, archive, log_id, manifest.writer.node_id, &blocked).await;
+                return Err(RecoveryError::Blocked(blocked));
+            }
+        }
     }
     run_recovery(context, archive, manifest).await.map(Some)
-}
-
-/// True if a seal quorum has heard nothing for a lease period, or if no member that answers has heard anything.
-/// In the second case, recovery either reports what blocks it or proceeds on an operator's decision.
-async fn is_writer_silent(context: &NodeContext, manifest: &LogManifest) -> bool {
-    let members: Vec<_> = manifest.ensemble.members.iter().map(|member| member.node_id.clone()).collect();
-    let request = ProbeRequest::Silence { log_id: manifest.log_id };
-    let lease_period = Duration::from_millis(manifest.lease_period_ms);
-    let mut is_writer_heard = false;
-    let silent_count = send_probes(context, &members, &request, SILENCE_PROBE_TIMEOUT)
-        .filter(|reply| {
-            let is_silent = matches!(reply, ProbeReply::Silence(silence) if *silence >= lease_period);
-            is_writer_heard |= !is_silent;
-            ready(is_silent)
-        })
-        .take(manifest.ensemble.get_seal_quorum())
-        .count()
-        .await;
-    silent_count == manifest.ensemble.get_seal_quorum() || !is_writer_heard
 }
 
 async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, RecoveryError> {

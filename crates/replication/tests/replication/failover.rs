@@ -1,0 +1,204 @@
+//! The loss of writers, relays, disks and the object store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{CommitLog, RecoveryBlocked};
+use pindb_replication::{
+    HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, accept_loss, list_blocked_recoveries,
+    probe_floor, recover_log, recover_log_if_silent, remove_node,
+};
+use pindb_transport::Service;
+use tokio::time::sleep;
+
+use crate::test_cluster::{
+    ONE_DAY, ONE_WAY_DELAY, STORE_LATENCY, TestCluster, TestNode, create_disk, format_node_id,
+};
+use crate::test_entity::TestEntity;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Node 0 has written to the relays 1 to 5 for longer than one segment interval, and goes on.
+async fn start_writing() -> (Arc<TestCluster>, Arc<HostLog>, Arc<TestEntity>) {
+    let cluster = TestCluster::start(RelayConfig::default()).await;
+    let log = cluster.open_log(0, LogConfig::default()).await;
+    let entity = TestEntity::start(&cluster.get_node(0), &log, "MF-1", 500, 7);
+    sleep(12 * SECOND).await;
+    (cluster, log, entity)
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_survive_the_owner_and_the_two_most_advanced_relays() {
+    let (cluster, log, entity) = start_writing().await;
+    let mut events = cluster.get_node(1).relay.subscribe_events();
+    for index in [1, 2] {
+        cluster.get_node(index).disk.set_sync_delay(ONE_DAY);
+    }
+    sleep(SECOND).await;
+    [0, 3, 4].into_iter().for_each(|index| cluster.get_node(index).crash());
+    let manifest = cluster.wait_until_closed(log.log_id(), SECOND).await;
+    assert!(!log.has_lease(None));
+    entity.assert_restored(&cluster, &manifest).await;
+    assert!(
+        matches!(events.try_recv(), Ok(RelayEvent::LogSuspected { log_id, .. }) if log_id == log.log_id())
+    );
+    assert!(
+        matches!(events.try_recv(), Ok(RelayEvent::LogClosed { manifest: closed }) if closed == manifest)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_are_replaced_without_a_stall() {
+    let (cluster, log, entity) = start_writing().await;
+    let latency = entity.get_statistics().max_latency;
+    cluster.get_node(1).crash();
+    cluster.get_node(2).disk.set_sync_failing(true);
+    sleep(2 * SECOND).await;
+    cluster.restart_node(3, create_disk()).await.unwrap();
+    sleep(2 * SECOND).await;
+    assert!(!cluster.get_node(2).relay.is_running());
+    let mut members = log.get_ensemble().members;
+    members.sort();
+    assert_eq!(members, [3, 4, 5, 6, 7].map(|index| cluster.get_node(index).context.instance));
+    let statistics = entity.get_statistics();
+    assert_eq!((statistics.max_latency, statistics.quorum_refusal_count), (latency, 0));
+
+    // Only the new members remain, so they must hold the whole tail.
+    [0, 4, 5].into_iter().for_each(|index| cluster.get_node(index).crash());
+    entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), SECOND).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_survive_a_power_loss_of_every_member() {
+    let (cluster, log, entity) = start_writing().await;
+    let old_disk = cluster.get_node(1).disk.copy_disk();
+    sleep(SECOND).await;
+    (0..=5).for_each(|index| cluster.get_node(index).crash());
+    cluster.restart_node(1, old_disk).await.unwrap();
+    cluster.restart_node(2, create_disk()).await.unwrap();
+    for index in 3..=5 {
+        sleep(5 * SECOND).await;
+        assert!(!cluster.read_manifest(log.log_id()).await.is_closed(), "every member must reply");
+        cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
+    }
+    entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), 5 * SECOND).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blocked_recovery_waits_for_the_operator() {
+    let (cluster, log, entity) = start_writing().await;
+    let (TestNode { context, archive, .. }, log_id) = (cluster.get_observer(), log.log_id());
+    (0..=3).for_each(|index| cluster.get_node(index).crash());
+    let result = recover_log_if_silent(&context, &archive, log_id).await;
+    assert!(matches!(result, Ok(None)), "the relays have just heard the writer: {result:?}");
+    let result = recover_log_if_silent(&context, &archive, log_id).await;
+    assert!(matches!(result, Err(RecoveryError::Blocked(RecoveryBlocked::Unreachable { .. }))), "{result:?}");
+    let reports = list_blocked_recoveries(&context, &archive).await.unwrap();
+    assert!(
+        matches!(&reports[..], [report] if report.message.contains("node-1, node-2, node-3")),
+        "{reports:?}"
+    );
+
+    for index in 1..=3 {
+        remove_node(&archive, &format_node_id(index)).await.unwrap();
+    }
+    assert!(cluster.restart_node(1, create_disk()).await.unwrap_err().to_string().contains("removed"));
+    let result = recover_log(&context, &archive, log_id).await;
+    assert!(
+        matches!(result, Err(RecoveryError::Blocked(RecoveryBlocked::PossibleLoss { .. }))),
+        "{result:?}"
+    );
+    sleep(30 * SECOND).await;
+    assert!(!cluster.read_manifest(log_id).await.is_closed());
+
+    accept_loss(&archive, log_id).await.unwrap();
+    entity.assert_restored(&cluster, &cluster.wait_until_closed(log_id, 10 * SECOND).await).await;
+    assert_eq!(list_blocked_recoveries(&context, &archive).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_recoveries_agree_and_end_a_live_writer() {
+    let (cluster, log, entity) = start_writing().await;
+    let (first, second) = (cluster.get_node(6), cluster.get_node(7));
+    assert!(recover_log_if_silent(&first.context, &first.archive, log.log_id()).await.unwrap().is_none());
+    assert!(log.has_lease(None));
+    let (first_result, second_result) = tokio::join!(
+        recover_log(&first.context, &first.archive, log.log_id()),
+        recover_log(&second.context, &second.archive, log.log_id()),
+    );
+    let manifest = first_result.unwrap();
+    assert_eq!(manifest, second_result.unwrap());
+    tokio::time::timeout(SECOND, log.wait_until_ended()).await.unwrap();
+    assert!(log.archive_all().await.is_err());
+    entity.assert_restored(&cluster, &manifest).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_are_refused_without_a_quorum_and_then_resume() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.network.set_delivery_policy(|message| {
+        if *message.sender.max(message.recipient) > format_node_id(2) { vec![] } else { vec![ONE_WAY_DELAY] }
+    });
+    sleep(2 * SECOND).await;
+    let confirmed_count = entity.get_statistics().confirmed_count;
+    sleep(8 * SECOND).await;
+    let statistics = entity.get_statistics();
+    assert!(!log.has_lease(None) && statistics.quorum_refusal_count > 0);
+    assert_eq!(statistics.confirmed_count, confirmed_count);
+    cluster.network.set_delivery_policy(|_| vec![ONE_WAY_DELAY]);
+    sleep(2 * SECOND).await;
+    assert!(log.has_lease(None) && entity.get_statistics().confirmed_count > confirmed_count);
+    entity.assert_restored(&cluster, &log.close().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_recover_the_log_of_an_owner_that_cannot_reach_the_object_store() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.get_node(0).set_store_latency(ONE_DAY);
+    entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), 40 * SECOND).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_object_store_causes_no_failover() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.set_store_latency(ONE_DAY);
+    sleep(60 * SECOND).await;
+    cluster.set_store_latency(STORE_LATENCY);
+    sleep(40 * SECOND).await;
+    let committed_index = log.get_committed_index();
+    assert!(log.archive_all().await.unwrap() >= committed_index);
+    assert_eq!(entity.get_statistics().backlog_refusal_count, 0);
+    entity.assert_restored(&cluster, &log.close().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_time_past_the_lease_forces_a_quorum_round() {
+    let (cluster, log, _) = start_writing().await;
+    let time_ms = cluster.get_node(0).context.environment.get_wall_time_ms();
+    assert!(log.has_lease(Some(time_ms + 100)));
+    assert!(!log.has_lease(Some(time_ms + LogConfig::default().lease_period_ms)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_floor_probe_waits_for_the_third_sync() {
+    let cluster = TestCluster::start(RelayConfig::default()).await;
+    let (context, relays) = (cluster.get_node(0).context, [1, 2, 3, 4, 5].map(format_node_id));
+    probe_floor(&context, &relays).await.unwrap();
+    (1..=5).for_each(|index| cluster.get_node(index).disk.set_sync_delay(index as u32 * SECOND / 10));
+    assert_eq!(probe_floor(&context, &relays).await.unwrap(), 2 * ONE_WAY_DELAY + 3 * SECOND / 10);
+    assert_eq!(probe_floor(&context, &relays[..2]).await.unwrap_err().reply_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_isolated_node_does_not_seal_a_healthy_log() {
+    let (cluster, log, _) = start_writing().await;
+    let TestNode { context, archive, .. } = cluster.get_node(7);
+    cluster.network.set_delivery_policy(|message| {
+        assert_ne!(message.service, Service::Recovery);
+        if *message.sender == format_node_id(7) { vec![] } else { vec![ONE_WAY_DELAY] }
+    });
+    assert!(recover_log_if_silent(&context, &archive, log.log_id()).await.is_err());
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    assert_eq!(list_blocked_recoveries(&context, &archive).await.unwrap(), []);
+    assert!(log.has_lease(None));
+}
