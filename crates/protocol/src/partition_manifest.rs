@@ -332,3 +332,98 @@ impl PartitionChange {
         Ok(manifest)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PlacementGroup;
+
+    const PARTITION: PartitionId =
+        PartitionId { group: PlacementGroup::DEFAULT, first_hash: 10, last_hash: 19 };
+
+    fn create_claim(previous_epoch: u64, previous_log_end: Option<u64>, log_id: u64) -> PartitionChange {
+        PartitionChange::Claim {
+            previous_epoch: Epoch(previous_epoch),
+            previous_log_end: previous_log_end.map(BatchIndex),
+            node_id: "host".into(),
+            log_id: LogId(log_id),
+            first_batch: BatchIndex(1),
+        }
+    }
+
+    fn create_split(split_hashes: &[u64]) -> PartitionChange {
+        PartitionChange::Split {
+            epoch: Epoch(1),
+            last_batch: BatchIndex(5),
+            split_hashes: split_hashes.into(),
+        }
+    }
+
+    fn create_checkpoint(manifest: &PartitionManifest, nonce: u64) -> PartitionChange {
+        let id = manifest.create_layer_id(LayerKind::Checkpoint, nonce);
+        let layer =
+            Some(LayerReference { id, part_count: 1, index_offset: 0, index_bytes: 1, stored_bytes: 1 });
+        let epoch = manifest.epoch;
+        PartitionChange::Checkpoint {
+            epoch,
+            layer,
+            replay_start: LogPosition { epoch, batch: BatchIndex(3) },
+        }
+    }
+
+    fn apply_twice(change: &PartitionChange, manifest: &PartitionManifest) -> PartitionManifest {
+        let changed = change.apply(manifest).unwrap();
+        assert_eq!(change.apply(&changed).as_ref(), Ok(&changed));
+        changed
+    }
+
+    fn create_owned_manifest() -> PartitionManifest {
+        apply_twice(&create_claim(0, None, 1), &PartitionManifest::new(PARTITION))
+    }
+
+    #[test]
+    fn a_claim_needs_a_closed_log_and_fences_the_previous_epoch() {
+        let owned = create_owned_manifest();
+        assert_eq!(create_claim(1, None, 2).apply(&owned), Err(PartitionRejection::StillOwned(LogId(1))));
+        let claimed = apply_twice(&create_claim(1, Some(7), 2), &owned);
+        let ranges: Vec<_> =
+            claimed.get_replay_ranges().map(|range| (range.log_id, range.last_batch)).collect();
+        assert_eq!(ranges, [(LogId(1), Some(BatchIndex(7))), (LogId(2), None)]);
+
+        let release = PartitionChange::Release { epoch: Epoch(1), last_batch: BatchIndex(5) };
+        for change in
+            [create_claim(1, Some(7), 3), release, create_split(&[15]), create_checkpoint(&owned, 1)]
+        {
+            let rejection = PartitionRejection::EpochMismatch { expected: Epoch(1), actual: Epoch(2) };
+            assert_eq!(change.apply(&claimed), Err(rejection));
+        }
+    }
+
+    #[test]
+    fn a_split_is_permanent_and_its_children_inherit_the_state() {
+        let owned = create_owned_manifest();
+        let owned = apply_twice(&create_checkpoint(&owned, 1), &owned);
+        for split_hashes in [&[][..], &[10], &[20], &[15, 15]] {
+            assert_eq!(create_split(split_hashes).apply(&owned), Err(PartitionRejection::InvalidSplit));
+        }
+        let tombstone = apply_twice(&create_split(&[11, 19]), &owned);
+        assert_eq!(create_claim(1, Some(7), 2).apply(&tombstone), Err(PartitionRejection::Split));
+        let Ownership::Split { children } = tombstone.ownership else { panic!("the parent is no tombstone") };
+        let bounds = children.iter().map(|child| (child.partition.first_hash, child.partition.last_hash));
+        assert_eq!(Vec::from_iter(bounds), [(10, 10), (11, 18), (19, 19)]);
+        for child in children {
+            assert_eq!((child.epoch, &child.checkpoint), (Epoch(2), &owned.checkpoint));
+            assert_eq!(
+                child.log_ranges,
+                [LogRange { last_batch: Some(BatchIndex(5)), ..owned.log_ranges[0] }]
+            );
+        }
+    }
+
+    #[test]
+    fn only_one_layer_follows_a_checkpoint() {
+        let owned = create_owned_manifest();
+        let checkpointed = apply_twice(&create_checkpoint(&owned, 1), &owned);
+        assert_eq!(create_checkpoint(&owned, 2).apply(&checkpointed), Err(PartitionRejection::StaleLayer));
+    }
+}

@@ -10,7 +10,9 @@ use std::collections::btree_map::Entry;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{LayerId, LogPosition, PartitionChange, PartitionManifest};
-use pindb_protocol::{LogChange, LogId, LogManifest, PartitionId, PlacementGroup, SegmentReference};
+use pindb_protocol::{
+    LogChange, LogId, LogManifest, Mutation, PartitionId, PlacementGroup, SegmentReference,
+};
 
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
@@ -70,7 +72,7 @@ fn can_use_layer(manifest: &PartitionManifest, id: LayerId) -> bool {
     let next_id = manifest.create_layer_id(id.kind, id.nonce);
     let can_be_recorded =
         id.partition == manifest.partition && (id.epoch, id.number) >= (next_id.epoch, next_id.number);
-    can_be_recorded
+    can_be_recorded && !Mutation::R11DeletePendingLayers.is_active()
         || manifest
             .iterate_checkpoints()
             .flat_map(|checkpoint| &checkpoint.layers)

@@ -11,6 +11,7 @@ use std::time::Duration;
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload, UpdateVersion};
 use parking_lot::Mutex;
+use pindb_protocol::Mutation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -196,6 +197,7 @@ impl Archive {
                     self.cache_manifest(path, StoredManifest { envelope, precondition });
                     return Ok(PutOutcome::Applied);
                 }
+                Err(_) if Mutation::R11AssumeFailedPutApplied.is_active() => return Ok(PutOutcome::Applied),
                 Err(error) => error,
             };
             match self.fetch_manifest(path).await {
