@@ -1,0 +1,14 @@
+//! Checks of what clients and the object store observe. They know nothing about the faults.
+
+mod history;
+mod objects;
+
+pub use history::{CallStart, HistoryChecker, Version};
+pub use objects::{ObjectChecker, ObjectEvent};
+
+/// Describes a broken promise or rule.
+pub type Violation = String;
+
+fn ensure(condition: bool, describe: impl FnOnce() -> Violation) -> Result<(), Violation> {
+    if condition { Ok(()) } else { Err(describe()) }
+}

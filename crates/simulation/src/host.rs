@@ -1,0 +1,267 @@
+//! A [`PartitionHost`] that follows R1 and R6 as the entity runtime does, without SQLite.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use pindb_protocol::{
+    AppendRefusal, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, OwnedPartition,
+    PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity,
+};
+use pindb_transport::NodeContext;
+
+use crate::checkers::Version;
+use crate::database::Database;
+use crate::{Settings, Simulator};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// A `byte_count` of 0 deletes the entity.
+    Write {
+        byte_count: usize,
+    },
+    LeaseRead {
+        sender_time_ms: Option<u64>,
+    },
+    QuorumRead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallError {
+    NotOwner,
+    RestoreFailed,
+    Refused(AppendRefusal),
+    /// The only error after which a write may take effect.
+    Unknown,
+}
+
+type Confirmation = Shared<oneshot::Receiver<Result<(), LogEnded>>>;
+
+fn create_confirmation() -> (ConfirmCallback, Confirmation) {
+    let (sender, receiver) = oneshot::channel();
+    (Box::new(|result| _ = sender.send(result)), receiver.shared())
+}
+
+async fn wait_for_confirmations(
+    confirmations: impl IntoIterator<Item = Confirmation>,
+) -> Result<(), LogEnded> {
+    for confirmation in confirmations {
+        confirmation.await.unwrap_or(Err(LogEnded))?;
+    }
+    Ok(())
+}
+
+struct CachedEntity {
+    database: Database,
+    last_commit: Option<Confirmation>,
+}
+
+struct HostedPartition {
+    owned: OwnedPartition,
+    /// `None` once the partition is given up.
+    entities: Mutex<Option<BTreeMap<EntityKey, CachedEntity>>>,
+}
+
+impl HostedPartition {
+    fn is_archived(&self, key: &EntityKey, database: &Database) -> bool {
+        self.owned.source.get_metadata(key).unwrap_or_default().sequence == database.metadata.sequence
+    }
+}
+
+pub(crate) struct SimulatedHost {
+    simulator: Arc<Simulator>,
+    settings: Arc<Settings>,
+    context: NodeContext,
+    random: Mutex<Rng>,
+    partitions: Mutex<BTreeMap<PartitionId, Arc<HostedPartition>>>,
+}
+
+impl SimulatedHost {
+    pub fn new(simulator: Arc<Simulator>, settings: Arc<Settings>, context: NodeContext) -> Self {
+        Self {
+            random: Mutex::new(simulator.fork_random()),
+            simulator,
+            settings,
+            context,
+            partitions: Mutex::default(),
+        }
+    }
+
+    fn find_partition(&self, key: &EntityKey) -> Option<Arc<HostedPartition>> {
+        self.partitions.lock().values().find(|partition| partition.owned.partition.contains(key)).cloned()
+    }
+
+    pub fn find_ownership(&self, key: &EntityKey) -> Option<OwnedPartition> {
+        self.find_partition(key).map(|partition| partition.owned.clone())
+    }
+
+    pub fn has_lease(&self, log_id: LogId) -> bool {
+        let partitions = self.partitions.lock();
+        partitions
+            .values()
+            .map(|partition| &partition.owned.log)
+            .any(|log| log.log_id() == log_id && log.has_lease(None))
+    }
+
+    pub async fn execute_call(
+        &self,
+        key: &EntityKey,
+        operation: Operation,
+    ) -> Result<(Epoch, Version), CallError> {
+        let partition = self.find_partition(key).ok_or(CallError::NotOwner)?;
+        self.evict_at_random(&partition, key);
+        let (version, last_commit) = loop {
+            if let Some(entity) = partition.entities.lock().as_mut().ok_or(CallError::NotOwner)?.get_mut(key)
+            {
+                if let Operation::Write { byte_count } = operation {
+                    self.commit_write(&partition.owned, key, entity, byte_count)
+                        .map_err(CallError::Refused)?;
+                }
+                break (entity.database.version, entity.last_commit.clone());
+            }
+            install_entity(&self.simulator, &partition, partition.owned.source.restore_entity(key).await)
+                .await?;
+        };
+        wait_for_confirmations(last_commit).await.map_err(|_| CallError::Unknown)?;
+        let log = &partition.owned.log;
+        match operation {
+            Operation::Write { .. } => return Ok((partition.owned.epoch, version)),
+            Operation::LeaseRead { sender_time_ms } if log.has_lease(sender_time_ms) => {}
+            Operation::LeaseRead { .. } | Operation::QuorumRead => {
+                let (callback, confirmation) = create_confirmation();
+                log.confirm_quorum(callback);
+                wait_for_confirmations([confirmation]).await.map_err(|_| CallError::NotOwner)?;
+            }
+        }
+        partition
+            .entities
+            .lock()
+            .as_ref()
+            .map(|_| (partition.owned.epoch, version))
+            .ok_or(CallError::NotOwner)
+    }
+
+    fn evict_at_random(&self, partition: &HostedPartition, key: &EntityKey) {
+        if self.random.lock().f64() < self.settings.eviction_fraction
+            && let Some(entities) = partition.entities.lock().as_mut()
+            && entities.get(key).is_some_and(|entity| partition.is_archived(key, &entity.database))
+        {
+            entities.remove(key);
+        }
+    }
+
+    fn commit_write(
+        &self,
+        owned: &OwnedPartition,
+        key: &EntityKey,
+        entity: &mut CachedEntity,
+        byte_count: usize,
+    ) -> Result<(), AppendRefusal> {
+        let time_ms = self.context.environment.get_wall_time_ms();
+        let (database, deltas) = entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms);
+        let OwnedPartition { partition, epoch, .. } = *owned;
+        let (callback, confirmation) = create_confirmation();
+        owned.log.try_append(
+            LogRecord { key: key.clone(), partition, epoch, metadata: database.metadata, deltas },
+            callback,
+        )?;
+        let mut histories = self.simulator.histories.lock();
+        histories.entry(key.clone()).or_default().record_write(entity.database.version, database.version);
+        *entity = CachedEntity { database, last_commit: Some(confirmation) };
+        Ok(())
+    }
+}
+
+/// Checks a restored entity, and caches it unless it has changed since the restore began.
+async fn install_entity(
+    simulator: &Simulator,
+    partition: &HostedPartition,
+    result: Result<RestoredEntity, RestoreError>,
+) -> Result<(), CallError> {
+    let owned = &partition.owned;
+    let check_error = |error| {
+        // The objects of a superseded owner's view may have been collected.
+        if matches!(error, RestoreError::Corrupt(_))
+            && simulator.objects.lock().is_current_owner(owned.partition, owned.epoch)
+        {
+            simulator.report_violation(format!(
+                "P4: partition {} at epoch {}: {error}",
+                owned.partition, owned.epoch
+            ));
+        }
+        CallError::RestoreFailed
+    };
+    let restored = result.map_err(check_error)?;
+    let key = restored.key.clone();
+    let is_current = |sequence| {
+        partition.entities.lock().as_ref().is_some_and(|entities| !entities.contains_key(&key))
+            && owned.source.get_metadata(&key).unwrap_or_default().sequence == sequence
+    };
+    // Pages that are read on demand may come from a later sequence, if the entity is written meanwhile.
+    let is_complete = matches!(restored.pages, pindb_protocol::RestoredPages::Complete(_));
+    let database = Database::load(restored).await.map_err(check_error)?;
+    let is_current = is_current(database.metadata.sequence);
+    if is_complete || is_current {
+        simulator.increment_counter("restores");
+        simulator.check_history(&key, |history| history.check_restore(owned.epoch.0, database.version));
+    }
+    if is_current && let Some(entities) = partition.entities.lock().as_mut() {
+        entities.insert(key, CachedEntity { database, last_commit: None });
+    }
+    Ok(())
+}
+
+impl PartitionHost for SimulatedHost {
+    fn open_partition(&self, owned: OwnedPartition) {
+        let partition = Arc::new(HostedPartition { owned, entities: Mutex::new(Some(BTreeMap::new())) });
+        let mut partitions = self.partitions.lock();
+        assert!(
+            !partitions.keys().any(|other| other.overlaps(&partition.owned.partition)),
+            "a range is opened twice"
+        );
+        partitions.insert(partition.owned.partition, partition.clone());
+        if self.random.lock().bool() {
+            let simulator = self.simulator.clone();
+            self.context.tasks.spawn(async move {
+                let mut results = partition.owned.source.prefetch_entities();
+                while let Some(result) = results.next().await {
+                    let _ = install_entity(&simulator, &partition, result).await;
+                }
+            });
+        }
+    }
+
+    fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {
+        let entities =
+            self.partitions.lock().remove(&partition).and_then(|partition| partition.entities.lock().take());
+        let Some(entities) = entities else { return std::future::ready(Err(LogEnded)).boxed() };
+        wait_for_confirmations(
+            entities.into_values().filter_map(|entity| entity.last_commit).collect::<Vec<_>>(),
+        )
+        .boxed()
+    }
+
+    fn discard_partitions(&self, log_id: LogId) {
+        let mut partitions = self.partitions.lock();
+        for (_, partition) in partitions.extract_if(.., |_, partition| partition.owned.log.log_id() == log_id)
+        {
+            partition.entities.lock().take();
+        }
+    }
+
+    fn get_partition_loads(&self) -> Vec<PartitionLoad> {
+        let rate = 2.0 * self.settings.cluster.hot_entity_calls_per_second;
+        let hot_keys: Vec<_> =
+            (0..self.settings.hot_entity_count).map(|index| self.settings.create_key(index)).collect();
+        let describe_load = |&partition: &PartitionId| {
+            let keys = hot_keys.iter().filter(|key| partition.contains(key));
+            let hot_entities: Vec<_> = keys.map(|key| (key.clone(), rate)).collect();
+            PartitionLoad { partition, calls_per_second: rate * hot_entities.len() as f64, hot_entities }
+        };
+        self.partitions.lock().keys().map(describe_load).collect()
+    }
+}

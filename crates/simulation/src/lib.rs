@@ -1,0 +1,28 @@
+//! Runs the production protocol, relay disk log, replication, archive and cluster code on one thread in virtual
+//! time, with simulated clocks, network, disks and object store. A seed determines a run completely.
+//!
+//! A small host with page-array databases stands in for SQLite and the entity runtime.
+
+pub mod checkers;
+mod clients;
+mod clock;
+mod database;
+mod faults;
+mod host;
+mod network;
+mod object_store;
+mod process;
+mod run;
+mod settings;
+mod simulator;
+mod world;
+
+pub use clients::Traffic;
+pub use host::{CallError, Operation};
+pub use network::NetworkFaults;
+pub use object_store::StoreFaults;
+pub use process::Process;
+pub use run::{Report, run_scenario, run_seed};
+pub use settings::Settings;
+pub use simulator::{Simulator, Step, get_trace_position};
+pub use world::World;

@@ -1,0 +1,79 @@
+//! Runs a range of seeds, and prints each failure and the sum of all counters.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use pindb_simulation::{get_trace_position, run_seed};
+use tracing_subscriber::fmt::format::Writer;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs simulated pindb clusters through random faults.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of seeds that run at once.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Prints the events that pass this filter, such as `info` or `pindb_cluster=debug`.
+    #[arg(long)]
+    trace: Option<String>,
+    /// Runs each seed twice, and fails if the runs differ.
+    #[arg(long)]
+    check_replay: bool,
+}
+
+fn format_position(writer: &mut Writer<'_>) -> std::fmt::Result {
+    match get_trace_position() {
+        (time, Some(node_index)) => write!(writer, "{:7.3} node-{node_index}", time.as_secs_f64()),
+        (time, None) => write!(writer, "{:7.3} ------", time.as_secs_f64()),
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(filter) = &arguments.trace {
+        let timer = format_position as fn(&mut Writer<'_>) -> std::fmt::Result;
+        tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_timer(timer)
+            .with_target(false)
+            .with_ansi(false)
+            .init();
+    }
+    let start_time = Instant::now();
+    let progress = ProgressBar::new(arguments.count);
+    let seeds = Mutex::new(arguments.seed..arguments.seed.saturating_add(arguments.count));
+    let totals = Mutex::new(BTreeMap::from([("seeds", 0), ("failed_seeds", 0)]));
+    let run_seeds = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let mut report = run_seed(seed);
+            if arguments.check_replay && run_seed(seed) != report {
+                report.violation = Some("a second run differs from the first".into());
+            }
+            if let Some(violation) = &report.violation {
+                progress.suspend(|| println!("seed {seed} failed {violation}"));
+            }
+            report.counters.extend([("seeds", 1), ("failed_seeds", report.violation.is_some().into())]);
+            let mut totals = totals.lock();
+            report.counters.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+            progress.inc(1);
+        }
+    };
+    std::thread::scope(|scope| (0..arguments.threads.max(1)).for_each(|_| drop(scope.spawn(run_seeds))));
+    progress.finish_and_clear();
+    let totals = totals.into_inner();
+    totals.iter().for_each(|(name, count)| println!("{name} {count}"));
+    println!("elapsed_seconds {:.1}", start_time.elapsed().as_secs_f64());
+    if totals["failed_seeds"] == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

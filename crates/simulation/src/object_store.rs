@@ -1,0 +1,176 @@
+//! A node's connection to the shared object store, with injected latency and failures.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{Simulator, Step};
+
+#[derive(Clone, Debug, Default)]
+pub struct StoreFaults {
+    /// The nodes whose requests fail.
+    pub blocked_nodes: BTreeSet<usize>,
+    /// Each direction of a request is delayed by up to this much.
+    pub jitter_ms: u64,
+    /// Requests that fail without an effect.
+    pub error_fraction: f64,
+    /// Requests that take effect and fail.
+    pub lost_response_fraction: f64,
+    /// Requests that fail and take effect seconds later.
+    pub late_fraction: f64,
+    /// Requests that are executed twice and return the second result, as after a client library's retry.
+    pub duplicate_fraction: f64,
+}
+
+const MAX_LATENESS_MS: u64 = 8000;
+
+#[derive(Clone)]
+pub(crate) struct StoreConnection {
+    pub node_index: usize,
+    pub one_way_delay_ms: u64,
+    pub simulator: Arc<Simulator>,
+    pub contents: Arc<InMemory>,
+    pub faults: Arc<Mutex<StoreFaults>>,
+}
+
+fn create_error(message: &'static str) -> Error {
+    Error::Generic { store: "simulation", source: message.into() }
+}
+
+impl StoreConnection {
+    /// The request runs in a task of its own, so it takes effect even if its sender crashes or stops waiting.
+    async fn send_request<T, F>(&self, execute: impl Fn(Self) -> F + Send + 'static) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        let (faults, mut random) = (self.faults.lock().clone(), self.simulator.fork_random());
+        let delay_range_ms =
+            self.one_way_delay_ms.div_ceil(2)..=self.one_way_delay_ms * 3 / 2 + faults.jitter_ms;
+        let [mut request_delay, response_delay] =
+            std::array::from_fn(|_| Duration::from_millis(random.u64(delay_range_ms.clone())));
+        if faults.blocked_nodes.contains(&self.node_index) || random.f64() < faults.error_fraction {
+            sleep(request_delay + response_delay).await;
+            return Err(create_error("the request failed"));
+        }
+        let [is_late, is_duplicated, is_response_lost] =
+            [faults.late_fraction, faults.duplicate_fraction, faults.lost_response_fraction]
+                .map(|fraction| random.f64() < fraction);
+        if is_late {
+            request_delay += Duration::from_millis(random.u64(0..=MAX_LATENESS_MS) >> random.u8(0..8));
+        }
+        let connection = self.clone();
+        let task = tokio::spawn(async move {
+            sleep(request_delay).await;
+            if is_duplicated {
+                let _ = execute(connection.clone()).await;
+                sleep(response_delay).await;
+            }
+            execute(connection).await
+        });
+        let result = if is_late || is_response_lost { None } else { task.await.ok() };
+        sleep(response_delay).await;
+        result.unwrap_or_else(|| Err(create_error("the response was lost")))
+    }
+}
+
+#[async_trait]
+impl ObjectStore for StoreConnection {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let (path, content) = (path.clone(), Bytes::from(payload));
+        self.simulator.record_step(self.node_index, Step::Put(path.as_ref()), &content);
+        self.send_request(move |connection| {
+            let (path, content, options) = (path.clone(), content.clone(), options.clone());
+            async move {
+                let result = connection.contents.put_opts(&path, content.clone().into(), options).await?;
+                connection.simulator.check_put(path.as_ref(), &content);
+                Ok(result)
+            }
+        })
+        .await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.simulator.record_step(self.node_index, Step::Get(path.as_ref()), path.as_ref().as_bytes());
+        let path = path.clone();
+        self.send_request(move |connection| {
+            let (path, options) = (path.clone(), options.clone());
+            async move { connection.contents.get_opts(&path, options).await }
+        })
+        .await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let connection = self.clone();
+        let delete_object = move |path: Path| {
+            let connection = connection.clone();
+            connection.simulator.record_step(connection.node_index, Step::Delete(path.as_ref()), &[]);
+            let execute = move |Self { simulator, contents, .. }| {
+                let path = path.clone();
+                async move {
+                    contents.delete(&path).await?;
+                    tracing::debug!(%path, "delete");
+                    simulator.increment_counter("deleted_objects");
+                    if let Err(violation) = simulator.objects.lock().check_delete(path.as_ref()) {
+                        simulator.report_violation(violation);
+                    }
+                    Ok(path)
+                }
+            };
+            async move { connection.send_request(execute).await }
+        };
+        paths.and_then(delete_object).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.simulator.record_step(self.node_index, Step::List, &[]);
+        let (connection, prefix) = (self.clone(), prefix.cloned());
+        let execute =
+            move |connection: Self| std::future::ready(Ok(connection.contents.list(prefix.as_ref())));
+        stream::once(async move { connection.send_request(execute).await }).try_flatten().boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.simulator.record_step(self.node_index, Step::List, &[]);
+        let prefix = prefix.cloned();
+        self.send_request(move |connection| {
+            let prefix = prefix.clone();
+            async move { connection.contents.list_with_delimiter(prefix.as_ref()).await }
+        })
+        .await
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        panic!("the simulated object store has no multipart uploads")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        panic!("the simulated object store has no copies")
+    }
+}
+
+impl fmt::Display for StoreConnection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("simulated object store")
+    }
+}
+
+impl fmt::Debug for StoreConnection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}

@@ -1,0 +1,95 @@
+//! One run, from a seed to a report.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use futures::FutureExt;
+
+use crate::checkers::Violation;
+use crate::faults::inject_random_faults;
+use crate::{Settings, Simulator, World};
+
+const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first broken promise or rule, or the first panic.
+    pub violation: Option<Violation>,
+    /// Equal in two runs that sent the same bytes at the same times.
+    pub trace_digest: u64,
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+thread_local! {
+    static CURRENT_SIMULATOR: RefCell<Option<Arc<Simulator>>> = const { RefCell::new(None) };
+}
+
+/// Tokio catches the panics of tasks, so only a hook sees all of them.
+fn install_panic_hook() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let previous_hook = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if let Some(simulator) = CURRENT_SIMULATOR.with_borrow(Clone::clone) {
+                simulator.report_violation(panic.to_string());
+            }
+            previous_hook(panic);
+        }));
+    });
+}
+
+/// Runs a cluster with random settings through random faults.
+pub fn run_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    run_scenario(seed, Settings::generate(&mut random), async |world| {
+        if random.u8(0..8) > 0 {
+            world.wait_until_available().await;
+        }
+        inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
+        // This makes every entity's last acknowledged writes pass through a recovery.
+        if random.u8(0..3) == 0 {
+            world.heal_and_check().await;
+            world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.cut_power(node_index));
+        }
+    })
+}
+
+/// Starts a cluster under traffic and runs `scenario`. Afterwards it ends all faults, and checks that every entity
+/// accepts a write, that every node is ready and that the archive is intact.
+pub fn run_scenario(seed: u64, settings: Settings, scenario: impl AsyncFnOnce(&Arc<World>)) -> Report {
+    install_panic_hook();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime =
+        builder.enable_time().start_paused(true).build().expect("a runtime without I/O always starts");
+    let simulator = runtime.block_on(async {
+        let simulator = Arc::new(Simulator::new(seed));
+        CURRENT_SIMULATOR.set(Some(simulator.clone()));
+        simulator.trace_event(format_args!("{settings:?}"));
+        let world = World::start(simulator.clone(), settings);
+        let run = async {
+            scenario(&world).await;
+            world.heal_and_check().await;
+            simulator.counters.lock().insert("virtual_seconds", simulator.get_time().as_secs());
+            world.verify_archive().await;
+        };
+        let mut violations = simulator.violation.subscribe();
+        tokio::select! {
+            biased;
+            _ = violations.wait_for(Option::is_some) => {}
+            _ = AssertUnwindSafe(run).catch_unwind() => {}
+            () = tokio::time::sleep(MAX_VIRTUAL_TIME) => simulator.report_violation("the scenario does not end".into()),
+        }
+        simulator.list_processes().iter().for_each(|process| process.kill());
+        simulator
+    });
+    drop(runtime);
+    CURRENT_SIMULATOR.set(None);
+    Report {
+        violation: simulator.violation.borrow().clone(),
+        trace_digest: *simulator.trace_digest.lock(),
+        counters: simulator.counters.lock().clone(),
+    }
+}

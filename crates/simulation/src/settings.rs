@@ -1,0 +1,134 @@
+//! The shape and configuration of a simulated cluster.
+
+use fastrand::Rng;
+use pindb_archive::ArchiveConfig;
+use pindb_cluster::ClusterConfig;
+use pindb_protocol::{EntityKey, SiteId};
+use pindb_replication::{LogConfig, RelayConfig};
+
+use crate::Traffic;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub node_count: usize,
+    pub site_count: usize,
+    pub entity_count: usize,
+    /// How many entities the hosts report as hot, which makes the cluster split and move their partitions.
+    pub hot_entity_count: usize,
+    /// The one-way delay between two sites.
+    pub site_delay_ms: u64,
+    /// The mean one-way delay to the object store.
+    pub object_store_delay_ms: u64,
+    pub sync_delay_ms: u64,
+    /// The fraction by which a clock may run fast or slow.
+    pub max_clock_drift: f64,
+    pub max_wall_clock_offset_ms: i64,
+    /// The fraction of calls before which a host drops the entity's cached state, if that is archived.
+    pub eviction_fraction: f64,
+    pub traffic: Traffic,
+    pub log: LogConfig,
+    pub relay: RelayConfig,
+    pub archive: ArchiveConfig,
+    pub cluster: ClusterConfig,
+}
+
+/// The production defaults, with few partitions.
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            node_count: 9,
+            site_count: 3,
+            entity_count: 16,
+            hot_entity_count: 0,
+            site_delay_ms: 5,
+            object_store_delay_ms: 20,
+            sync_delay_ms: 1,
+            max_clock_drift: 0.0,
+            max_wall_clock_offset_ms: 0,
+            eviction_fraction: 0.05,
+            traffic: Traffic::default(),
+            log: LogConfig::default(),
+            relay: RelayConfig::default(),
+            archive: ArchiveConfig::default(),
+            cluster: ClusterConfig { group_partitions_per_host: 1, ..ClusterConfig::default() },
+        }
+    }
+}
+
+pub(crate) fn choose<T: Copy>(random: &mut Rng, values: &[T]) -> T {
+    values[random.usize(..values.len())]
+}
+
+impl Settings {
+    /// Draws limits and intervals so small that fragments, backpressure, checkpoints, compactions and garbage
+    /// collection all occur within seconds.
+    pub fn generate(random: &mut Rng) -> Self {
+        let defaults = Self::default();
+        let node_count = random.usize(4..=9);
+        Self {
+            node_count,
+            site_count: choose(random, &[1, 2, 3, 3, 4]),
+            entity_count: choose(random, &[2, 6, 16]),
+            hot_entity_count: choose(random, &[0, 0, 2]),
+            site_delay_ms: choose(random, &[1, 5, 5, 40]),
+            object_store_delay_ms: choose(random, &[1, 20, 20, 60]),
+            sync_delay_ms: choose(random, &[0, 1, 1, 15]),
+            max_clock_drift: choose(random, &[0.0, 0.04]),
+            max_wall_clock_offset_ms: choose(random, &[0, 200, 3_600_000]),
+            eviction_fraction: choose(random, &[0.0, 0.1, 1.0]),
+            traffic: Traffic {
+                mean_interval_ms: choose(random, &[8, 20, 20, 100]),
+                large_write_fraction: choose(random, &[0.0, 0.02, 0.2]),
+                ..Traffic::default()
+            },
+            log: LogConfig {
+                batch_interval_us: choose(random, &[0, 500, 20_000]),
+                fragment_kib: choose(random, &[4, 16]),
+                max_batch_kib: choose(random, &[16, 256]),
+                max_in_flight_kib: choose(random, &[32, 8192]),
+                max_fragments_in_flight_kib: choose(random, &[8, 32]),
+                max_unarchived_mib: choose(random, &[1, 256]),
+                max_unarchived_seconds: choose(random, &[4, 1800, 1800]),
+                segment_kib: choose(random, &[24, 16_384]),
+                segment_interval_ms: choose(random, &[150, 1000, 10_000]),
+                ..defaults.log
+            },
+            relay: RelayConfig {
+                max_disk_mib: choose(random, &[4, 8]),
+                min_free_disk_mib: 0,
+                ..defaults.relay
+            },
+            archive: ArchiveConfig {
+                retention_seconds: choose(random, &[0, 3, 3600]),
+                garbage_collection_interval_seconds: choose(random, &[1, 4, 3600]),
+                checkpoint_replay_kib: choose(random, &[16, 1024]),
+                checkpoint_segment_count: choose(random, &[2, 24]),
+                checkpoint_age_seconds: choose(random, &[2, 1800]),
+                merge_segment_count: choose(random, &[0, 2, 6]),
+                ..defaults.archive
+            },
+            cluster: ClusterConfig {
+                rebalance_delay_ms: choose(random, &[500, 10_000]),
+                rebalance_interval_ms: choose(random, &[500, 2000]),
+                ..defaults.cluster
+            },
+        }
+    }
+
+    pub fn get_site(&self, node_index: usize) -> SiteId {
+        format!("site-{}", node_index % self.site_count).as_str().into()
+    }
+
+    pub fn list_site_nodes(&self, site_index: usize) -> Vec<usize> {
+        (site_index % self.site_count..self.node_count).step_by(self.site_count).collect()
+    }
+
+    /// Every fourth entity has a home site.
+    pub fn create_key(&self, entity_index: usize) -> EntityKey {
+        let name = match entity_index % 4 {
+            3 => format!("site:{}:{entity_index}", self.get_site(entity_index / 4)),
+            _ => entity_index.to_string(),
+        };
+        EntityKey::new("Entity", &name).expect("the name is valid")
+    }
+}

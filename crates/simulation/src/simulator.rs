@@ -1,0 +1,179 @@
+//! What all parts of one run share: its randomness, checkers, counters and breakpoints.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use pindb_protocol::{EntityKey, LogId};
+use pindb_transport::Service;
+use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Process;
+use crate::checkers::{HistoryChecker, ObjectChecker, ObjectEvent, Violation};
+
+/// More polls than this without the time advancing are a busy loop.
+const MAX_POLLS_PER_INSTANT: u64 = 200_000;
+
+thread_local! {
+    static TRACE_POSITION: Cell<(Duration, Option<usize>)> = const { Cell::new((Duration::ZERO, None)) };
+}
+
+/// The virtual time, and the node whose task is running on this thread.
+pub fn get_trace_position() -> (Duration, Option<usize>) {
+    TRACE_POSITION.get()
+}
+
+/// An output of a process.
+#[derive(Clone, Copy, Debug)]
+pub enum Step<'a> {
+    Send(Service),
+    Get(&'a str),
+    Put(&'a str),
+    Delete(&'a str),
+    List,
+}
+
+type StepPredicate = Box<dyn FnMut(usize, Step<'_>) -> bool + Send>;
+
+pub struct Simulator {
+    start_time: Instant,
+    random: Mutex<Rng>,
+    pub(crate) histories: Mutex<BTreeMap<EntityKey, HistoryChecker>>,
+    pub objects: Mutex<ObjectChecker>,
+    pub(crate) violation: watch::Sender<Option<Violation>>,
+    pub(crate) counters: Mutex<BTreeMap<&'static str, u64>>,
+    /// A hash of every step, with its time and content.
+    pub(crate) trace_digest: Mutex<u64>,
+    /// Every process that was started, oldest first.
+    pub(crate) processes: Mutex<Vec<Weak<Process>>>,
+    breakpoints: Mutex<Vec<(StepPredicate, oneshot::Sender<Arc<Process>>)>>,
+    poll_count: Mutex<(Duration, u64)>,
+}
+
+impl Simulator {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            start_time: Instant::now(),
+            random: Mutex::new(Rng::with_seed(seed)),
+            histories: Mutex::default(),
+            objects: Mutex::default(),
+            violation: watch::Sender::new(None),
+            counters: Mutex::default(),
+            trace_digest: Mutex::default(),
+            processes: Mutex::default(),
+            breakpoints: Mutex::default(),
+            poll_count: Mutex::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    /// Returns an independent generator.
+    pub fn fork_random(&self) -> Rng {
+        self.random.lock().fork()
+    }
+
+    pub fn generate_duration(&self, range_ms: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.random.lock().u64(range_ms))
+    }
+
+    /// Ends the run with `violation`, unless it has already failed.
+    pub fn report_violation(&self, violation: Violation) {
+        self.violation
+            .send_modify(|first| _ = first.get_or_insert(format!("at {:?}: {violation}", self.get_time())));
+    }
+
+    pub fn increment_counter(&self, name: &'static str) {
+        *self.counters.lock().entry(name).or_default() += 1;
+    }
+
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counters.lock().get(name).copied().unwrap_or(0)
+    }
+
+    /// Logs an event that belongs to no node.
+    pub(crate) fn trace_event(&self, event: std::fmt::Arguments<'_>) {
+        TRACE_POSITION.set((self.get_time(), None));
+        tracing::info!("{event}");
+    }
+
+    /// The processes that have not crashed, oldest first.
+    pub fn list_processes(&self) -> Vec<Arc<Process>> {
+        self.processes.lock().iter().filter_map(Weak::upgrade).filter(|process| process.is_alive()).collect()
+    }
+
+    /// Pauses the first process that takes a step for which `predicate(node_index, step)` holds, and returns it.
+    /// The step itself still has its effect.
+    pub fn pause_at_step<P: FnMut(usize, Step<'_>) -> bool + Send + 'static>(
+        &self,
+        predicate: P,
+    ) -> impl Future<Output = Arc<Process>> + use<P> {
+        let (sender, receiver) = oneshot::channel();
+        self.breakpoints.lock().push((Box::new(predicate), sender));
+        async { receiver.await.expect("a breakpoint is removed only when it is hit") }
+    }
+
+    pub(crate) fn record_step(&self, node_index: usize, step: Step<'_>, content: &[u8]) {
+        let mut digest = self.trace_digest.lock();
+        *digest =
+            xxh3_64_with_seed(content, *digest ^ (self.get_time().as_micros() as u64 + node_index as u64));
+        let mut breakpoints = self.breakpoints.lock();
+        breakpoints.retain(|(_, sender)| !sender.is_closed());
+        if let Some(index) = breakpoints.iter_mut().position(|(predicate, _)| predicate(node_index, step))
+            && let Some(process) =
+                self.list_processes().into_iter().rfind(|process| process.node_index == node_index)
+        {
+            process.set_paused(true);
+            let _ = breakpoints.remove(index).1.send(process);
+        }
+    }
+
+    /// Returns whether a task of `node_index` may run.
+    pub(crate) fn record_poll(&self, node_index: usize) -> bool {
+        let now = self.get_time();
+        TRACE_POSITION.set((now, Some(node_index)));
+        let (time, count) = &mut *self.poll_count.lock();
+        *count = if std::mem::replace(time, now) == now { *count + 1 } else { 0 };
+        if *count == MAX_POLLS_PER_INSTANT {
+            self.report_violation(format!("node-{node_index} is in a busy loop"));
+        }
+        *count < MAX_POLLS_PER_INSTANT
+    }
+
+    pub(crate) fn check_history(
+        &self,
+        key: &EntityKey,
+        check: impl FnOnce(&mut HistoryChecker) -> Result<(), Violation>,
+    ) {
+        if let Err(violation) = check(self.histories.lock().entry(key.clone()).or_default()) {
+            self.report_violation(format!("{violation} ({key})"));
+        }
+    }
+
+    pub(crate) fn check_put(&self, path: &str, content: &[u8]) {
+        let result = self.objects.lock().check_put(path, content);
+        TRACE_POSITION.set((self.get_time(), None));
+        tracing::debug!(path, ?result, "put");
+        match result {
+            Ok(ObjectEvent::LogClosed(log_id)) => self.check_closed_log(log_id),
+            Ok(ObjectEvent::Other(counter)) => self.increment_counter(counter),
+            Err(violation) => self.report_violation(violation),
+        }
+    }
+
+    fn check_closed_log(&self, log_id: LogId) {
+        self.increment_counter("closed_logs");
+        let mut processes = self.list_processes().into_iter().filter(|process| !process.clock.has_stopped());
+        if processes.any(|process| process.host.has_lease(log_id)) {
+            self.report_violation(format!("R9: log {log_id} was closed while its writer held a lease"));
+        }
+    }
+}

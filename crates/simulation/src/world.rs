@@ -1,0 +1,269 @@
+//! The machines of one run, and what an operator can do with them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use pindb_protocol::{EntityKey, LogId};
+use pindb_relay::MemoryDisk;
+use pindb_transport::MemoryNetwork;
+use tokio::time::{sleep, timeout};
+
+use crate::network::create_network;
+use crate::object_store::StoreConnection;
+use crate::process::{format_node_id, parse_node_index};
+use crate::{NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults, Traffic};
+
+pub(crate) const DISK_CAPACITY_BYTES: u64 = 1 << 34;
+/// How long a cluster without faults may take until every entity accepts a write.
+const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Machine {
+    disk: Arc<MemoryDisk>,
+    /// The latest process, which may have ended.
+    process: Arc<Process>,
+    is_destroyed: bool,
+}
+
+pub struct World {
+    pub simulator: Arc<Simulator>,
+    pub settings: Arc<Settings>,
+    pub keys: Vec<EntityKey>,
+    pub network_faults: Arc<Mutex<NetworkFaults>>,
+    pub store_faults: Arc<Mutex<StoreFaults>>,
+    /// The background calls, if any.
+    pub traffic: Mutex<Option<Traffic>>,
+    pub(crate) network: Arc<MemoryNetwork>,
+    store_contents: Arc<InMemory>,
+    machines: Mutex<Vec<Machine>>,
+}
+
+impl World {
+    pub(crate) fn start(simulator: Arc<Simulator>, settings: Settings) -> Arc<Self> {
+        let network_faults = Arc::<Mutex<NetworkFaults>>::default();
+        let world = Arc::new(Self {
+            network: create_network(simulator.clone(), network_faults.clone(), settings.site_delay_ms),
+            keys: (0..settings.entity_count).map(|index| settings.create_key(index)).collect(),
+            traffic: Mutex::new(Some(settings.traffic)),
+            settings: Arc::new(settings),
+            simulator,
+            network_faults,
+            store_faults: Arc::default(),
+            store_contents: Arc::default(),
+            machines: Mutex::default(),
+        });
+        for node_index in 0..world.settings.node_count {
+            let disk = world.create_disk();
+            let process = Process::start(&world, node_index, disk.clone());
+            world.machines.lock().push(Machine { disk, process, is_destroyed: false });
+        }
+        tokio::spawn(world.clone().run_traffic());
+        world
+    }
+
+    pub(crate) fn connect_object_store(&self, node_index: usize) -> Arc<StoreConnection> {
+        Arc::new(StoreConnection {
+            node_index,
+            one_way_delay_ms: self.settings.object_store_delay_ms,
+            simulator: self.simulator.clone(),
+            contents: self.store_contents.clone(),
+            faults: self.store_faults.clone(),
+        })
+    }
+
+    pub fn create_disk(&self) -> Arc<MemoryDisk> {
+        let disk = MemoryDisk::new(DISK_CAPACITY_BYTES);
+        self.repair_disk(&disk);
+        disk
+    }
+
+    /// Ends a disk's stall, failure or lack of space. Its contents stay as they are.
+    pub fn repair_disk(&self, disk: &MemoryDisk) {
+        disk.set_sync_delay(Duration::from_millis(self.settings.sync_delay_ms));
+        disk.set_sync_failing(false);
+        disk.set_capacity_bytes(DISK_CAPACITY_BYTES);
+    }
+
+    pub fn get_disk(&self, node_index: usize) -> Arc<MemoryDisk> {
+        self.machines.lock()[node_index].disk.clone()
+    }
+
+    /// Gives the node's next process another disk.
+    pub fn replace_disk(&self, node_index: usize, disk: Arc<MemoryDisk>) {
+        self.machines.lock()[node_index].disk = disk;
+    }
+
+    pub fn get_process(&self, node_index: usize) -> Arc<Process> {
+        self.machines.lock()[node_index].process.clone()
+    }
+
+    /// The nodes that are neither destroyed nor in `excluded`.
+    pub fn list_nodes_except(&self, excluded: &[usize]) -> Vec<usize> {
+        let machines = self.machines.lock();
+        (0..machines.len())
+            .filter(|index| !machines[*index].is_destroyed && !excluded.contains(index))
+            .collect()
+    }
+
+    /// Starts a process on the node's disk, even if an earlier one is running on another disk.
+    pub fn start_process(&self, node_index: usize) {
+        if !self.machines.lock()[node_index].is_destroyed {
+            self.simulator.trace_event(format_args!("starting node-{node_index}"));
+            let process = Process::start(self, node_index, self.get_disk(node_index));
+            self.machines.lock()[node_index].process = process;
+        }
+    }
+
+    pub fn start_if_stopped(&self, node_index: usize) {
+        if !self.get_process(node_index).is_alive() {
+            self.start_process(node_index);
+        }
+    }
+
+    /// Kills the node's process, and keeps, reverts or tears each unsynced sector of its disk.
+    pub fn cut_power(&self, node_index: usize) {
+        self.simulator.trace_event(format_args!("node-{node_index} loses power"));
+        self.get_process(node_index).kill();
+        let mut random = self.simulator.fork_random();
+        self.get_disk(node_index).lose_power(|| random.u64(..));
+    }
+
+    /// Kills every process of the node, which never runs again.
+    pub fn destroy_node(&self, node_index: usize) {
+        self.machines.lock()[node_index].is_destroyed = true;
+        let processes = self.simulator.list_processes();
+        processes
+            .iter()
+            .filter(|process| process.node_index == node_index)
+            .for_each(|process| process.kill());
+    }
+
+    /// Cuts `nodes` off from the other nodes and from the object store, but not from clients.
+    pub fn isolate_nodes(&self, nodes: &[usize]) {
+        self.network_faults.lock().separate_nodes(nodes, &self.list_nodes_except(nodes));
+        self.store_faults.lock().blocked_nodes.extend(nodes);
+    }
+
+    /// The node that serves `key` at its latest epoch, with its log and that log's relays.
+    pub fn find_owner(&self, key: &EntityKey) -> Option<(usize, LogId, Vec<usize>)> {
+        self.simulator.list_processes().into_iter().find_map(|process| {
+            let owned = process.host.find_ownership(key)?;
+            let objects = self.simulator.objects.lock();
+            let members = &objects.get_log(owned.log.log_id()).ensemble.members;
+            let relays = members.iter().map(|member| parse_node_index(&member.node_id)).collect();
+            objects
+                .is_current_owner(owned.partition, owned.epoch)
+                .then(|| (process.node_index, owned.log.log_id(), relays))
+        })
+    }
+
+    pub fn clear_faults(&self) {
+        self.simulator.trace_event(format_args!("all faults end"));
+        *self.network_faults.lock() = NetworkFaults::default();
+        *self.store_faults.lock() = StoreFaults::default();
+        self.machines.lock().iter().for_each(|machine| self.repair_disk(&machine.disk));
+        self.simulator.list_processes().iter().for_each(|process| process.set_paused(false));
+    }
+
+    /// Ends all faults, acts as an operator would, and checks that every entity accepts a write again and that
+    /// every node becomes ready.
+    pub async fn heal_and_check(&self) {
+        self.clear_faults();
+        tokio::select! {
+            biased;
+            _ = futures::future::join(self.restart_failed_nodes(), self.remove_destroyed_nodes()) => {}
+            _ = futures::future::join(self.wait_until_available(), self.wait_until_ready()) => {}
+        }
+    }
+
+    async fn restart_failed_nodes(&self) {
+        loop {
+            for node_index in self.list_nodes_except(&[]) {
+                if self.get_process(node_index).has_relay_failed() {
+                    self.cut_power(node_index);
+                }
+                self.start_if_stopped(node_index);
+            }
+            sleep(5 * POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn remove_destroyed_nodes(&self) {
+        let mut random = self.simulator.fork_random();
+        let survivors = self.list_nodes_except(&[]);
+        for node_index in (0..self.settings.node_count).filter(|index| !survivors.contains(index)) {
+            let remove = async move |cluster: Arc<pindb_cluster::Cluster>| {
+                cluster.remove_node(&format_node_id(node_index)).await
+            };
+            loop {
+                let process = self.get_process(survivors[random.usize(..survivors.len())]);
+                match process.run_on_cluster(remove).await {
+                    Some(Ok(()) | Err(pindb_cluster::AdministrationError::UnknownNode(_))) => break,
+                    _ => sleep(POLL_INTERVAL).await,
+                }
+            }
+        }
+    }
+
+    /// Returns how long it took until every entity had accepted a write.
+    pub async fn wait_until_available(&self) -> Duration {
+        let start_time = self.simulator.get_time();
+        join_all(self.keys.iter().map(|key| self.write_until_confirmed(key))).await;
+        self.simulator.get_time() - start_time
+    }
+
+    pub async fn write_until_confirmed(&self, key: &EntityKey) {
+        let mut last_error = None;
+        let write = async {
+            while let Err(error) = self.call_through_route(key, Operation::Write { byte_count: 40 }).await {
+                last_error = Some(error);
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        if timeout(AVAILABILITY_TIMEOUT, write).await.is_err() {
+            let owner = self.find_owner(key);
+            self.simulator.report_violation(format!(
+                "liveness: {key} accepts no write: {last_error:?}, owner {owner:?}"
+            ));
+        }
+    }
+
+    /// Stops the cluster, and checks that every object that the manifests need exists and is intact.
+    pub async fn verify_archive(&self) {
+        let process = &self.simulator.list_processes()[0];
+        let tasks = pindb_transport::TaskScope::new_single_threaded();
+        let store = self.connect_object_store(self.settings.node_count);
+        let archive =
+            pindb_archive::Archive::new(store, self.settings.archive.clone(), process.clock.clone(), tasks);
+        self.simulator.list_processes().iter().for_each(|process| process.kill());
+        *self.traffic.lock() = None;
+        // Requests that are still in flight take effect first.
+        sleep(AVAILABILITY_TIMEOUT).await;
+        match archive.verify_contents(|_, _| {}).await {
+            Ok(report) if report.problems.is_empty() => {}
+            result => self.simulator.report_violation(format!("the archive does not verify: {result:?}")),
+        }
+    }
+
+    /// Waits until every node reports that every partition has an owner.
+    pub async fn wait_until_ready(&self) {
+        let is_ready = |process: &Arc<Process>| {
+            process.is_alive() && process.get_cluster().is_some_and(|cluster| cluster.is_ready())
+        };
+        let deadline = self.simulator.get_time() + AVAILABILITY_TIMEOUT;
+        let nodes = self.list_nodes_except(&[]);
+        while let Some(process) =
+            nodes.iter().map(|&index| self.get_process(index)).find(|process| !is_ready(process))
+        {
+            if self.simulator.get_time() > deadline {
+                return self
+                    .simulator
+                    .report_violation(format!("liveness: node-{} is not ready", process.node_index));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
