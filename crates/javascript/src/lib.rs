@@ -1,1 +1,26 @@
 //! JavaScript and TypeScript entity classes on QuickJS.
+//!
+//! [`bundle_application`] turns a directory into a [`Bundle`] on the developer's machine, and
+//! [`load_application`] turns that into entity classes on a host. The API that applications see is written in
+//! TypeScript under `builtins/`, on top of the functions in the `host` module.
+
+mod allocator;
+mod application;
+mod builtins;
+mod bundle;
+mod bundler;
+mod config;
+mod dispatch;
+mod host;
+mod isolate;
+mod module_table;
+mod pool;
+mod templates;
+
+pub use application::{LoadError, load_application};
+pub use bundle::{Bundle, BundleModule, ModuleFormat};
+pub use bundler::{
+    BundleError, bundle_application, bundle_application_with_inputs, load_development_secrets,
+};
+pub use config::JavaScriptConfig;
+pub use templates::{bundle_example, create_application};

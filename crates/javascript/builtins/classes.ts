@@ -1,0 +1,83 @@
+// The base classes, the application's exported entity classes, and `env`.
+
+import { parseExactJson } from "./json.ts";
+import { EntityNamespace, FETCH_METHOD } from "./namespace.ts";
+import type { EntityClass } from "./session.ts";
+import type { EntityState } from "./state.ts";
+
+const LIFECYCLE_METHODS = [
+  "constructor",
+  "alarm",
+  "fetch",
+  "webSocketMessage",
+  "webSocketClose",
+  "webSocketError",
+];
+
+export const env: Record<string, unknown> = {};
+
+const classes = new Map<string, EntityClass>();
+
+export class Entity {
+  declare ctx: EntityState;
+  declare env: unknown;
+
+  constructor(ctx: EntityState, env: unknown) {
+    this.ctx = ctx;
+    this.env = env;
+  }
+}
+
+export class DurableObject extends Entity {}
+
+export function getClass(className: string): EntityClass {
+  const entityClass = classes.get(className);
+  if (entityClass === undefined)
+    throw new Error(`the main module exports no entity class named ${className}`);
+  return entityClass;
+}
+
+/** An `Entity` exposes the methods of its own class. A `DurableObject` also exposes those of its superclasses. */
+function listMethods(prototype: object, includesInherited: boolean): string[] {
+  if (prototype === Entity.prototype) return [];
+  const methods = Object.entries(Object.getOwnPropertyDescriptors(prototype))
+    .filter(
+      ([name, descriptor]) => typeof descriptor.value === "function" && !LIFECYCLE_METHODS.includes(name),
+    )
+    .map(([name]) => name);
+  return includesInherited
+    ? [...methods, ...listMethods(Object.getPrototypeOf(prototype) as object, true)]
+    : methods;
+}
+
+/** Registers the entity classes among `exports`, fills `env`, and returns the classes' definitions as JSON. */
+export function registerClasses(exports: Record<string, unknown>, bindings: Record<string, string>): string {
+  const definitions = [];
+  for (const [name, value] of Object.entries(exports)) {
+    if (typeof value !== "function" || !(value.prototype instanceof Entity)) continue;
+    if (name === "default") throw new TypeError(`the entity class ${value.name} must be a named export`);
+    const prototype: object = value.prototype;
+    const migrations: unknown = Reflect.get(value, "migrations") ?? [];
+    if (!Array.isArray(migrations) || [...migrations].some((migration) => typeof migration !== "string")) {
+      throw new TypeError(`${name}.migrations must be an array of SQL strings`);
+    }
+    const isDurableObject = prototype instanceof DurableObject;
+    const methods = listMethods(prototype, isDurableObject);
+    if ("fetch" in prototype) methods.push(FETCH_METHOD);
+    classes.set(name, { name, construct: value as EntityClass["construct"], isDurableObject });
+    definitions.push([name, methods, migrations]);
+    bindings[name] ??= name;
+  }
+  if (definitions.length === 0)
+    throw new TypeError('the main module exports no class that extends Entity from "pindb:runtime"');
+  for (const [binding, className] of Object.entries(bindings)) {
+    if (Object.hasOwn(env, binding))
+      throw new TypeError(`env.${binding} is both a variable and an entity class`);
+    env[binding] = new EntityNamespace(getClass(className).name);
+  }
+  return JSON.stringify(definitions);
+}
+
+export function setVariables(json: string): void {
+  Object.assign(env, parseExactJson(json));
+}

@@ -1,0 +1,3 @@
+// The module "cloudflare:workers".
+
+export { DurableObject, env } from "./classes.ts";

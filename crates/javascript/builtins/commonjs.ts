@@ -1,0 +1,43 @@
+// `require` for CommonJS modules, each of which the bundler has wrapped in a default-exported function.
+
+import { host } from "./host.ts";
+
+interface Module {
+  exports: unknown;
+}
+
+type ModuleBody = (exports: unknown, require: (specifier: string) => unknown, module: Module) => void;
+
+const modules = new Map<string, Module>();
+
+export function requireModule(name: string): unknown {
+  const loadedModule = modules.get(name);
+  if (loadedModule !== undefined) return loadedModule.exports;
+
+  const namespace = host.importModule(name);
+  const isCommonJs = host.isCommonJs(name);
+  const module: Module = {
+    exports: isCommonJs ? {} : Object.defineProperty({ ...namespace }, "__esModule", { value: true }),
+  };
+  // In a cycle, the inner `require` returns the exports that exist so far.
+  modules.set(name, module);
+  try {
+    const require = (specifier: string): unknown => requireModule(host.resolveImport(name, specifier));
+    if (isCommonJs) (namespace.default as ModuleBody).call(module.exports, module.exports, require, module);
+  } catch (error) {
+    modules.delete(name);
+    throw error;
+  }
+  return module.exports;
+}
+
+/** Returns what `import value from` yields for a CommonJS module's `exports`. */
+export function getDefaultExport(exports: { __esModule?: boolean; default?: unknown } | undefined): unknown {
+  return exports?.__esModule && "default" in exports ? exports.default : exports;
+}
+
+export function listNamedExports(name: string): string[] {
+  const exports = requireModule(name);
+  if (Object(exports) !== exports || Array.isArray(exports)) return [];
+  return Object.keys(exports as object).filter((key) => key !== "default");
+}

@@ -1,0 +1,139 @@
+// The functions that `src/isolate.rs` calls. Each `handle…` function runs one turn, and returns whether the
+// instance is then idle. An exception that leaves one of them ends the instance.
+
+import "./globals.ts";
+
+import { env, getClass } from "./classes.ts";
+import { parseError } from "./errors.ts";
+import { closedGate } from "./gate.ts";
+import { runHandler, sendResponses } from "./handler.ts";
+import { loadModule } from "./host.ts";
+import { formatExactJson, parseExactJson } from "./json.ts";
+import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
+import { completeOperation, getSession, hasOperations, type Instance, startSession } from "./session.ts";
+import { EntityState } from "./state.ts";
+import { commitCount, commitCountAtRollback, handlerPromises, runJobs } from "./transaction.ts";
+
+export { registerClasses, setVariables } from "./classes.ts";
+
+/** The value of `commitCount` when the instance's constructor ran, during that turn. */
+let commitCountAtConstruction: number | undefined;
+
+export function attachEntity(className: string, name: string): void {
+  startSession(getClass(className), name);
+}
+
+function finishTurn(): boolean {
+  runJobs();
+  const isConstructorRolledBack = commitCountAtConstruction === commitCountAtRollback;
+  commitCountAtConstruction = undefined;
+  sendResponses();
+  const session = getSession();
+  if (isConstructorRolledBack) startSession(session.entityClass, session.name);
+  if (handlerPromises.size > 0 || closedGate !== undefined) return false;
+  // No handler is left that could return these.
+  session.webSockets?.unboundSockets.clear();
+  return !hasOperations();
+}
+
+function runEvent(
+  callId: number,
+  handler: (instance: Instance) => unknown,
+  formatResult?: (result: unknown) => string,
+): boolean {
+  const session = getSession();
+  if (session.instance === undefined) {
+    commitCountAtConstruction = commitCount;
+    session.instance = new session.entityClass.construct(new EntityState(session), env);
+  }
+  const invokeHandler = handler.bind(undefined, session.instance);
+  if (closedGate === undefined) runHandler(callId, invokeHandler, formatResult);
+  else void closedGate.promise.then(() => runHandler(callId, invokeHandler, formatResult));
+  return finishTurn();
+}
+
+function invokeMethod(instance: Instance, method: string, parameters: unknown): unknown {
+  const target = instance[method];
+  if (typeof target !== "function")
+    throw new TypeError(`${getSession().entityClass.name} has no method ${method}()`);
+  return target.apply(instance, parameters as unknown[]);
+}
+
+/** `isPlainJson` says that `json` has no tagged object and no integer that a double cannot hold. */
+export function handleCall(callId: number, method: string, json: string, isPlainJson: boolean): boolean {
+  if (isPlainJson || !json.startsWith(CLONED_ARGUMENTS_PREFIX)) {
+    const parseJson = isPlainJson ? JSON.parse : parseExactJson;
+    return runEvent(callId, (instance) => invokeMethod(instance, method, parseJson(json)), formatExactJson);
+  }
+  const { deserializeValue, serializeValue } = loadModule("clone");
+  const handleStubCall = (instance: Instance): unknown => {
+    const parameters = deserializeValue(
+      json.slice(CLONED_ARGUMENTS_PREFIX.length, -CLONED_ARGUMENTS_SUFFIX.length),
+    );
+    if (method !== FETCH_METHOD) return invokeMethod(instance, method, parameters);
+    return invokeMethod(instance, "fetch", [loadModule("http").unpackRequest(parameters)]);
+  };
+  return runEvent(callId, handleStubCall, (result) =>
+    serializeValue(method === FETCH_METHOD ? loadModule("http").packResponse(result) : result),
+  );
+}
+
+export function handleAlarm(callId: number, retryCount: number): boolean {
+  return runEvent(callId, (instance) =>
+    invokeMethod(instance, "alarm", [{ retryCount, isRetry: retryCount > 0 }]),
+  );
+}
+
+export function handleOperationSuccess(operationId: number, value: unknown): boolean {
+  completeOperation(operationId, value, undefined);
+  return finishTurn();
+}
+
+export function handleOperationFailure(
+  operationId: number,
+  description: string,
+  propertiesJson: string,
+): boolean {
+  completeOperation(
+    operationId,
+    undefined,
+    Object.assign(parseError(description), JSON.parse(propertiesJson) as object),
+  );
+  return finishTurn();
+}
+
+export function handleWebSocketOpen(
+  callId: number,
+  socketId: number,
+  url: string,
+  headers: string[][],
+): boolean {
+  const { bindWebSocket, createUpgradeRequest } = loadModule("web-socket");
+  return runEvent(
+    callId,
+    (instance) => invokeMethod(instance, "fetch", [createUpgradeRequest(url, headers)]),
+    (response) => {
+      bindWebSocket(response, socketId);
+      return "null";
+    },
+  );
+}
+
+export function handleWebSocketMessage(
+  callId: number,
+  socketId: number,
+  message: string | ArrayBuffer,
+): boolean {
+  return runEvent(callId, (instance) => loadModule("web-socket").deliverMessage(instance, socketId, message));
+}
+
+export function handleWebSocketClose(
+  callId: number,
+  socketId: number,
+  code: number,
+  reason: string,
+): boolean {
+  return runEvent(callId, (instance) =>
+    loadModule("web-socket").deliverClose(instance, socketId, code, reason),
+  );
+}

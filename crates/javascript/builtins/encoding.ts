@@ -1,0 +1,42 @@
+// `TextEncoder` and `TextDecoder`, on the `encoding_rs` crate.
+
+import { host, viewBytes } from "./host.ts";
+
+export class TextEncoder {
+  readonly encoding = "utf-8";
+
+  encode(text = ""): Uint8Array {
+    return new Uint8Array(host.encodeText(String(text).toWellFormed()));
+  }
+
+  encodeInto(text: string, destination: Uint8Array): { read: number; written: number } {
+    const bytes = this.encode(text);
+    let written = Math.min(bytes.length, destination.length);
+    // Stop before a character's first byte, not before one of its continuation bytes.
+    while (written < bytes.length && (bytes[written] & 0xc0) === 0x80) written--;
+    const prefix = bytes.subarray(0, written);
+    destination.set(prefix);
+    return { read: new TextDecoder("utf-8", { ignoreBOM: true }).decode(prefix).length, written };
+  }
+}
+
+export class TextDecoder {
+  readonly encoding: string;
+  readonly fatal: boolean;
+  readonly ignoreBOM: boolean;
+  #decodeChunk: ReturnType<typeof host.createDecoder> | undefined;
+
+  constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
+    const encoding = host.getEncodingName(String(label));
+    if (encoding === undefined) throw new RangeError(`"${label}" is not a known encoding`);
+    this.encoding = encoding;
+    this.fatal = Boolean(fatal);
+    this.ignoreBOM = Boolean(ignoreBOM);
+  }
+
+  decode(input: ArrayBuffer | ArrayBufferView = new Uint8Array(), { stream = false } = {}): string {
+    const decodeChunk = this.#decodeChunk ?? host.createDecoder(this.encoding, this.fatal, this.ignoreBOM);
+    this.#decodeChunk = stream ? decodeChunk : undefined;
+    return decodeChunk(viewBytes(input), !stream);
+  }
+}

@@ -1,0 +1,54 @@
+// Stack traces with source positions, and the text form in which an error leaves an entity.
+
+import { host, loadModule } from "./host.ts";
+
+export interface CallSite {
+  getFileName(): string | null;
+  getFunctionName(): string | null;
+  getLineNumber(): number;
+  getColumnNumber(): number;
+}
+
+const FRAME_PREFIX = "\n    at ";
+const ERROR_CLASSES = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
+
+export function formatStackTrace(error: Error, callSites: CallSite[]): string {
+  let stack = Error.prototype.toString.call(error);
+  for (const callSite of callSites) {
+    const moduleName = callSite.getFileName();
+    if (!moduleName || moduleName.startsWith("pindb:")) continue;
+    const position = host.mapPosition(moduleName, callSite.getLineNumber(), callSite.getColumnNumber());
+    stack += `${FRAME_PREFIX}${callSite.getFunctionName() ?? "<anonymous>"} (${position})`;
+  }
+  return stack;
+}
+
+function findFrames(text: string): string {
+  const index = text.indexOf(FRAME_PREFIX);
+  return index < 0 ? "" : text.slice(index);
+}
+
+/** Returns `Name: message`, followed by one line for each stack frame. */
+export function describeError(error: unknown): string {
+  const description =
+    error instanceof Error
+      ? Error.prototype.toString.call(error) + findFrames(String(error.stack))
+      : loadModule("console").formatValues([error]);
+  return description.toWellFormed();
+}
+
+export function createError(name: string, message: string): Error {
+  const error = new (ERROR_CLASSES.find((errorClass) => errorClass.name === name) ?? Error)(message);
+  if (error.name !== name) error.name = name;
+  return error;
+}
+
+/** The inverse of `describeError`. */
+export function parseError(description: string): Error {
+  const frames = findFrames(description);
+  const header = description.slice(0, description.length - frames.length);
+  const [, name = "Error", message = header] = /^(\w*Error): (.*)$/s.exec(header) ?? [];
+  const error = createError(name, message);
+  error.stack = `${name}: ${message}${frames}`;
+  return error;
+}

@@ -1,0 +1,79 @@
+// Runs application handlers, and turns their results and exceptions into responses and rollbacks.
+
+import { describeError } from "./errors.ts";
+import { host } from "./host.ts";
+import {
+  endTransaction,
+  handlerPromises,
+  keepTransaction,
+  rollBackCurrentJob,
+  rollBackJobThatThrew,
+} from "./transaction.ts";
+
+/** A response commits, so it waits until the turn's exceptions have reached their handlers. */
+const responses: [callId: number, isSuccess: boolean, text: string][] = [];
+
+const unhandledRejections = new Map<Promise<unknown>, unknown>();
+
+function reportFailure(callId: number | undefined, error: unknown): void {
+  if (callId === undefined) host.log("error", `uncaught exception: ${describeError(error)}`);
+  else responses.push([callId, false, describeError(error)]);
+}
+
+/** Runs `handler`. Its result, in the JSON that `formatResult` returns, answers `callId` if there is one. */
+export function runHandler(
+  callId: number | undefined,
+  handler: () => unknown,
+  formatResult?: (result: unknown) => string,
+): void {
+  try {
+    const result = handler();
+    if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
+      awaitResult(callId, Promise.resolve(result), formatResult);
+    } else if (callId !== undefined) {
+      responses.push([callId, true, formatResult ? formatResult(result) : "null"]);
+      keepTransaction();
+    }
+  } catch (error) {
+    rollBackCurrentJob();
+    reportFailure(callId, error);
+  }
+}
+
+function awaitResult(
+  callId: number | undefined,
+  promise: Promise<unknown>,
+  formatResult?: (result: unknown) => string,
+): void {
+  handlerPromises.add(promise);
+  promise.then(
+    (result) => {
+      handlerPromises.delete(promise);
+      runHandler(callId, () => result, formatResult);
+    },
+    (error: unknown) => {
+      handlerPromises.delete(promise);
+      rollBackJobThatThrew(error);
+      reportFailure(callId, error);
+    },
+  );
+}
+
+export function trackRejection(promise: Promise<unknown>, reason: unknown, isHandled: boolean): void {
+  if (isHandled) unhandledRejections.delete(promise);
+  else unhandledRejections.set(promise, reason);
+}
+
+export function sendResponses(): void {
+  endTransaction();
+  for (let index = 0; index < responses.length; index++) {
+    // Destructuring would allocate an iterator for each call.
+    const response = responses[index];
+    if (response[1]) host.respond(response[0], response[2]);
+    else host.fail(response[0], response[2]);
+  }
+  responses.length = 0;
+  if (unhandledRejections.size === 0) return;
+  for (const reason of unhandledRejections.values()) reportFailure(undefined, reason);
+  unhandledRejections.clear();
+}

@@ -1,0 +1,109 @@
+// The functions that `src/host/` implements in Rust.
+
+export type SqlValue = ArrayBuffer | bigint | number | string | null;
+
+/** The column names, the number of rows written, and then all values in row-major order. */
+export type SqlRows = [string[], number, ...SqlValue[]];
+
+export interface Host {
+  // modules.rs
+  importModule(name: string): Record<string, unknown>;
+  resolveImport(importer: string, specifier: string): string;
+  isCommonJs(name: string): boolean;
+  mapPosition(moduleName: string, line: number, column: number): string;
+  isRejected(promise: Promise<unknown>): boolean;
+  runJob(): boolean;
+
+  // sql.rs. A statement without columns returns only the number of rows written.
+  executeSql(sql: string, bindings: unknown[], bindsIntegers: boolean): SqlRows | number;
+  getDatabaseSize(): number;
+
+  // entity.rs
+  respond(callId: number, json: string): void;
+  fail(callId: number, message: string): void;
+  abort(message: string): void;
+  commit(): void;
+  rollBack(): void;
+  beginSavepoint(): void;
+  releaseSavepoint(): void;
+  rollBackSavepoint(): void;
+  deleteAll(): void;
+  getAlarm(): number | undefined;
+  setAlarm(timeMs: number | undefined): void;
+  getTime(): number | undefined;
+  callEntity(className: string, name: string, method: string, json: string): number;
+  startTimer(delayMs: number): number;
+  cancelOperation(operationId: number): void;
+  setEventsBlocked(isBlocked: boolean): void;
+  log(level: "debug" | "info" | "warn" | "error", message: string): void;
+
+  // web_socket.rs
+  listWebSockets(tag: string | undefined): number[];
+  getWebSocketState(socketId: number): [tags: string[], attachment: string] | undefined;
+  setWebSocketState(socketId: number, tags: string[], attachment: string): void;
+  sendWebSocketMessage(socketId: number, message: string | Uint8Array): void;
+  closeWebSocket(socketId: number, code: number, reason: string): void;
+
+  // fetch.rs
+  startFetch(
+    method: string,
+    url: string,
+    headers: string[][],
+    body: Uint8Array | undefined,
+    followsRedirects: boolean,
+  ): number;
+
+  // url.rs
+  parseUrl(input: string, base: string | undefined): string | undefined;
+  getUrlComponent(href: string, component: string): string;
+  setUrlComponent(href: string, component: string, value: string): string;
+  parseQuery(query: string): [string, string][];
+  formatQuery(pairs: string[][]): string;
+
+  // encoding.rs
+  encodeText(text: string): ArrayBuffer;
+  getEncodingName(label: string): string | undefined;
+  createDecoder(
+    encoding: string,
+    isFatal: boolean,
+    keepsByteOrderMark: boolean,
+  ): (bytes: Uint8Array, isLast: boolean) => string;
+
+  // crypto.rs
+  generateRandomBytes(byteCount: number): ArrayBuffer;
+  generateUuid(): string;
+  computeDigest(hash: string, data: Uint8Array): ArrayBuffer;
+  computeHmac(hash: string, key: Uint8Array, data: Uint8Array): ArrayBuffer;
+  compareInConstantTime(left: Uint8Array, right: Uint8Array): boolean;
+}
+
+export const host = Reflect.get(globalThis, "__pindbHost") as Host;
+Reflect.deleteProperty(globalThis, "__pindbHost");
+
+/** The modules that an isolate loads on first use, which keeps an unused API from costing memory. */
+export interface LazyModules {
+  clone: typeof import("./clone.ts");
+  console: typeof import("./console.ts");
+  crypto: typeof import("./crypto.ts");
+  encoding: typeof import("./encoding.ts");
+  events: typeof import("./events.ts");
+  fetch: typeof import("./fetch.ts");
+  http: typeof import("./http.ts");
+  "key-value": typeof import("./key-value.ts");
+  timers: typeof import("./timers.ts");
+  url: typeof import("./url.ts");
+  "web-socket": typeof import("./web-socket.ts");
+}
+
+const loadedModules: Record<string, unknown> = {};
+
+export function loadModule<Name extends keyof LazyModules>(name: Name): LazyModules[Name] {
+  return (loadedModules[name] ??= host.importModule(`pindb:builtins/${name}.ts`)) as LazyModules[Name];
+}
+
+/** Returns a view of the bytes of `source`, without copying them. */
+export function viewBytes(source: unknown): Uint8Array {
+  if (source instanceof ArrayBuffer) return new Uint8Array(source);
+  if (ArrayBuffer.isView(source)) return new Uint8Array(source.buffer, source.byteOffset, source.byteLength);
+  throw new TypeError("expected an ArrayBuffer or a view of one");
+}

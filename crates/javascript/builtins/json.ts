@@ -1,0 +1,39 @@
+// The JSON of arguments and results. A blob is `{"$base64": "…"}`, and a `bigint` is an exact integer literal.
+
+import { viewBytes } from "./host.ts";
+
+const createRawJson = Reflect.get(JSON, "rawJSON") as (text: string) => unknown;
+
+function reviveValue(_key: string, value: unknown, context?: { source: string }): unknown {
+  if (
+    typeof value === "number" &&
+    context &&
+    !Number.isSafeInteger(value) &&
+    /^-?\d+$/.test(context.source)
+  ) {
+    // JavaScript clients write doubles below 1e21 without an exponent.
+    const isDouble = Math.abs(value) > 2 ** 64 && String(value) === context.source;
+    return isDouble ? value : BigInt(context.source);
+  }
+  if (typeof value === "object" && value !== null && "$base64" in value && Object.keys(value).length === 1) {
+    return Uint8Array.fromBase64(value.$base64 as string).buffer;
+  }
+  return value;
+}
+
+function replaceValue(_key: string, value: unknown): unknown {
+  if (typeof value !== "object") return typeof value === "bigint" ? createRawJson(String(value)) : value;
+  if (value === null || value.constructor === Object) return value;
+  if (value instanceof ArrayBuffer || ArrayBuffer.isView(value))
+    return { $base64: viewBytes(value).toBase64() };
+  // `JSON.stringify` would write `{}` for these.
+  return value instanceof Map || value instanceof Set ? [...value] : value;
+}
+
+export function parseExactJson(json: string): unknown {
+  return JSON.parse(json, reviveValue);
+}
+
+export function formatExactJson(value: unknown): string {
+  return JSON.stringify(value, replaceValue) ?? "null";
+}

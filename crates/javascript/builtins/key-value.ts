@@ -1,0 +1,80 @@
+// `ctx.storage.kv`: structured clones in a table that the first `put` creates.
+
+import { deserializeValue, serializeValue } from "./clone.ts";
+import type { SqlStorage } from "./sql.ts";
+
+export interface ListOptions {
+  start?: string;
+  startAfter?: string;
+  end?: string;
+  prefix?: string;
+  reverse?: boolean;
+  limit?: number;
+}
+
+type Entry = [key: string, value: unknown];
+
+export class KeyValueStorage {
+  readonly #sql: SqlStorage;
+
+  constructor(sql: SqlStorage) {
+    this.#sql = sql;
+  }
+
+  get(key: string): unknown {
+    return this.#selectEntries("key = ?", [String(key)])[0]?.[1];
+  }
+
+  getEntries(keys: string[]): Entry[] {
+    return this.#selectEntries("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [
+      JSON.stringify(keys.map(String)),
+    ]);
+  }
+
+  put(key: string, value: unknown): void {
+    if (value === undefined) throw new TypeError(`put() cannot store undefined under the key "${key}"`);
+    const json = serializeValue(value);
+    const insertEntry = (): unknown =>
+      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", String(key), json);
+    if (runIfTableExists(insertEntry) !== undefined) return;
+    this.#sql.exec("CREATE TABLE __kv (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID");
+    insertEntry();
+  }
+
+  delete(key: string): boolean {
+    return (
+      runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", String(key)).rowsWritten > 0) ??
+      false
+    );
+  }
+
+  list({ start, startAfter, end, prefix, reverse, limit }: ListOptions = {}): Iterable<Entry> {
+    if (start !== undefined && startAfter !== undefined)
+      throw new TypeError("list() takes start or startAfter, not both");
+    if (limit !== undefined && !(limit > 0))
+      throw new TypeError(`list() takes a positive limit, not ${limit}`);
+    // SQLite uses one bound on each side for an index range. No UTF-8 text has the byte 0xFF.
+    const range = `key >= max(?1, ?2, ifnull(?3, '')) AND key IS NOT ?3 AND key < min(?1 || x'ff', ifnull(?4, x'ff'))`;
+    const bindings = [prefix ?? "", start ?? "", startAfter, end, limit ?? -1];
+    return this.#selectEntries(
+      `${range} ORDER BY key ${reverse ? "DESC" : "ASC"} LIMIT ?5`,
+      bindings,
+    ).values();
+  }
+
+  #selectEntries(clauses: string, bindings: unknown[]): Entry[] {
+    const rows = runIfTableExists(() =>
+      this.#sql.exec(`SELECT key, value FROM __kv WHERE ${clauses}`, ...bindings).toArray(),
+    );
+    return (rows ?? []).map((row) => [row.key as string, deserializeValue(row.value as string)]);
+  }
+}
+
+function runIfTableExists<T>(runStatement: () => T): T | undefined {
+  try {
+    return runStatement();
+  } catch (error) {
+    if (error instanceof Error && error.message.includes("no such table: __kv")) return undefined;
+    throw error;
+  }
+}

@@ -1,0 +1,3 @@
+// The module "pindb:runtime".
+
+export { Entity, env } from "./classes.ts";

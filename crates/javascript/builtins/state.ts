@@ -1,0 +1,63 @@
+// `ctx`.
+
+import { blockEvents } from "./gate.ts";
+import { host, loadModule } from "./host.ts";
+import { EntityId } from "./namespace.ts";
+import type { Session } from "./session.ts";
+import { EntityStorage } from "./storage.ts";
+import { enterTransaction } from "./transaction.ts";
+import type { WebSocket, WebSocketRegistry, WebSocketRequestResponsePair } from "./web-socket.ts";
+
+export class EntityState {
+  readonly #session: Session;
+  readonly id: EntityId;
+  readonly storage: EntityStorage;
+
+  constructor(session: Session) {
+    this.#session = session;
+    this.id = new EntityId(session.name);
+    this.storage = new EntityStorage(session);
+  }
+
+  blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T> {
+    enterTransaction(this.#session);
+    return blockEvents(callback);
+  }
+
+  waitUntil(): void {
+    // An instance stays in memory for as long as it has an unfinished operation.
+  }
+
+  abort(reason = "the entity called abort()"): never {
+    enterTransaction(this.#session);
+    host.abort(`Error: ${reason}`);
+    throw new Error(reason);
+  }
+
+  acceptWebSocket(socket: WebSocket, tags: string[] = []): void {
+    this.#getWebSocketRegistry().accept(socket, tags);
+  }
+
+  getWebSockets(tag?: string): WebSocket[] {
+    // Most entities have no socket, and need not load the module.
+    if (this.#session.webSockets === undefined && host.listWebSockets(tag).length === 0) return [];
+    return this.#getWebSocketRegistry().list(tag);
+  }
+
+  getTags(socket: WebSocket): string[] {
+    return this.#getWebSocketRegistry().getTags(socket);
+  }
+
+  setWebSocketAutoResponse(pair?: WebSocketRequestResponsePair): void {
+    this.#getWebSocketRegistry().autoResponse = pair;
+  }
+
+  getWebSocketAutoResponse(): WebSocketRequestResponsePair | null {
+    return this.#getWebSocketRegistry().autoResponse ?? null;
+  }
+
+  #getWebSocketRegistry(): WebSocketRegistry {
+    enterTransaction(this.#session);
+    return loadModule("web-socket").getRegistry();
+  }
+}

@@ -1,0 +1,200 @@
+// `URL` and `URLSearchParams`, on the `url` crate.
+
+import { host } from "./host.ts";
+
+type Pair = [name: string, value: string];
+
+export type PairsSource = Iterable<Iterable<unknown>> | Record<string, unknown>;
+
+const COMPONENTS = [
+  "protocol",
+  "username",
+  "password",
+  "host",
+  "hostname",
+  "port",
+  "pathname",
+  "search",
+  "hash",
+];
+
+function convertToText(value: unknown): string {
+  return String(value).toWellFormed();
+}
+
+/** The iteration methods that `URLSearchParams` and `Headers` share. */
+export abstract class PairCollection {
+  abstract entries(): IteratorObject<Pair>;
+  abstract append(name: string, value: string): void;
+
+  protected appendAll(source: PairsSource): void {
+    for (const pair of Symbol.iterator in source ? source : Object.entries(source)) {
+      const items = [...pair];
+      if (items.length !== 2) throw new TypeError(`expected a name and a value, found ${items.length} items`);
+      this.append(String(items[0]), String(items[1]));
+    }
+  }
+
+  keys(): Iterator<string> {
+    return this.entries().map((pair) => pair[0]);
+  }
+
+  values(): Iterator<string> {
+    return this.entries().map((pair) => pair[1]);
+  }
+
+  forEach(callback: (value: string, name: string, collection: this) => void, thisArgument?: unknown): void {
+    for (const [name, value] of this.entries()) callback.call(thisArgument, value, name, this);
+  }
+
+  [Symbol.iterator](): Iterator<Pair> {
+    return this.entries();
+  }
+
+  get [Symbol.toStringTag](): string {
+    return this.constructor.name;
+  }
+}
+
+/** The URL whose query a `URLSearchParams` reads and writes. */
+const owners = new WeakMap<URLSearchParams, URL>();
+
+export class URLSearchParams extends PairCollection {
+  #ownPairs: Pair[] = [];
+
+  constructor(source: PairsSource | string = "") {
+    super();
+    if (typeof source === "object" && source !== null) this.appendAll(source);
+    else this.#ownPairs = host.parseQuery(convertToText(source).replace(/^\?/, ""));
+  }
+
+  get #pairs(): Pair[] {
+    const owner = owners.get(this);
+    return owner ? host.parseQuery(owner.search.slice(1)) : this.#ownPairs;
+  }
+
+  set #pairs(pairs: Pair[]) {
+    const owner = owners.get(this);
+    if (owner) owner.search = host.formatQuery(pairs);
+    else this.#ownPairs = pairs;
+  }
+
+  get size(): number {
+    return this.#pairs.length;
+  }
+
+  entries(): IteratorObject<Pair> {
+    return this.#pairs.values().map((pair) => [...pair]);
+  }
+
+  append(name: string, value: string): void {
+    const pairs = this.#pairs;
+    pairs.push([convertToText(name), convertToText(value)]);
+    this.#pairs = pairs;
+  }
+
+  delete(name: string, value?: string): void {
+    this.#pairs = this.#pairs.filter(
+      (pair) => pair[0] !== String(name) || (value !== undefined && pair[1] !== String(value)),
+    );
+  }
+
+  get(name: string): string | null {
+    return this.getAll(name)[0] ?? null;
+  }
+
+  getAll(name: string): string[] {
+    return this.#pairs.filter((pair) => pair[0] === String(name)).map((pair) => pair[1]);
+  }
+
+  has(name: string, value?: string): boolean {
+    return this.getAll(name).some((candidate) => value === undefined || candidate === String(value));
+  }
+
+  set(name: string, value: string): void {
+    const index = this.#pairs.findIndex((pair) => pair[0] === String(name));
+    const others = this.#pairs.filter((pair) => pair[0] !== String(name));
+    this.#pairs = others.toSpliced(index < 0 ? others.length : index, 0, [
+      convertToText(name),
+      convertToText(value),
+    ]);
+  }
+
+  sort(): void {
+    this.#pairs = this.#pairs.toSorted(([left], [right]) => Number(left > right) - Number(left < right));
+  }
+
+  override toString(): string {
+    return host.formatQuery(this.#pairs);
+  }
+}
+
+function parseHref(input: unknown, base?: unknown): string | undefined {
+  return host.parseUrl(convertToText(input), base === undefined ? undefined : convertToText(base));
+}
+
+function rejectUrl(input: unknown): never {
+  throw new TypeError(`Invalid URL: ${String(input)}`);
+}
+
+export class URL {
+  #href: string;
+  #searchParams: URLSearchParams | undefined;
+  declare search: string;
+
+  static {
+    for (const component of COMPONENTS) {
+      Object.defineProperty(this.prototype, component, {
+        configurable: true,
+        get(this: URL): string {
+          return host.getUrlComponent(this.#href, component);
+        },
+        set(this: URL, value: unknown): void {
+          this.#href = host.setUrlComponent(this.#href, component, convertToText(value));
+        },
+      });
+    }
+  }
+
+  static canParse(input: unknown, base?: unknown): boolean {
+    return parseHref(input, base) !== undefined;
+  }
+
+  static parse(input: unknown, base?: unknown): URL | null {
+    return URL.canParse(input, base) ? new URL(input, base) : null;
+  }
+
+  constructor(input: unknown, base?: unknown) {
+    this.#href = parseHref(input, base) ?? rejectUrl(input);
+  }
+
+  get href(): string {
+    return this.#href;
+  }
+
+  set href(value: string) {
+    this.#href = parseHref(value) ?? rejectUrl(value);
+  }
+
+  get origin(): string {
+    return host.getUrlComponent(this.#href, "origin");
+  }
+
+  get searchParams(): URLSearchParams {
+    this.#searchParams ??= new URLSearchParams();
+    owners.set(this.#searchParams, this);
+    return this.#searchParams;
+  }
+
+  get [Symbol.toStringTag](): string {
+    return "URL";
+  }
+
+  toString(): string {
+    return this.#href;
+  }
+
+  toJSON(): string {
+    return this.#href;
+  }
+}

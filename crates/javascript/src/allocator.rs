@@ -1,0 +1,98 @@
+//! An isolate's heap: the process's allocator with a limit.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use pindb_runtime::{EntityError, ErrorCode};
+use rquickjs::allocator::{Allocator, RustAllocator};
+
+/// Only the thread that runs the isolate writes these, so a load and a store suffice for an update.
+#[derive(Default)]
+pub(crate) struct HeapUsage {
+    max_mib: usize,
+    byte_count: AtomicUsize,
+    is_exhausted: AtomicBool,
+}
+
+impl HeapUsage {
+    pub fn new(max_mib: usize) -> Self {
+        Self { max_mib, ..Self::default() }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count.load(Relaxed)
+    }
+
+    /// Fails if an allocation was ever refused. The application may have caught that error, but QuickJS may
+    /// also have lost a promise job to it, so the isolate cannot go on.
+    pub fn check_limit(&self) -> Result<(), EntityError> {
+        if !self.is_exhausted.load(Relaxed) {
+            return Ok(());
+        }
+        let message = format!(
+            "the JavaScript heap exceeded its memory limit (javascript.max_heap_mib = {})",
+            self.max_mib
+        );
+        Err(EntityError::new(message).with_code(ErrorCode::LimitExceeded))
+    }
+}
+
+pub(crate) struct LimitedAllocator {
+    pub usage: Arc<HeapUsage>,
+}
+
+impl LimitedAllocator {
+    /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes fit in the limit.
+    fn resize_block(&self, old_size: usize, new_size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+        let other_bytes = self.usage.get_byte_count() - old_size;
+        if other_bytes.saturating_add(new_size) > self.usage.max_mib.saturating_mul(1 << 20) {
+            self.usage.is_exhausted.store(true, Relaxed);
+            return std::ptr::null_mut();
+        }
+        let block = allocate();
+        if !block.is_null() {
+            // SAFETY: `RustAllocator` has just returned `block`.
+            self.usage.byte_count.store(other_bytes + unsafe { RustAllocator::usable_size(block) }, Relaxed);
+        }
+        block
+    }
+}
+
+// SAFETY: every block comes from `RustAllocator` and goes back to it unchanged.
+unsafe impl Allocator for LimitedAllocator {
+    fn alloc(&mut self, size: usize) -> *mut u8 {
+        self.resize_block(0, size, || RustAllocator.alloc(size))
+    }
+
+    fn calloc(&mut self, count: usize, size: usize) -> *mut u8 {
+        self.resize_block(0, count.saturating_mul(size), || RustAllocator.calloc(count, size))
+    }
+
+    unsafe fn dealloc(&mut self, block: *mut u8) {
+        // SAFETY: the caller passes a live block of this allocator.
+        unsafe {
+            self.usage
+                .byte_count
+                .store(self.usage.get_byte_count() - RustAllocator::usable_size(block), Relaxed);
+            RustAllocator.dealloc(block);
+        }
+    }
+
+    unsafe fn realloc(&mut self, block: *mut u8, new_size: usize) -> *mut u8 {
+        if block.is_null() {
+            return self.alloc(new_size);
+        }
+        // SAFETY: the caller passes a live block of this allocator.
+        unsafe {
+            self.resize_block(RustAllocator::usable_size(block), new_size, || {
+                RustAllocator.realloc(block, new_size)
+            })
+        }
+    }
+
+    unsafe fn usable_size(block: *mut u8) -> usize {
+        // SAFETY: the caller passes a live block of this allocator.
+        unsafe { RustAllocator::usable_size(block) }
+    }
+}

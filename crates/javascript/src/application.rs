@@ -1,0 +1,60 @@
+//! Validates a bundle and presents it to the runtime as an application.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pindb_protocol::EntityKey;
+use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
+
+use crate::isolate::{Isolate, Program};
+use crate::pool::IsolatePool;
+use crate::{Bundle, JavaScriptConfig};
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("the bundle has format_version {0}, but this program supports only {supported}", supported = Bundle::FORMAT_VERSION)]
+    UnsupportedVersion(u32),
+    #[error("the application does not load: {0}")]
+    Evaluation(EntityError),
+}
+
+struct JavaScriptApplication {
+    classes: Vec<ClassDefinition>,
+    pool: Arc<IsolatePool>,
+}
+
+impl Application for JavaScriptApplication {
+    fn list_classes(&self) -> &[ClassDefinition] {
+        &self.classes
+    }
+
+    fn create_entity(&self, _key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
+        Ok(Box::new(self.pool.create_instance()?))
+    }
+}
+
+/// Compiles `bundle` and runs its top-level code, on the calling thread.
+pub fn load_application(
+    bundle: &Bundle,
+    config: &JavaScriptConfig,
+) -> Result<Arc<dyn Application>, LoadError> {
+    if bundle.format_version != Bundle::FORMAT_VERSION {
+        return Err(LoadError::UnsupportedVersion(bundle.format_version));
+    }
+    Ok(Arc::new(evaluate_program(Program::new(bundle, config)).map_err(LoadError::Evaluation)?))
+}
+
+fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityError> {
+    Isolate::define_facades(&program)?;
+    // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
+    Isolate::create(&program)?;
+    let (isolate, classes_json) = Isolate::create(&program)?;
+    let mut classes = Vec::new();
+    for (name, methods, migrations) in
+        serde_json::from_str::<Vec<(String, BTreeSet<String>, Vec<String>)>>(&classes_json)?
+    {
+        EntityKey::new(&name, "name")?;
+        classes.push(ClassDefinition { name, methods, migrations });
+    }
+    Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate) })
+}

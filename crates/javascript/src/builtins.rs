@@ -1,0 +1,36 @@
+//! The TypeScript modules under `builtins/`, compiled once per process.
+
+use std::sync::LazyLock;
+
+use crate::bundler::strip_types;
+
+pub(crate) const BUILTIN_PREFIX: &str = "pindb:builtins/";
+pub(crate) const DISPATCH_MODULE: &str = "pindb:builtins/dispatch.ts";
+pub(crate) const COMMONJS_MODULE: &str = "pindb:builtins/commonjs.ts";
+
+macro_rules! include_builtins {
+    ($($name:literal)*) => {
+        [$((concat!("pindb:builtins/", $name, ".ts"), include_str!(concat!("../builtins/", $name, ".ts")))),*]
+    };
+}
+
+/// Each module's name and JavaScript source.
+pub(crate) static BUILTINS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
+    let modules = include_builtins!(
+        "classes" "clone" "cloudflare" "commonjs" "console" "crypto" "dispatch" "encoding" "errors" "events"
+        "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace" "runtime" "session"
+        "sql" "state" "storage" "timers" "transaction" "url" "web-socket"
+    );
+    modules
+        .map(|(name, text)| (name, strip_types(name, text).expect("built-in modules compile").source))
+        .into()
+});
+
+/// Returns the name of the built-in module that applications import as `specifier`.
+pub(crate) fn find_public_builtin(specifier: &str) -> Option<&'static str> {
+    match specifier {
+        "pindb:runtime" => Some("pindb:builtins/runtime.ts"),
+        "cloudflare:workers" => Some("pindb:builtins/cloudflare.ts"),
+        _ => None,
+    }
+}

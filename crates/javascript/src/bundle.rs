@@ -1,0 +1,46 @@
+//! A deployable application.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// An application's JavaScript modules and its `env`. It is stored and sent as JSON.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    pub format_version: u32,
+    /// The name of the module that exports the entity classes.
+    pub main: String,
+    /// A module's name is its path relative to the application's directory.
+    pub modules: BTreeMap<String, BundleModule>,
+    /// Additional names in `env` for entity classes.
+    #[serde(default)]
+    pub bindings: BTreeMap<String, String>,
+    /// Values in `env`. A node adds the secrets just before it loads the bundle.
+    #[serde(default)]
+    pub variables: BTreeMap<String, serde_json::Value>,
+}
+
+impl Bundle {
+    pub const FORMAT_VERSION: u32 = 1;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleModule {
+    pub source: String,
+    #[serde(default)]
+    pub format: ModuleFormat,
+    /// The module name for each specifier in `source`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub imports: BTreeMap<String, String>,
+    /// A source map, if `source` was compiled from TypeScript.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_map: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ModuleFormat {
+    #[default]
+    Module,
+    CommonJs,
+}

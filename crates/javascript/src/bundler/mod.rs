@@ -1,0 +1,152 @@
+//! Collects the modules that an application's main module reaches.
+
+mod analysis;
+mod manifest;
+mod transpile;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use oxc_resolver::{ResolveError, ResolveOptions, Resolver};
+
+use self::analysis::ImportKind;
+use self::manifest::Manifest;
+pub use self::manifest::load_development_secrets;
+pub(crate) use self::transpile::strip_types;
+use crate::builtins::find_public_builtin;
+use crate::{Bundle, BundleModule, ModuleFormat};
+
+/// The module for an import that a package's `browser` field maps to `false`.
+const EMPTY_MODULE_NAME: &str = "(empty)";
+
+#[derive(Debug, thiserror::Error)]
+pub enum BundleError {
+    #[error("cannot access {}: {error}", path.display())]
+    Io { path: PathBuf, error: std::io::Error },
+    #[error("{}: {message}", path.display())]
+    Manifest { path: PathBuf, message: String },
+    #[error("{} already exists; nothing was written", .0.display())]
+    AlreadyExists(PathBuf),
+    /// `location` is a module name, followed by a line and a column if they are known.
+    #[error("{location}: {message}")]
+    Module { location: String, message: String },
+}
+
+impl BundleError {
+    pub(crate) fn wrap_io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
+        move |error| Self::Io { path: path.to_owned(), error }
+    }
+
+    fn at_offset(module_name: &str, source: &str, offset: u32, message: String) -> Self {
+        let preceding = source.get(..offset as usize).unwrap_or(source);
+        let line = preceding.matches('\n').count() + 1;
+        let column = preceding.chars().rev().take_while(|character| *character != '\n').count() + 1;
+        Self::Module { location: format!("{module_name}:{line}:{column}"), message }
+    }
+}
+
+/// Bundles the application whose `pindb.toml` is in `directory`.
+pub fn bundle_application(directory: &Path) -> Result<Bundle, BundleError> {
+    bundle_application_with_inputs(directory, &mut Vec::new())
+}
+
+/// Like [`bundle_application`], and appends to `input_paths` each file that it tried to read.
+pub fn bundle_application_with_inputs(
+    directory: &Path,
+    input_paths: &mut Vec<PathBuf>,
+) -> Result<Bundle, BundleError> {
+    let root = directory.canonicalize().map_err(BundleError::wrap_io(directory))?;
+    let manifest = Manifest::load(&root, input_paths)?;
+    let main_path = root.join(&manifest.main);
+    let main_path = main_path.canonicalize().map_err(BundleError::wrap_io(&main_path))?;
+    let import_resolver = Resolver::new(build_resolve_options("import", &["browser", "module", "main"]));
+    let require_resolver =
+        import_resolver.clone_with_options(build_resolve_options("require", &["browser", "main"]));
+
+    let main = format_module_name(&root, &main_path);
+    let mut modules = BTreeMap::new();
+    let mut pending_paths = vec![main_path];
+    while let Some(path) = pending_paths.pop() {
+        let name = format_module_name(&root, &path);
+        if modules.contains_key(&name) {
+            continue;
+        }
+        let text = read_text_file(&path, input_paths)?;
+        let (mut module, imports) = transpile::convert_file(&name, &text)?;
+        for import in imports {
+            let resolver =
+                if import.kind == ImportKind::Require { &require_resolver } else { &import_resolver };
+            if find_public_builtin(&import.specifier).is_some() {
+                continue;
+            }
+            match resolver.resolve(path.parent().unwrap_or(&root), &import.specifier) {
+                Ok(resolution) => {
+                    module.imports.insert(import.specifier, format_module_name(&root, resolution.path()));
+                    pending_paths.push(resolution.into_path_buf());
+                }
+                Err(ResolveError::Ignored(_)) => {
+                    module.imports.insert(import.specifier, EMPTY_MODULE_NAME.to_owned());
+                    let empty_module =
+                        BundleModule { format: ModuleFormat::CommonJs, ..BundleModule::default() };
+                    modules.insert(EMPTY_MODULE_NAME.to_owned(), empty_module);
+                }
+                // Packages probe for optional dependencies inside `try`, so these fail only when they run.
+                Err(_) if import.kind != ImportKind::Static && name.contains("node_modules/") => {}
+                Err(error) => {
+                    let message = describe_resolve_error(&import.specifier, &error);
+                    return Err(BundleError::at_offset(&name, &text, import.offset, message));
+                }
+            }
+        }
+        modules.insert(name, module);
+    }
+    Ok(Bundle {
+        format_version: Bundle::FORMAT_VERSION,
+        main,
+        modules,
+        bindings: manifest.bindings,
+        variables: manifest.vars,
+    })
+}
+
+fn build_resolve_options(condition: &str, main_fields: &[&str]) -> ResolveOptions {
+    let convert = |names: &[&str]| names.iter().map(|name| (*name).to_owned()).collect::<Vec<_>>();
+    ResolveOptions {
+        alias_fields: vec![convert(&["browser"])],
+        builtin_modules: true,
+        condition_names: convert(&["pindb", "workerd", "worker", "browser", condition]),
+        extension_alias: vec![
+            (".js".to_owned(), convert(&[".js", ".ts"])),
+            (".mjs".to_owned(), convert(&[".mjs", ".mts"])),
+        ],
+        extensions: convert(&[".js", ".ts", ".mjs", ".mts", ".cjs", ".json"]),
+        main_fields: convert(main_fields),
+        ..ResolveOptions::default()
+    }
+}
+
+fn describe_resolve_error(specifier: &str, error: &ResolveError) -> String {
+    match error {
+        ResolveError::Builtin { .. } => {
+            format!("{specifier:?} is a Node.js module, which entities cannot use")
+        }
+        ResolveError::NotFound(_) if !specifier.starts_with(['.', '/']) => {
+            format!("cannot find the package {specifier:?}; install it with npm")
+        }
+        _ => format!("cannot resolve {specifier:?}: {error}"),
+    }
+}
+
+/// Returns `path` relative to `root`. Both are canonical.
+fn format_module_name(root: &Path, path: &Path) -> String {
+    let format_from = |(depth, ancestor)| {
+        Some("../".repeat(depth) + &path.strip_prefix::<&Path>(ancestor).ok()?.to_string_lossy())
+    };
+    root.ancestors().enumerate().find_map(format_from).unwrap_or_else(|| path.display().to_string())
+}
+
+fn read_text_file(path: &Path, input_paths: &mut Vec<PathBuf>) -> Result<String, BundleError> {
+    input_paths.push(path.to_owned());
+    let text = std::fs::read_to_string(path).map_err(BundleError::wrap_io(path))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}

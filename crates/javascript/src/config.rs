@@ -1,0 +1,22 @@
+//! The `javascript` section of a node's configuration.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct JavaScriptConfig {
+    /// The largest JavaScript heap of one instance, its copy of the application's modules included.
+    pub max_heap_mib: usize,
+    /// The largest number of instances in memory. Past it, calls that need another one are refused with 429.
+    pub max_instances: usize,
+    /// The longest time from the start of a `fetch` to the end of its response.
+    pub fetch_timeout_ms: u64,
+    /// The largest response body of a `fetch`.
+    pub max_fetch_response_mib: usize,
+}
+
+impl Default for JavaScriptConfig {
+    fn default() -> Self {
+        Self { max_heap_mib: 256, max_instances: 4_096, fetch_timeout_ms: 60_000, max_fetch_response_mib: 32 }
+    }
+}

@@ -1,0 +1,108 @@
+//! Passes the runtime's events to the functions of `builtins/dispatch.ts`.
+
+use pindb_runtime::{Event, OperationOutput, WebSocketEvent, WebSocketMessage};
+use rquickjs::function::IntoArgs;
+use rquickjs::{ArrayBuffer, FromJs, Object, Result};
+use serde_json::json;
+
+use crate::host::FetchOutput;
+
+/// A double holds every integer with fewer digits exactly.
+const MIN_INEXACT_DIGIT_COUNT: usize = 16;
+
+pub(crate) fn call_export<'js, R: FromJs<'js>>(
+    exports: &Object<'js>,
+    name: &str,
+    arguments: impl IntoArgs<'js>,
+) -> Result<R> {
+    exports.get::<_, rquickjs::Function>(name)?.call(arguments)
+}
+
+/// Runs one turn, and returns whether the instance is then idle.
+pub(crate) fn dispatch_event(dispatch: &Object<'_>, event: Event<'_>) -> Result<bool> {
+    match event {
+        Event::Call { call_id, method, arguments } => {
+            call_export(dispatch, "handleCall", (call_id.0, method, arguments, is_plain_json(arguments)))
+        }
+        Event::Alarm { call_id, retry_count } => {
+            call_export(dispatch, "handleAlarm", (call_id.0, retry_count))
+        }
+        Event::OperationCompleted { operation_id, output } => {
+            dispatch_completion(dispatch, operation_id.0, output)
+        }
+        Event::WebSocket { call_id, socket_id, event } => {
+            dispatch_web_socket_event(dispatch, call_id.0, socket_id.0, event)
+        }
+    }
+}
+
+fn dispatch_completion(dispatch: &Object<'_>, operation_id: u64, output: OperationOutput) -> Result<bool> {
+    const SUCCESS: &str = "handleOperationSuccess";
+    let report_failure = |description: &str, properties: serde_json::Value| {
+        call_export(dispatch, "handleOperationFailure", (operation_id, description, properties.to_string()))
+    };
+    match output {
+        OperationOutput::Timer => call_export(dispatch, SUCCESS, (operation_id,)),
+        OperationOutput::EntityCall(Ok(json)) => {
+            call_export(dispatch, SUCCESS, (operation_id, &*String::from_utf8_lossy(&json)))
+        }
+        OperationOutput::EntityCall(Err(error)) => {
+            let status = error.code.get_http_status();
+            let properties = json!({
+                "code": error.code.as_str(),
+                "outcome": error.outcome.as_str(),
+                "remote": true,
+                "overloaded": status == 429,
+                "retryable": status == 429 || status >= 503,
+            });
+            report_failure(&error.message, properties)
+        }
+        OperationOutput::Task(output) => {
+            match *output.downcast::<FetchOutput>().expect("every task is a fetch") {
+                Ok(response) => call_export(dispatch, SUCCESS, (operation_id, response)),
+                Err(reason) => report_failure(&format!("TypeError: fetch failed: {reason}"), json!({})),
+            }
+        }
+        OperationOutput::RolledBack => report_failure(
+            "Error: the request was not sent, because its transaction was rolled back",
+            json!({ "outcome": "not_applied" }),
+        ),
+    }
+}
+
+fn dispatch_web_socket_event(
+    dispatch: &Object<'_>,
+    call_id: u64,
+    socket_id: u64,
+    event: WebSocketEvent,
+) -> Result<bool> {
+    const MESSAGE: &str = "handleWebSocketMessage";
+    match event {
+        WebSocketEvent::Open { url, headers } => {
+            let headers: Vec<Vec<String>> =
+                headers.into_iter().map(|(name, value)| vec![name, value]).collect();
+            call_export(dispatch, "handleWebSocketOpen", (call_id, socket_id, url, headers))
+        }
+        WebSocketEvent::Message(WebSocketMessage::Text(text)) => {
+            call_export(dispatch, MESSAGE, (call_id, socket_id, text))
+        }
+        WebSocketEvent::Message(WebSocketMessage::Binary(bytes)) => call_export(
+            dispatch,
+            MESSAGE,
+            (call_id, socket_id, ArrayBuffer::new_copy(dispatch.ctx().clone(), bytes)?),
+        ),
+        WebSocketEvent::Close { code, reason } => {
+            call_export(dispatch, "handleWebSocketClose", (call_id, socket_id, code, reason))
+        }
+    }
+}
+
+/// Whether `JSON.parse` alone decodes `json` exactly: it has no long integer and no key that starts with `$`.
+/// A false negative costs only the slower parser.
+fn is_plain_json(json: &str) -> bool {
+    let has_long_integer = json
+        .as_bytes()
+        .split(|byte| !byte.is_ascii_digit())
+        .any(|digits| digits.len() >= MIN_INEXACT_DIGIT_COUNT);
+    !has_long_integer && !json.contains("\"$") && !json.contains("\"\\u0024")
+}

@@ -1,0 +1,75 @@
+//! Responses, transactions, alarms, timers, entity calls and logging.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pindb_protocol::EntityKey;
+use pindb_runtime::{CallId, EntityError, OperationId, Turn};
+use rquickjs::{Ctx, Result};
+
+use super::HostObject;
+use super::scope::{with_scope, with_turn};
+
+/// Longer `console` messages are truncated.
+const MAX_LOG_MESSAGE_BYTES: usize = 16 << 10;
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("respond", |ctx: Ctx<'js>, call_id: u64, json: String| {
+        use_turn(&ctx, |turn| turn.respond(CallId(call_id), Ok(Bytes::from(json))))
+    })?;
+    host.define("fail", |ctx: Ctx<'js>, call_id: u64, message: String| {
+        use_turn(&ctx, |turn| turn.respond(CallId(call_id), Err(EntityError::new(message))))
+    })?;
+    host.define("abort", |message: String| {
+        with_scope(|scope| {
+            scope.failure.get_or_insert(EntityError::new(message));
+        });
+    })?;
+
+    host.define("commit", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.commit()))?;
+    host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
+    host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;
+    host.define("releaseSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.release_savepoint()))?;
+    host.define("rollBackSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.roll_back_savepoint()))?;
+    host.define("deleteAll", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.delete_all()))?;
+
+    host.define("getAlarm", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.get_alarm_time_ms()))?;
+    host.define("setAlarm", |ctx: Ctx<'js>, time_ms: Option<f64>| {
+        use_turn(&ctx, |turn| turn.set_alarm_time_ms(time_ms.map(|time_ms| time_ms as u64)))
+    })?;
+    host.define("getTime", || {
+        with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten()
+    })?;
+
+    host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
+        with_turn(&ctx, |turn| Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0))
+    })?;
+    host.define("startTimer", |ctx: Ctx<'js>, delay_ms: f64| {
+        with_turn(&ctx, |turn| Ok(turn.start_timer(Duration::from_millis(delay_ms as u64))?.0))
+    })?;
+    host.define("cancelOperation", |ctx: Ctx<'js>, operation_id: u64| {
+        use_turn(&ctx, |turn| turn.cancel_operation(OperationId(operation_id)))
+    })?;
+    host.define("setEventsBlocked", |ctx: Ctx<'js>, is_blocked: bool| {
+        use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
+    })?;
+    host.define("log", write_log)
+}
+
+/// [`with_turn`] for a `body` that cannot fail.
+pub(super) fn use_turn<T>(ctx: &Ctx<'_>, body: impl FnOnce(&mut dyn Turn) -> T) -> Result<T> {
+    with_turn(ctx, |turn| Ok(body(turn)))
+}
+
+fn write_log(level: String, message: String) {
+    const TARGET: &str = "pindb::application";
+    let key = with_scope(|scope| scope.get_turn().map(|turn| turn.get_key().clone())).flatten();
+    let (class, name) = (key.as_ref().map(EntityKey::class), key.as_ref().map(EntityKey::name));
+    let message = &message[..message.floor_char_boundary(MAX_LOG_MESSAGE_BYTES)];
+    match level.as_str() {
+        "debug" => tracing::debug!(target: TARGET, class, name, "{message}"),
+        "warn" => tracing::warn!(target: TARGET, class, name, "{message}"),
+        "error" => tracing::error!(target: TARGET, class, name, "{message}"),
+        _ => tracing::info!(target: TARGET, class, name, "{message}"),
+    }
+}

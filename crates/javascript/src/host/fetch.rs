@@ -1,0 +1,127 @@
+//! Outgoing HTTP requests.
+
+use std::error::Error;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use pindb_runtime::TaskOutput;
+use reqwest::redirect::Policy;
+use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
+
+use super::scope::with_turn;
+use super::{HostObject, copy_bytes};
+use crate::JavaScriptConfig;
+
+const MAX_REDIRECT_COUNT: usize = 20;
+
+pub(crate) type FetchOutput = Result<FetchResponse, String>;
+
+struct FetchRequest {
+    method: String,
+    url: String,
+    /// Each item is a name and a value.
+    headers: Vec<Vec<String>>,
+    body: Option<Vec<u8>>,
+    follows_redirects: bool,
+}
+
+pub(crate) struct FetchResponse {
+    head: reqwest::Response,
+    body: Vec<u8>,
+}
+
+pub(crate) struct FetchClient {
+    /// The clients that do not and that do follow redirects. Each is created on first use.
+    clients: [OnceLock<reqwest::Result<reqwest::Client>>; 2],
+    timeout: Duration,
+    max_response_mib: usize,
+}
+
+pub(super) fn install_functions<'js>(
+    host: &HostObject<'js>,
+    client: Arc<FetchClient>,
+) -> rquickjs::Result<()> {
+    host.define(
+        "startFetch",
+        move |ctx: Ctx<'js>,
+              method: String,
+              url: String,
+              headers: Vec<Vec<String>>,
+              body: Option<TypedArray<'js, u8>>,
+              follows_redirects: bool| {
+            let request =
+                FetchRequest { method, url, headers, body: body.as_ref().map(copy_bytes), follows_redirects };
+            let client = client.clone();
+            let task =
+                async move { Box::<FetchOutput>::new(client.send_request(request).await) as TaskOutput };
+            with_turn(&ctx, |turn| Ok(turn.start_task(Box::pin(task))?.0))
+        },
+    )
+}
+
+impl FetchClient {
+    pub fn new(config: &JavaScriptConfig) -> Self {
+        Self {
+            clients: Default::default(),
+            timeout: Duration::from_millis(config.fetch_timeout_ms),
+            max_response_mib: config.max_fetch_response_mib,
+        }
+    }
+
+    async fn send_request(&self, request: FetchRequest) -> FetchOutput {
+        let client = self.clients[usize::from(request.follows_redirects)].get_or_init(|| {
+            let policy =
+                if request.follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
+            reqwest::Client::builder().redirect(policy).timeout(self.timeout).user_agent("pindb").build()
+        });
+        let method = request.method.parse().map_err(|error| describe_causes(&error))?;
+        let mut builder =
+            client.as_ref().map_err(|error| describe_causes(error))?.request(method, request.url);
+        for header in request.headers {
+            if let [name, value] = header.as_slice() {
+                builder = builder.header(name, value);
+            }
+        }
+        if let Some(body) = request.body {
+            builder = builder.body(body);
+        }
+
+        // A URL may hold a secret, and the message may reach a client.
+        let describe_failure = |error: reqwest::Error| describe_causes(&error.without_url());
+        let mut head = builder.send().await.map_err(describe_failure)?;
+        let mut body = Vec::new();
+        while let Some(chunk) = head.chunk().await.map_err(describe_failure)? {
+            if body.len() + chunk.len() > self.max_response_mib.saturating_mul(1 << 20) {
+                return Err(format!(
+                    "the response exceeds javascript.max_fetch_response_mib = {}",
+                    self.max_response_mib
+                ));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(FetchResponse { head, body })
+    }
+}
+
+fn describe_causes(error: &(dyn Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| (*error).source())
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(": ")
+}
+
+/// Converts to the argument of `unpackResponse` in `builtins/http.ts`.
+impl<'js> IntoJs<'js> for FetchResponse {
+    fn into_js(self, ctx: &Ctx<'js>) -> rquickjs::Result<Value<'js>> {
+        let headers = self.head.headers().iter().map(|(name, value)| {
+            vec![name.to_string(), String::from_utf8_lossy(value.as_bytes()).into_owned()]
+        });
+        let object = Object::new(ctx.clone())?;
+        object.set("url", self.head.url().as_str())?;
+        object.set("status", self.head.status().as_u16())?;
+        object.set("statusText", self.head.status().canonical_reason())?;
+        object.set("headers", headers.collect::<Vec<_>>())?;
+        object.set("body", TypedArray::<u8>::new_copy(ctx.clone(), self.body)?)?;
+        Ok(object.into_value())
+    }
+}

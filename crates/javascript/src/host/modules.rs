@@ -1,0 +1,62 @@
+//! Access to the engine: synchronous imports, promise jobs and source positions.
+
+use rquickjs::promise::PromiseState;
+use rquickjs::{Ctx, Error, Exception, Module, Object, Promise, Result, qjs};
+
+use super::HostObject;
+use crate::module_table::{EXACT_NAME_PREFIX, ModuleTable};
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTable) -> Result<()> {
+    host.define("importModule", |ctx: Ctx<'js>, name: String| import_module(&ctx, &name))?;
+    host.define("isRejected", |promise: Promise<'js>| promise.state() == PromiseState::Rejected)?;
+    host.define("runJob", run_job)?;
+    let table = modules.clone();
+    host.define("resolveImport", move |ctx: Ctx<'js>, importer: String, specifier: String| {
+        table.resolve_import(&ctx, &importer, &specifier)
+    })?;
+    let table = modules.clone();
+    host.define("isCommonJs", move |name: String| table.is_commonjs(&name))?;
+    let table = modules.clone();
+    host.define("mapPosition", move |name: String, line: f64, column: f64| {
+        table.map_position(&name, line as u32, column as u32)
+    })
+}
+
+/// Evaluates the module `name` if this isolate has not yet done so, and returns its namespace.
+pub(crate) fn import_module<'js>(ctx: &Ctx<'js>, name: &str) -> Result<Object<'js>> {
+    let (importer, evaluation) = declare_importer(ctx, name)?.eval()?;
+    match evaluation.result::<()>() {
+        Some(result) => result.and_then(|()| importer.get("exports")),
+        None => Err(Exception::throw_message(
+            ctx,
+            &format!("{name} has a top-level `await`, so it cannot be required"),
+        )),
+    }
+}
+
+/// Runs one promise job, and returns whether there was one.
+pub(crate) fn run_job(ctx: Ctx<'_>) -> Result<bool> {
+    // An endless chain of jobs may swallow the interrupt's exception as a rejection.
+    if super::scope::with_scope(|scope| scope.has_failed()) == Some(true) {
+        return Err(Exception::throw_message(&ctx, "the instance has ended"));
+    }
+    let mut job_context = std::ptr::null_mut();
+    // SAFETY: `ctx` proves that this thread holds the runtime's lock.
+    match unsafe {
+        qjs::JS_ExecutePendingJob(qjs::JS_GetRuntime(ctx.as_raw().as_ptr()), &raw mut job_context)
+    } {
+        ..0 => Err(Error::Exception),
+        status => Ok(status > 0),
+    }
+}
+
+/// Declares a module whose export `exports` is the namespace of the module `name`. Going through an import
+/// makes QuickJS reuse that module if it is already loaded.
+pub(crate) fn declare_importer<'js>(ctx: &Ctx<'js>, name: &str) -> rquickjs::Result<Module<'js>> {
+    let specifier = serde_json::Value::from(format!("{EXACT_NAME_PREFIX}{name}"));
+    Module::declare(
+        ctx.clone(),
+        "pindb:importer",
+        format!("import * as exports from {specifier}; export {{ exports }};"),
+    )
+}

@@ -1,0 +1,113 @@
+//! Gives host functions access to the turn that their thread is running.
+
+use std::cell::Cell;
+use std::ptr::NonNull;
+use std::time::Instant;
+
+use pindb_runtime::{EntityError, ErrorCode, Turn};
+use rquickjs::{Ctx, Exception, Result};
+
+use crate::allocator::HeapUsage;
+
+thread_local! {
+    static CURRENT_SCOPE: Cell<Option<NonNull<Scope<'static>>>> = const { Cell::new(None) };
+}
+
+/// One entry into an isolate.
+pub(super) struct Scope<'a> {
+    activity: Activity<'a>,
+    heap_usage: &'a HeapUsage,
+    /// Once it is set, host functions refuse to run and the instance ends with this error.
+    pub failure: Option<EntityError>,
+}
+
+pub(crate) enum Activity<'a> {
+    Startup { deadline: Instant },
+    Turn(&'a mut dyn Turn),
+}
+
+/// Sets `CURRENT_SCOPE` when it is dropped, also during a panic.
+struct RestoreGuard(Option<NonNull<Scope<'static>>>);
+
+impl Drop for RestoreGuard {
+    fn drop(&mut self) {
+        CURRENT_SCOPE.set(self.0);
+    }
+}
+
+impl<'a> Scope<'a> {
+    pub fn has_failed(&mut self) -> bool {
+        if self.failure.is_none() {
+            self.failure = self.heap_usage.check_limit().err();
+        }
+        self.failure.is_some()
+    }
+
+    pub fn get_turn(&mut self) -> Option<&mut (dyn Turn + 'a)> {
+        match (self.has_failed(), &mut self.activity) {
+            (false, Activity::Turn(turn)) => Some(*turn),
+            _ => None,
+        }
+    }
+}
+
+/// Runs `body` with a new current scope. The scope's failure, if there is one, replaces the result.
+pub(crate) fn run_in_scope<'a, T>(
+    activity: Activity<'a>,
+    heap_usage: &'a HeapUsage,
+    body: impl FnOnce() -> std::result::Result<T, EntityError>,
+) -> std::result::Result<T, EntityError> {
+    let mut scope = Scope { activity, heap_usage, failure: None };
+    let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));
+    let result = body();
+    drop(guard);
+    scope.failure.map_or_else(|| heap_usage.check_limit(), Err).and(result)
+}
+
+/// Returns `None` outside [`run_in_scope`] and inside another `with_scope`.
+pub(super) fn with_scope<T>(body: impl FnOnce(&mut Scope<'_>) -> T) -> Option<T> {
+    let mut pointer = CURRENT_SCOPE.take()?;
+    let _guard = RestoreGuard(Some(pointer));
+    // SAFETY: `run_in_scope` borrows the scope exclusively for as long as the pointer is in `CURRENT_SCOPE`, and
+    // taking it out makes this the only reference. `body` is generic over the lifetime, so it keeps nothing.
+    Some(body(unsafe { pointer.as_mut() }))
+}
+
+/// Runs `body` with the current turn, and throws its error or the absence of a turn.
+///
+/// The exception is created after the turn is released, because creating one runs JavaScript.
+pub(super) fn with_turn<T>(
+    ctx: &Ctx<'_>,
+    body: impl FnOnce(&mut dyn Turn) -> std::result::Result<T, EntityError>,
+) -> Result<T> {
+    match with_scope(|scope| scope.get_turn().map(|turn| body(turn))).flatten() {
+        Some(Ok(value)) => Ok(value),
+        Some(Err(_)) if ctx.has_exception() => Err(rquickjs::Error::Exception),
+        Some(Err(error)) => Err(Exception::throw_message(ctx, &error.message)),
+        None => Err(Exception::throw_message(
+            ctx,
+            "this function is available only while an entity handles an event",
+        )),
+    }
+}
+
+/// Whether JavaScript must stop. It may block while other entities run.
+pub(crate) fn should_stop() -> bool {
+    let check_scope = |scope: &mut Scope<'_>| {
+        if scope.has_failed() {
+            return true;
+        }
+        let message = match &scope.activity {
+            Activity::Startup { deadline } if Instant::now() > *deadline => {
+                "top-level code exceeded its time limit"
+            }
+            Activity::Turn(turn) if turn.get_interrupt().should_stop() => {
+                "the code exceeded its CPU time limit"
+            }
+            _ => return false,
+        };
+        scope.failure = Some(EntityError::new(message).with_code(ErrorCode::LimitExceeded));
+        true
+    };
+    with_scope(check_scope).unwrap_or(false)
+}

@@ -1,0 +1,45 @@
+//! The runtime's WebSockets.
+
+use pindb_runtime::{EntityError, WebSocketId, WebSocketMessage, WebSocketState};
+use rquickjs::convert::List;
+use rquickjs::{Ctx, Result, Value};
+
+use super::entity::use_turn;
+use super::scope::with_turn;
+use super::{HostObject, copy_bytes};
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("listWebSockets", |ctx: Ctx<'js>, tag: Option<String>| {
+        use_turn(&ctx, |turn| {
+            turn.list_web_sockets(tag.as_deref()).into_iter().map(|id| id.0).collect::<Vec<_>>()
+        })
+    })?;
+    host.define("getWebSocketState", |ctx: Ctx<'js>, socket_id: u64| {
+        let convert_state = |state: &mut WebSocketState| -> std::result::Result<_, EntityError> {
+            Ok(List((state.tags.clone(), std::str::from_utf8(&state.attachment)?.to_owned())))
+        };
+        with_turn(&ctx, |turn| {
+            turn.get_web_socket_state(WebSocketId(socket_id)).map(convert_state).transpose()
+        })
+    })?;
+    host.define(
+        "setWebSocketState",
+        |ctx: Ctx<'js>, socket_id: u64, tags: Vec<String>, attachment: String| {
+            use_turn(&ctx, |turn| {
+                if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
+                    *state = WebSocketState { tags, attachment: attachment.into() };
+                }
+            })
+        },
+    )?;
+    host.define("sendWebSocketMessage", |ctx: Ctx<'js>, socket_id: u64, data: Value<'js>| {
+        let message = match data.as_string() {
+            Some(text) => WebSocketMessage::Text(text.to_string()?),
+            None => WebSocketMessage::Binary(copy_bytes(&data.get()?).into()),
+        };
+        use_turn(&ctx, |turn| turn.send_web_socket_message(WebSocketId(socket_id), message))
+    })?;
+    host.define("closeWebSocket", |ctx: Ctx<'js>, socket_id: u64, code: u16, reason: String| {
+        use_turn(&ctx, |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason))
+    })
+}

@@ -1,0 +1,166 @@
+//! One application's modules: resolution, bytecode that all its isolates share, and source maps.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt::Write;
+use std::sync::{Arc, OnceLock};
+
+use oxc_sourcemap::{SourceMap, Token};
+use rquickjs::loader::{ImportAttributes, Loader, Resolver};
+use rquickjs::module::WriteOptions;
+use rquickjs::{Ctx, Exception, Module};
+use serde_json::Value;
+
+use crate::builtins::{BUILTIN_PREFIX, BUILTINS, COMMONJS_MODULE, find_public_builtin};
+use crate::{Bundle, ModuleFormat};
+
+/// Marks the ES module through which `import` reaches a CommonJS module.
+const FACADE_PREFIX: &str = "pindb:facade/";
+/// Marks a specifier that is a module's name, and so is neither resolved nor replaced by a facade.
+pub(crate) const EXACT_NAME_PREFIX: &str = "pindb:exact/";
+
+#[derive(Default)]
+struct ModuleEntry {
+    /// A facade's source is set once the names that it exports are known.
+    source: OnceLock<String>,
+    bytecode: OnceLock<Vec<u8>>,
+    format: ModuleFormat,
+    imports: BTreeMap<String, String>,
+    /// Ordered by generated position.
+    source_map_tokens: Vec<Token>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ModuleTable(Arc<HashMap<String, ModuleEntry>>);
+
+impl ModuleTable {
+    pub fn new(bundle: &Bundle) -> Self {
+        let mut entries = HashMap::new();
+        for (name, module) in &bundle.modules {
+            let source = match module.format {
+                ModuleFormat::Module => module.source.clone(),
+                ModuleFormat::CommonJs => {
+                    entries.insert(format!("{FACADE_PREFIX}{name}"), ModuleEntry::default());
+                    format!("export default function (exports, require, module) {{{}\n}}", module.source)
+                }
+            };
+            let source_map =
+                module.source_map.as_deref().and_then(|json| SourceMap::from_json_string(json).ok());
+            let entry = ModuleEntry {
+                source: source.into(),
+                bytecode: OnceLock::new(),
+                format: module.format,
+                imports: module.imports.clone(),
+                source_map_tokens: source_map.iter().flat_map(SourceMap::get_tokens).collect(),
+            };
+            entries.insert(name.clone(), entry);
+        }
+        for (name, source) in BUILTINS.iter() {
+            entries.insert(
+                (*name).to_owned(),
+                ModuleEntry { source: source.clone().into(), ..ModuleEntry::default() },
+            );
+        }
+        Self(Arc::new(entries))
+    }
+
+    pub fn is_commonjs(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|entry| entry.format == ModuleFormat::CommonJs)
+    }
+
+    /// Lists the CommonJS modules that ES modules import.
+    pub fn list_facade_targets(&self) -> BTreeSet<&str> {
+        let importers = self.0.values().filter(|entry| entry.format == ModuleFormat::Module);
+        importers
+            .flat_map(|entry| entry.imports.values())
+            .map(String::as_str)
+            .filter(|name| self.is_commonjs(name))
+            .collect()
+    }
+
+    pub fn define_facade(&self, name: &str, export_names: &[String]) {
+        let mut source = format!(
+            "import {{ getDefaultExport, requireModule }} from \"{EXACT_NAME_PREFIX}{COMMONJS_MODULE}\";\n\
+             const exports = requireModule({});\n\
+             export default getDefaultExport(exports);\n",
+            Value::from(name)
+        );
+        for (index, export_name) in export_names.iter().enumerate() {
+            let literal = Value::from(export_name.as_str());
+            writeln!(
+                source,
+                "const value{index} = exports[{literal}]; export {{ value{index} as {literal} }};"
+            )
+            .expect("writing to a string succeeds");
+        }
+        self.0[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
+    }
+
+    pub fn resolve_import(&self, ctx: &Ctx<'_>, importer: &str, specifier: &str) -> rquickjs::Result<String> {
+        if importer.starts_with(BUILTIN_PREFIX) {
+            return Ok(specifier.replacen("./", BUILTIN_PREFIX, 1));
+        }
+        let bundled_name = || Some(self.0.get(importer)?.imports.get(specifier)?.as_str());
+        find_public_builtin(specifier).or_else(bundled_name).map(str::to_owned).ok_or_else(|| {
+            Exception::throw_message(
+                ctx,
+                &format!("cannot find the module {specifier:?}, which {importer} imports"),
+            )
+        })
+    }
+
+    /// Formats the source position of a generated one. Lines and columns start at 1.
+    pub fn map_position(&self, name: &str, line: u32, column: u32) -> String {
+        let tokens = self.0.get(name).map_or(&[][..], |entry| &entry.source_map_tokens);
+        let (line_index, column_index) = (line.saturating_sub(1), column.saturating_sub(1));
+        let tokens = &tokens[tokens.partition_point(|token| token.get_dst_line() < line_index)..];
+        let preceding_count = tokens.partition_point(|token| {
+            (token.get_dst_line(), token.get_dst_col()) <= (line_index, column_index)
+        });
+        match tokens.get(preceding_count.saturating_sub(1)) {
+            Some(token) => format!(
+                "{name}:{}:{}",
+                token.get_src_line().saturating_add(1),
+                token.get_src_col().saturating_add(1)
+            ),
+            None => format!("{name}:{line}:{column}"),
+        }
+    }
+}
+
+impl Resolver for ModuleTable {
+    fn resolve<'js>(
+        &mut self,
+        ctx: &Ctx<'js>,
+        importer: &str,
+        specifier: &str,
+        _attributes: Option<ImportAttributes<'js>>,
+    ) -> rquickjs::Result<String> {
+        if let Some(name) =
+            specifier.strip_prefix(EXACT_NAME_PREFIX).filter(|_| importer.starts_with("pindb:"))
+        {
+            return Ok(name.to_owned());
+        }
+        let name = self.resolve_import(ctx, importer, specifier)?;
+        Ok(if self.is_commonjs(&name) { format!("{FACADE_PREFIX}{name}") } else { name })
+    }
+}
+
+impl Loader for ModuleTable {
+    fn load<'js>(
+        &mut self,
+        ctx: &Ctx<'js>,
+        name: &str,
+        _attributes: Option<ImportAttributes<'js>>,
+    ) -> rquickjs::Result<Module<'js>> {
+        let entry = self.0.get(name).ok_or_else(|| rquickjs::Error::new_loading(name))?;
+        if let Some(bytecode) = entry.bytecode.get() {
+            // SAFETY: this process's QuickJS wrote the bytecode below, and the runtime's loader keeps it alive.
+            return unsafe { Module::load(ctx.clone(), bytecode) };
+        }
+        let source = entry.source.get().ok_or_else(|| rquickjs::Error::new_loading(name))?;
+        let module = Module::declare(ctx.clone(), name, source.as_str())?;
+        let bytecode = module.write(WriteOptions { strip_source: true, ..WriteOptions::default() })?;
+        entry.bytecode.get_or_init(|| bytecode);
+        Ok(module)
+    }
+}

@@ -1,0 +1,187 @@
+// Types for pindb applications. Use them with the TypeScript libraries "esnext" and "webworker".
+
+declare module "pindb:runtime" {
+  /** An integer outside the safe range of `number` is read as a `bigint`. */
+  export type SqlValue = ArrayBuffer | bigint | number | string | null;
+  export type SqlBinding = SqlValue | ArrayBufferView | boolean;
+
+  export interface SqlCursor<Row> extends IteratorObject<Row, undefined> {
+    readonly columnNames: string[];
+    /** The number of rows in the result. */
+    readonly rowsRead: number;
+    /** The number of rows that the statement and its triggers inserted, updated or deleted. */
+    readonly rowsWritten: number;
+    /** Returns the remaining rows. */
+    toArray(): Row[];
+    /** Returns the only row, and throws if there are none or several. */
+    one(): Row;
+    /** Iterates over the remaining rows as arrays. */
+    raw<Values extends SqlValue[] = SqlValue[]>(): IteratorObject<Values, undefined>;
+  }
+
+  export interface SqlStorage {
+    /** Runs one or more statements. The bindings and the result belong to the last one. */
+    exec<Row = Record<string, SqlValue>>(sql: string, ...bindings: SqlBinding[]): SqlCursor<Row>;
+    /** In bytes. */
+    readonly databaseSize: number;
+  }
+
+  export interface ListOptions {
+    /** The first key, inclusive. */
+    start?: string;
+    startAfter?: string;
+    /** The last key, exclusive. */
+    end?: string;
+    prefix?: string;
+    reverse?: boolean;
+    limit?: number;
+  }
+
+  /** Values are structured clones. Keys are ordered by their UTF-8 bytes. */
+  export interface KeyValueStorage {
+    get<T = unknown>(key: string): T | undefined;
+    put(key: string, value: unknown): void;
+    delete(key: string): boolean;
+    list<T = unknown>(options?: ListOptions): Iterable<[string, T]>;
+  }
+
+  export interface AsyncStorage {
+    get<T = unknown>(key: string): Promise<T | undefined>;
+    get<T = unknown>(keys: string[]): Promise<Map<string, T>>;
+    put(key: string, value: unknown): Promise<void>;
+    put(entries: Record<string, unknown>): Promise<void>;
+    delete(key: string): Promise<boolean>;
+    delete(keys: string[]): Promise<number>;
+    list<T = unknown>(options?: ListOptions): Promise<Map<string, T>>;
+    getAlarm(): Promise<number | null>;
+    /** Replaces the entity's one alarm. It takes effect at once, in the current transaction. */
+    setAlarm(time: number | Date): Promise<void>;
+    deleteAlarm(): Promise<void>;
+  }
+
+  export interface EntityStorage extends AsyncStorage {
+    readonly sql: SqlStorage;
+    readonly kv: KeyValueStorage;
+    /** Runs `callback` in a nested transaction, which an exception rolls back. */
+    transactionSync<T>(callback: () => T): T;
+    /** Like `transactionSync`, for a callback that awaits only storage operations. */
+    transaction<T>(callback: (transaction: AsyncStorage & { rollback(): void }) => Promise<T>): Promise<T>;
+    /** `getAlarm` without the `await`, which would end the transaction. */
+    getAlarmSync(): number | null;
+    /** Deletes all tables, key-value entries and the alarm. */
+    deleteAll(): Promise<void>;
+    sync(): Promise<void>;
+  }
+
+  export interface EntityId {
+    readonly name: string;
+    equals(other: EntityId): boolean;
+    toString(): string;
+  }
+
+  export interface EntityState {
+    readonly id: EntityId;
+    readonly storage: EntityStorage;
+    /** Delivers no other event until `callback` has finished. If it throws, the instance is discarded. */
+    blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T>;
+    waitUntil(promise: Promise<unknown>): void;
+    /** Rolls back the open transaction, fails all unanswered calls and discards the instance. */
+    abort(reason?: string): never;
+    /** Accepts a socket that stays open while the instance is not in memory. */
+    acceptWebSocket(socket: WebSocket, tags?: string[]): void;
+    getWebSockets(tag?: string): WebSocket[];
+    getTags(socket: WebSocket): string[];
+    setWebSocketAutoResponse(pair?: WebSocketRequestResponsePair): void;
+    getWebSocketAutoResponse(): WebSocketRequestResponsePair | null;
+  }
+
+  /** The methods of the class `T`, as another entity calls them. */
+  export type EntityStub<T> = {
+    [Name in Exclude<keyof T, keyof Entity>]: T[Name] extends (
+      ...parameters: infer Parameters
+    ) => infer Result
+      ? (...parameters: Parameters) => Promise<Awaited<Result>>
+      : never;
+  } & {
+    readonly id: EntityId;
+    readonly name: string;
+    fetch(input: RequestInfo | URL, options?: RequestInit): Promise<Response>;
+  };
+
+  /** What a stub's method rejects with. */
+  export interface EntityCallError extends Error {
+    code: string;
+    /** `not_applied` promises that the call had no effect and will have none. */
+    outcome: "not_applied" | "unknown";
+    retryable: boolean;
+    overloaded: boolean;
+  }
+
+  export interface EntityNamespace<T> {
+    getByName(name: string): EntityStub<T>;
+    get(id: EntityId): EntityStub<T>;
+    idFromName(name: string): EntityId;
+    idFromString(id: string): EntityId;
+    newUniqueId(): EntityId;
+  }
+
+  export interface AlarmInfo {
+    readonly retryCount: number;
+    readonly isRetry: boolean;
+  }
+
+  export abstract class Entity<Env = Record<string, unknown>> {
+    /** SQL scripts. Each runs once per entity, in order and atomically. Only ever append to the list. */
+    static migrations?: string[];
+    protected readonly ctx: EntityState;
+    protected readonly env: Env;
+    constructor(ctx: EntityState, env: Env);
+    alarm?(info: AlarmInfo): void | Promise<void>;
+    fetch?(request: Request): Response | Promise<Response>;
+    webSocketMessage?(socket: WebSocket, message: string | ArrayBuffer): void | Promise<void>;
+    webSocketClose?(socket: WebSocket, code: number, reason: string, wasClean: boolean): void | Promise<void>;
+  }
+
+  export const env: Record<string, unknown>;
+}
+
+declare module "cloudflare:workers" {
+  import { Entity } from "pindb:runtime";
+
+  export { env } from "pindb:runtime";
+
+  /** An entity with Cloudflare's semantics: an exception does not roll back its writes. */
+  export abstract class DurableObject<Env = Record<string, unknown>> extends Entity<Env> {}
+}
+
+declare module "*.sql" {
+  const text: string;
+  export default text;
+}
+
+type DurableObjectId = import("pindb:runtime").EntityId;
+type DurableObjectNamespace<T> = import("pindb:runtime").EntityNamespace<T>;
+type DurableObjectState = import("pindb:runtime").EntityState;
+type DurableObjectStorage = import("pindb:runtime").EntityStorage;
+type DurableObjectStub<T> = import("pindb:runtime").EntityStub<T>;
+type SqlStorage = import("pindb:runtime").SqlStorage;
+
+interface WebSocket {
+  /** Accepts a socket that delivers to event listeners, and so keeps the instance in memory. */
+  accept(): void;
+  /** Keeps a structured clone of `value` for as long as the connection lasts. */
+  serializeAttachment(value: unknown): void;
+  deserializeAttachment<T = unknown>(): T | null;
+}
+
+interface ResponseInit {
+  webSocket?: WebSocket | null;
+}
+
+declare const WebSocketPair: new () => { 0: WebSocket; 1: WebSocket };
+
+declare class WebSocketRequestResponsePair {
+  constructor(request: string, response: string);
+  readonly request: string;
+  readonly response: string;
+}

@@ -1,0 +1,70 @@
+import { Entity } from "pindb:runtime";
+
+import { checkInteger, checkText } from "./validation.ts";
+
+export interface Fare {
+  priceCents: number;
+  remainingCount: number;
+}
+
+export function formatFareBucketName(flight: string, fareClass: string): string {
+  return `${flight}:${fareClass}`;
+}
+
+/** The tickets that one flight sells at one price. Its name is `<flight>:<fare class>`. */
+export class FareBucket extends Entity {
+  static migrations = [
+    `CREATE TABLE fare (price_cents INTEGER NOT NULL, capacity INTEGER NOT NULL, reserved_count INTEGER NOT NULL,
+                        CHECK (reserved_count BETWEEN 0 AND capacity));
+     INSERT INTO fare VALUES (0, 0, 0);
+     -- A row without a price is a released reservation.
+     CREATE TABLE reservations (reservation_id TEXT PRIMARY KEY, price_cents INTEGER) WITHOUT ROWID;`,
+  ];
+
+  readonly #sql = this.ctx.storage.sql;
+
+  /** Existing reservations keep their price. */
+  setFare(priceCents: number, capacity: number): Fare {
+    const { reservedCount } = this.#sql
+      .exec<{ reservedCount: number }>("SELECT reserved_count AS reservedCount FROM fare")
+      .one();
+    checkInteger("priceCents", priceCents, 0, 100_000_000);
+    checkInteger("capacity", capacity, reservedCount, 100_000_000);
+    this.#sql.exec("UPDATE fare SET price_cents = ?, capacity = ?", priceCents, capacity);
+    return this.getFare();
+  }
+
+  getFare(): Fare {
+    return this.#sql
+      .exec<Fare>("SELECT price_cents AS priceCents, capacity - reserved_count AS remainingCount FROM fare")
+      .one();
+  }
+
+  /** Reserves one ticket. Repeating a `reservationId` returns its first price. */
+  reserveTicket(reservationId: string): { reserved: true; priceCents: number } | { reserved: false } {
+    checkText("reservationId", reservationId);
+    const query = "SELECT price_cents AS priceCents FROM reservations WHERE reservation_id = ?";
+    const previous = this.#sql.exec<{ priceCents: number | null }>(query, reservationId).next().value;
+    if (previous)
+      return previous.priceCents === null
+        ? { reserved: false }
+        : { reserved: true, priceCents: previous.priceCents };
+
+    const { priceCents, remainingCount } = this.getFare();
+    if (remainingCount === 0) return { reserved: false };
+    this.#sql.exec("INSERT INTO reservations VALUES (?, ?)", reservationId, priceCents);
+    this.#sql.exec("UPDATE fare SET reserved_count = reserved_count + 1");
+    return { reserved: true, priceCents };
+  }
+
+  /** Releases a ticket for good, so that a delayed `reserveTicket` with the same id cannot leak one. */
+  releaseTicket(reservationId: string): void {
+    checkText("reservationId", reservationId);
+    const { rowsWritten } = this.#sql.exec(
+      "DELETE FROM reservations WHERE reservation_id = ? AND price_cents IS NOT NULL",
+      reservationId,
+    );
+    this.#sql.exec("UPDATE fare SET reserved_count = reserved_count - ?", rowsWritten);
+    this.#sql.exec("INSERT OR IGNORE INTO reservations VALUES (?, NULL)", reservationId);
+  }
+}

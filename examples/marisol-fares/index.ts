@@ -1,0 +1,13 @@
+import type { EntityNamespace } from "pindb:runtime";
+
+import { FareBucket } from "./fare-bucket.ts";
+import { Flight } from "./flight.ts";
+import { Itinerary } from "./itinerary.ts";
+import { Route } from "./route.ts";
+
+export { FareBucket, Flight, Itinerary, Route };
+
+export interface Env {
+  FareBucket: EntityNamespace<FareBucket>;
+  Flight: EntityNamespace<Flight>;
+}
