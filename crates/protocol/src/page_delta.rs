@@ -361,3 +361,6 @@ fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> 
     });
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

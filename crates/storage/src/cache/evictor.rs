@@ -34,6 +34,8 @@ impl Queue {
 pub(super) struct EvictorHandle {
     tables: Sender<(Queue, Weak<PageTable>)>,
     wakeups: SyncSender<()>,
+    /// At most one entry per blocked thread. Dropping an entry releases its thread.
+    waiters: Sender<Sender<()>>,
 }
 
 // A send fails only if a wake-up is already pending or the thread has ended.
@@ -45,19 +47,29 @@ impl EvictorHandle {
     pub fn wake(&self) {
         let _ = self.wakeups.try_send(());
     }
+
+    /// Blocks until the end of an eviction round that starts after this call.
+    pub fn wait_for_round(&self) {
+        let (waiter, completion) = mpsc::channel();
+        let _ = self.waiters.send(waiter);
+        self.wake();
+        let _ = completion.recv();
+    }
 }
 
 pub(super) struct Evictor {
     tables: Receiver<(Queue, Weak<PageTable>)>,
     wakeups: Receiver<()>,
+    waiters: Receiver<Sender<()>>,
     queues: [VecDeque<Weak<PageTable>>; 2],
 }
 
 pub(super) fn create_evictor() -> (EvictorHandle, Evictor) {
     let (table_sender, tables) = mpsc::channel();
     let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
-    let handle = EvictorHandle { tables: table_sender, wakeups: wakeup_sender };
-    (handle, Evictor { tables, wakeups, queues: Default::default() })
+    let (waiter_sender, waiters) = mpsc::channel();
+    let handle = EvictorHandle { tables: table_sender, wakeups: wakeup_sender, waiters: waiter_sender };
+    (handle, Evictor { tables, wakeups, waiters, queues: Default::default() })
 }
 
 impl Evictor {
@@ -65,6 +77,7 @@ impl Evictor {
         let mut last_maintenance = Instant::now();
         while self.wakeups.recv_timeout(MAINTENANCE_INTERVAL) != Err(RecvTimeoutError::Disconnected) {
             let Some(cache) = cache.upgrade() else { return };
+            let waiters: Vec<_> = self.waiters.try_iter().collect();
             self.receive_tables();
             if last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
                 last_maintenance = Instant::now();
@@ -73,6 +86,7 @@ impl Evictor {
             if cache.needs_eviction() {
                 self.evict_pages(&cache);
             }
+            drop(waiters);
             if cache.needs_eviction() {
                 std::thread::sleep(if cache.spill.is_failing() {
                     FAILURE_BACKOFF

@@ -3,6 +3,8 @@
 //! Three thresholds keep bulk work from delaying small transactions. The eviction thread starts at 7/8 of the
 //! budget. From 15/16, bulk writers write to the spill files themselves. The last 1/16 is for small commits.
 
+#[cfg(test)]
+mod disk_fault_tests;
 mod evictor;
 mod extent_allocator;
 mod page_table;
@@ -18,6 +20,7 @@ use pindb_protocol::PAGE_BYTES;
 pub(crate) use self::page_table::PageTable;
 pub(crate) use self::slot::{Frame, Origin, copy_to_frame};
 use self::{evictor::EvictorHandle, spill::SpillStore};
+use crate::error::{Result, StorageError};
 use crate::{StorageConfig, StorageUsage};
 
 /// Called on a thread before and after it waits for the disk or the object store.
@@ -85,6 +88,12 @@ impl Cache {
     /// Pages that can be fetched again never take the last quarter of the spill files.
     pub fn can_spill_fetched_pages(&self) -> bool {
         self.spill.count_pages_above(12) < 0 && !self.spill.is_failing()
+    }
+
+    /// When the spill files are full, eviction can still free the memory of pages that they already hold.
+    fn reclaim_memory(&self) -> Result<()> {
+        self.run_blocking(|| self.evictor.wait_for_round());
+        if self.has_memory_for_bulk_data() { Ok(()) } else { Err(StorageError::CacheFull) }
     }
 
     fn has_memory_for_bulk_data(&self) -> bool {

@@ -196,7 +196,7 @@ impl PageTable {
                 if origin == Origin::Fetched && !self.cache.can_spill_fetched_pages() {
                     return Err(StorageError::CacheFull);
                 }
-                self.cache.spill.write_pages(run, addresses)?;
+                self.cache.spill.write_pages(run, addresses).or_else(|_| self.cache.reclaim_memory())?;
             }
             self.update_state(|state, unused| {
                 // Descending order grows the slot array once.

@@ -44,6 +44,7 @@ impl Import {
     /// This blocks for a time proportional to the file's size.
     pub fn finish(mut self) -> Result<Database> {
         let size_bytes = self.file.get_size_bytes();
+        // SQLite would accept an empty file, but a request that lost its body must not erase a database.
         if size_bytes < 512 {
             return Err(StorageError::InvalidImport(format!("it has only {size_bytes} bytes")));
         }

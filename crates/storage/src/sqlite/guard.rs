@@ -70,10 +70,15 @@ pub(crate) fn is_internal_name(name: &str) -> bool {
 }
 
 /// Finds a word that could name an internal object. String literals count, since SQLite accepts them as names.
-/// The bare prefix does not count, so patterns such as `'_pindb_%'` are allowed.
+/// Patterns such as `'_pindb_%'` and `'_pindb*'` do not count.
 pub(crate) fn find_internal_name(sql: &str) -> Option<&str> {
-    sql.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
-        .find(|word| word.len() > INTERNAL_PREFIX.len() && is_internal_name(word))
+    let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
+    sql.split_inclusive(is_separator).find_map(|piece| {
+        let word = piece.trim_end_matches(is_separator);
+        // The shadow tables of a virtual table with this name would have the prefix.
+        let is_stem = word.eq_ignore_ascii_case("_pindb") && !piece.ends_with(['%', '*', '\\']);
+        (is_stem || (word.len() > INTERNAL_PREFIX.len() && is_internal_name(word))).then_some(word)
+    })
 }
 
 pub(super) fn describe_reserved_name(name: &str) -> String {

@@ -19,7 +19,7 @@ pub use guard::SqlPermissions;
 pub(crate) use guard::{find_internal_name, is_internal_name};
 pub(crate) use heap::{HeapLimit, configure_library};
 pub(crate) use pool::ConnectionPool;
-pub(crate) use script::split_first_statement;
+pub use script::split_first_statement;
 pub use statement::Statement;
 pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;

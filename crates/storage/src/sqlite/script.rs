@@ -6,7 +6,7 @@ use rusqlite::ffi;
 
 /// Returns the first statement and the text after it, or `None` if there is no statement.
 /// SQLite parses the result again, so a wrong split causes a syntax error and nothing worse.
-pub(crate) fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
+pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
     let (mut position, mut start) = (0, None);
     while position < sql.len() {
         let skip_past = |opening_bytes: usize, terminator: &str| {

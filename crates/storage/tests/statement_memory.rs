@@ -1,0 +1,34 @@
+//! This test has its own process, because the limit needs `Storage` to initialize SQLite.
+
+use pindb_storage::{Storage, StorageConfig};
+use rusqlite::ErrorCode;
+
+#[test]
+fn a_statement_cannot_exceed_its_memory_limit() {
+    let config = StorageConfig {
+        max_statement_memory_bytes: 8 << 20,
+        cache_bytes: 1 << 20,
+        ..StorageConfig::default()
+    };
+    let storage = Storage::new(config, None).unwrap();
+    let session = storage.open(&storage.create_empty()).unwrap();
+    let execute = |sql: &str| {
+        session.begin().unwrap();
+        let result = session.execute_batch(sql).map_err(|error| error.sqlite_error_code());
+        session.rollback();
+        result
+    };
+    let blob = "randomblob(3000000)";
+    assert_eq!(execute(&format!("SELECT {blob}, {blob}, {blob}")), Err(Some(ErrorCode::OutOfMemory)));
+    assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Ok(()));
+    assert_eq!(execute("SELECT zeroblob(200000000)"), Err(Some(ErrorCode::TooBig)));
+    // An insert, a statement journal, an index build and a sort of 20 MB each need no more than the limit.
+    let large_statements = "
+        CREATE TABLE items (data NOT NULL);
+        WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 40000)
+        INSERT INTO items SELECT randomblob(500) FROM s;
+        UPDATE items SET data = randomblob(500);
+        CREATE INDEX items_by_data ON items (data);
+        SELECT DISTINCT substr(data, 2) FROM items ORDER BY substr(data, 3)";
+    assert_eq!(execute(large_statements), Ok(()));
+}

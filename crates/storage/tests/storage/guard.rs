@@ -1,0 +1,187 @@
+//! What application SQL may and may not do.
+
+use pindb_storage::SqlPermissions;
+
+use crate::support::*;
+
+const INTERNAL_QUERY: &str = "SELECT value FROM _pindb_secrets";
+
+fn create_entity() -> TestEntity {
+    let entity =
+        TestEntity::with_sql(&create_storage(8 << 20), "CREATE TABLE t (value); CREATE VIEW v AS SELECT 1");
+    let session = entity.begin();
+    for sql in [
+        "CREATE TABLE _pindb_secrets (value)",
+        "CREATE INDEX _pindb_secrets_by_value ON _pindb_secrets (value)",
+        "INSERT INTO _pindb_secrets VALUES ('secret')",
+    ] {
+        session.prepare_internal(sql).unwrap().execute([]).unwrap();
+    }
+    entity.commit(&session).unwrap();
+    drop(session);
+    entity
+}
+
+fn assert_refused(expected_message: &str, scripts: &[&str]) {
+    let entity = create_entity();
+    for sql in scripts {
+        let session = entity.begin();
+        // This puts the query into the internal statement cache.
+        assert!(session.prepare_internal(INTERNAL_QUERY).unwrap().exists([]).unwrap());
+        let message = session.execute_batch(sql).expect_err(sql).to_string();
+        assert!(message.contains(expected_message), "{sql}: {message}");
+    }
+}
+
+#[test]
+fn internal_tables_are_unreachable() {
+    assert_refused(
+        "_pindb_",
+        &[
+            INTERNAL_QUERY,
+            "SELECT count(*) FROM main.\"_PINDB_Secrets\"",
+            "SELECT * FROM '_pindb_secrets'",
+            "SELECT 1 FROM t JOIN \u{feff}_pindb_secrets USING (value)",
+            "INSERT INTO t SELECT * FROM [_pindb_secrets]",
+            "DELETE FROM _pindb_secrets",
+            "DROP TABLE _pindb_secrets",
+            "DROP INDEX _pindb_secrets_by_value",
+            "ALTER TABLE _pindb_secrets RENAME TO visible",
+            "ALTER TABLE t RENAME TO _pindb_other",
+            "CREATE TABLE _pindb_other (n)",
+            "CREATE TABLE child (n REFERENCES _pindb_secrets (value))",
+            "CREATE UNIQUE INDEX i ON _pindb_secrets (value)",
+            "CREATE VIEW w AS SELECT * FROM _pindb_secrets",
+            "CREATE TRIGGER r AFTER INSERT ON t BEGIN DELETE FROM _pindb_secrets; END",
+            "CREATE TRIGGER r AFTER INSERT ON _pindb_secrets BEGIN SELECT 1; END",
+            "CREATE VIRTUAL TABLE f USING fts5 (value, content = '_pindb_secrets')",
+            "CREATE VIRTUAL TABLE _pindb USING fts5 (value)",
+            "CREATE VIRTUAL TABLE f USING fts5 (value); ALTER TABLE f RENAME TO _pindb",
+            "PRAGMA user_version; SELECT * FROM _pindb_secrets",
+            "RELEASE _pindb_savepoint",
+        ],
+    );
+    assert_refused(
+        "may not be modified",
+        &[
+            "UPDATE sqlite_schema SET rootpage = 3 WHERE name = 't'",
+            "CREATE VIRTUAL TABLE f USING fts5 (value); DELETE FROM f_data",
+        ],
+    );
+    assert_refused("no such table", &["SELECT * FROM sqlite_dbpage"]);
+}
+
+#[test]
+fn statistics_omit_internal_tables() {
+    let entity = create_entity();
+    entity.execute("INSERT INTO t VALUES (1); CREATE INDEX i ON t (value); ANALYZE").unwrap();
+    assert_eq!(
+        entity.query("SELECT tbl FROM sqlite_stat1 UNION SELECT tbl FROM sqlite_stat4"),
+        [["t".to_string().into()]]
+    );
+}
+
+#[test]
+fn files_are_unreachable() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file").display().to_string();
+    assert_refused(
+        "not allowed",
+        &[
+            &format!("ATTACH '{path}' AS other"),
+            &format!("ATTACH 'file:' || '{path}?vfs=unix' AS other"),
+            &format!("SELECT load_extension('{path}')"),
+            "SELECT fts3_tokenizer('simple')",
+            "CREATE VIRTUAL TABLE s USING dbstat",
+        ],
+    );
+    assert_refused("cannot VACUUM", &["VACUUM", &format!("VACUUM INTO '{path}'")]);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn connection_state_cannot_be_changed() {
+    assert_refused("not allowed", &["BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT s"]);
+    assert_refused(
+        "temporary",
+        &[
+            "CREATE TEMP TABLE a (n)",
+            "CREATE TABLE TEMP.a (n)",
+            "CREATE TEMP VIEW a AS SELECT 1",
+            "CREATE TEMP TRIGGER a AFTER INSERT ON t BEGIN SELECT 1; END",
+            "CREATE TRIGGER temp.a AFTER INSERT ON t BEGIN SELECT 1; END",
+            "CREATE VIRTUAL TABLE temp.a USING fts5 (n)",
+            "ANALYZE temp",
+        ],
+    );
+    for setting in [
+        "journal_mode = WAL",
+        "Journal_Mode(OFF)",
+        "locking_mode = EXCLUSIVE",
+        "page_size = 512",
+        "auto_vacuum = FULL",
+        "writable_schema = ON",
+        "schema_version = 1",
+        "synchronous = FULL",
+        "cache_size = 1000000",
+        "temp_store = MEMORY",
+        "temp_store_directory = '.'",
+        "hard_heap_limit = 1",
+        "ignore_check_constraints = ON",
+        "case_sensitive_like = ON",
+        "recursive_triggers = ON",
+        "query_only = ON",
+        "max_page_count = 1",
+        "threads = 4",
+        "optimize",
+    ] {
+        assert_refused("PRAGMA", &[&format!("PRAGMA {setting}"), &format!("EXPLAIN PRAGMA main.{setting}")]);
+    }
+    assert_refused("not authorized", &["SELECT * FROM pragma_optimize"]);
+}
+
+#[test]
+fn foreign_keys_stay_on() {
+    let sql = "PRAGMA foreign_keys = OFF; CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c (id REFERENCES p);
+               INSERT INTO c VALUES (1)";
+    assert_refused("FOREIGN KEY", &[sql]);
+}
+
+#[test]
+fn ordinary_schema_work_is_allowed_beside_internal_tables() {
+    let entity = create_entity();
+    for sql in [
+        "SELECT name FROM sqlite_schema WHERE name NOT LIKE '_pindb_%' AND name NOT GLOB '_pindb*'",
+        "SELECT name FROM sqlite_schema WHERE name NOT LIKE '\\_pindb\\_%' ESCAPE '\\'",
+        "PRAGMA table_info(_pindb_secrets); SELECT * FROM pragma_table_list",
+        "ALTER TABLE t RENAME TO my_pindb_table; ALTER TABLE my_pindb_table RENAME value TO renamed",
+        "CREATE VIRTUAL TABLE r USING rtree (id, low, high); INSERT INTO r VALUES (1, 2, 3)",
+        "CREATE VIRTUAL TABLE f USING fts5 (body); INSERT INTO f VALUES ('text'); INSERT INTO f (f) VALUES ('optimize')",
+        "CREATE VIRTUAL TABLE g USING fts4 (body); INSERT INTO g VALUES ('text'); DROP TABLE g",
+        "ALTER TABLE f RENAME TO documents; SELECT * FROM json_each('[1]'); DROP VIEW v; REINDEX",
+    ] {
+        assert_eq!(entity.execute(sql), Ok(()), "{sql}");
+    }
+    entity.assert_integrity();
+}
+
+#[test]
+fn permissions_apply_to_cached_statements() {
+    let entity = create_entity();
+    let session = entity.begin();
+    for sql in [
+        "INSERT INTO t VALUES (1) RETURNING value",
+        "WITH a AS (SELECT 1) DELETE FROM t",
+        "PRAGMA user_version = 1",
+        "CREATE TABLE IF NOT EXISTS u (n)",
+        "ANALYZE",
+        "SAVEPOINT s",
+        "ROLLBACK TO s",
+    ] {
+        session.set_permissions(SqlPermissions { can_write: true, can_use_savepoints: true });
+        session.execute_batch(sql).unwrap();
+        session.set_permissions(SqlPermissions { can_write: false, can_use_savepoints: false });
+        assert!(session.execute_batch(sql).is_err(), "{sql}");
+        session.execute_batch("SELECT * FROM t").unwrap();
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the public interface, with plain SQLite as the reference.
+
+mod cache;
+mod differential;
+mod guard;
+mod import;
+mod replacement;
+mod session;
+mod snapshot;
+mod support;

@@ -1,0 +1,74 @@
+//! Replacements that are interrupted, retried, abandoned and repeated.
+
+use pindb_storage::StorageError;
+use proptest::prelude::*;
+
+use crate::support::*;
+
+/// Publishes at most `max_commit_count` commits, and returns whether the replacement is complete.
+fn replace_database(entity: &TestEntity, source: &TestEntity, max_commit_count: usize) -> bool {
+    let snapshot = source.open().create_snapshot().unwrap();
+    let session = entity.open();
+    session.begin_replacement(snapshot).unwrap();
+    for _ in 0..max_commit_count {
+        let refused = session.prepare_replacement().unwrap().unwrap();
+        session.discard();
+        let commit = session.prepare_replacement().unwrap().unwrap();
+        assert!(commit == refused && commit.deltas.len() < 1_200_000);
+        entity.publish(&session, &commit);
+        if session.is_last_replacement_commit() {
+            assert_eq!(session.prepare_replacement(), Ok(None));
+            return true;
+        }
+    }
+    false
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn every_prefix_of_a_replacement_is_the_old_or_the_new_database(
+        rounds in prop::collection::vec((0..5_usize, 1..6_usize, any::<Option<bool>>(), any::<bool>()), 1..16),
+    ) {
+        let storage = create_storage(4 << 20);
+        let mut sources = Vec::from([10, 1100, 2100, 3300].map(|row_count| TestEntity::with_items(&storage, row_count)));
+        sources.push(TestEntity::new(&storage));
+        let mut entity = TestEntity::new(&storage);
+        for (source_index, max_commit_count, restore, has_write) in rounds {
+            let old_file = entity.export();
+            let is_complete = replace_database(&entity, &sources[source_index], max_commit_count);
+            if let Some(is_on_demand) = restore {
+                entity.restore(is_on_demand);
+            }
+            let expected = if is_complete { sources[source_index].export() } else { old_file };
+            prop_assert!(entity.export() == expected);
+            if has_write {
+                entity.execute(&format!("CREATE TABLE IF NOT EXISTS items (data); {}", format_item_insert(20))).unwrap();
+                let rows = query_connection(&open_image(&entity.export()), "SELECT * FROM items").unwrap();
+                prop_assert!(entity.query("SELECT * FROM items") == rows);
+            }
+            entity.assert_integrity();
+            prop_assert!(entity.replica.image.lock().len() < 3 * 3_800_000);
+        }
+    }
+}
+
+#[test]
+fn a_replacement_fails_an_export_of_the_old_database() {
+    let storage = create_storage(16 << 20);
+    let entity = TestEntity::with_items(&storage, 10);
+    let mut snapshot = entity.open().create_snapshot().unwrap();
+    assert!(replace_database(&entity, &TestEntity::with_items(&storage, 10), 1));
+    assert!(matches!(snapshot.read_chunk(), Err(StorageError::InvalidState(_))));
+}
+
+#[test]
+fn a_replacement_frees_the_old_pages() {
+    for cache_bytes in [0, 64 << 20] {
+        let storage = create_storage(cache_bytes);
+        let entity = TestEntity::with_items(&storage, 5000);
+        assert!(replace_database(&entity, &TestEntity::with_items(&storage, 1500), 2));
+        assert!(entity.database.get_cached_bytes() < 1_700_000);
+    }
+}

@@ -1,0 +1,144 @@
+//! Transactions, limits and connection state.
+
+use pindb_storage::{Session, Storage, StorageConfig, StorageError};
+
+use crate::support::*;
+
+fn get_column_count(session: &Session) -> usize {
+    session.prepare("SELECT * FROM items").unwrap().column_count()
+}
+
+#[test]
+fn reads_produce_no_commit() {
+    let entity = TestEntity::new(&create_storage(1 << 20));
+    let session = entity.begin();
+    session.execute_batch("SELECT * FROM sqlite_schema; SELECT json_extract('[1]', '$[0]')").unwrap();
+    assert!(!session.has_writes());
+    assert_eq!(session.prepare_commit(), Ok(None));
+    assert_eq!(session.get_size_bytes(), 0);
+}
+
+#[test]
+fn a_small_update_has_small_deltas() {
+    let entity =
+        TestEntity::with_sql(&create_storage(1 << 20), "CREATE TABLE t (n); INSERT INTO t VALUES (5)");
+    let session = entity.begin();
+    session.execute_batch("UPDATE t SET n = 6").unwrap();
+    assert!(session.prepare_commit().unwrap().unwrap().deltas.len() < 50);
+}
+
+#[test]
+fn a_database_has_one_session_which_can_move_between_threads() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 3);
+    let session = entity.begin();
+    assert!(matches!(entity.storage.open(&entity.database), Err(StorageError::InvalidState(_))));
+    session.execute_batch("DELETE FROM items WHERE id = 1").unwrap();
+    let entity_reference = &entity;
+    std::thread::scope(|scope| scope.spawn(move || entity_reference.commit(&session)).join())
+        .unwrap()
+        .unwrap();
+    assert_eq!(entity.query_integer("SELECT count(*) FROM items"), 2);
+}
+
+#[test]
+fn dropping_a_session_discards_its_changes() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 3);
+    for is_prepared in [false, true] {
+        let session = entity.begin();
+        session.execute_batch("DELETE FROM items").unwrap();
+        assert!(!is_prepared || session.prepare_commit().unwrap().is_some());
+        drop(session);
+        assert_eq!(entity.query_integer("SELECT count(*) FROM items"), 3);
+    }
+}
+
+#[test]
+fn size_limits_roll_the_transaction_back() {
+    let config =
+        StorageConfig { max_database_bytes: 1 << 20, max_commit_bytes: 600_000, ..StorageConfig::default() };
+    let entity = TestEntity::with_items(&Storage::new(config, None).unwrap(), 300);
+    assert_eq!(
+        entity.execute(&format_item_insert(650)),
+        Err(StorageError::CommitTooLarge { limit_bytes: 600_000 })
+    );
+    entity.execute(&format_item_insert(500)).unwrap();
+    for row_count in [300, 100_000] {
+        assert_eq!(
+            entity.execute(&format_item_insert(row_count)),
+            Err(StorageError::DatabaseTooLarge { limit_bytes: 1 << 20 })
+        );
+    }
+    assert_eq!(entity.query_integer("SELECT count(*) FROM items"), 800);
+    entity.execute(&format!("DELETE FROM items; {}", format_item_insert(300))).unwrap();
+    entity.assert_integrity();
+}
+
+#[test]
+fn an_endless_statement_can_be_interrupted() {
+    const ENDLESS: &str =
+        "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n FROM s) SELECT count(*) FROM s";
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 1);
+    let session = entity.begin();
+    session.set_interrupt_check(Some(Box::new(|| true)));
+    assert_eq!(session.execute_batch(ENDLESS).unwrap_err().to_string(), "interrupted");
+    assert!(session.execute_batch(&format!("INSERT INTO items (data) {ENDLESS}")).is_err());
+    assert_eq!(session.prepare_commit(), Err(StorageError::TransactionAborted));
+    drop(session);
+    // The check must not stay on the pooled connection.
+    entity.execute(&format_item_insert(500)).unwrap();
+}
+
+#[test]
+fn change_counters_belong_to_the_database() {
+    let storage = create_storage(8 << 20);
+    let entities: Vec<_> = (1..=20).map(|row_count| TestEntity::with_items(&storage, row_count)).collect();
+    for (row_count, entity) in (1_i64..).zip(&entities) {
+        entity.execute("UPDATE items SET data = 1").unwrap();
+        let session = entity.begin();
+        for sql in ["CREATE TABLE _pindb_test (n)", "INSERT INTO _pindb_test (rowid) VALUES (98), (99)"] {
+            session.prepare_internal(sql).unwrap().execute([]).unwrap();
+        }
+        assert_eq!((session.get_last_insert_rowid(), session.get_changes()), (row_count, row_count as u64));
+    }
+    for (row_count, entity) in (1_i64..).zip(&entities) {
+        let expected = [[row_count.into(), row_count.into(), (2 * row_count).into()]];
+        assert_eq!(entity.query("SELECT last_insert_rowid(), changes(), total_changes()"), expected);
+    }
+}
+
+#[test]
+fn cached_statements_have_the_columns_of_the_current_schema() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 1);
+    let session = entity.begin();
+    assert_eq!(get_column_count(&session), 2);
+    session.begin_savepoint().unwrap();
+    session.execute_batch("ALTER TABLE items ADD COLUMN added").unwrap();
+    assert_eq!(get_column_count(&session), 3);
+    session.rollback_savepoint().unwrap();
+    assert_eq!(get_column_count(&session), 2);
+}
+
+#[test]
+fn statements_can_nest_but_not_outlive_the_transaction() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 2);
+    let session = entity.begin();
+    let mut outer = session.prepare("SELECT id FROM items").unwrap();
+    let mut rows = outer.query([]).unwrap();
+    assert!(rows.next().unwrap().is_some());
+    assert_eq!(query_session(&session, "SELECT id FROM items").unwrap().len(), 2);
+    let mut deletion = session.prepare("DELETE FROM items").unwrap();
+    assert!(matches!(session.prepare_commit(), Err(StorageError::InvalidState(_))));
+    session.begin().unwrap();
+    assert!(deletion.execute([]).is_err());
+    assert_eq!(query_session(&session, "SELECT id FROM items").unwrap().len(), 2);
+}
+
+#[test]
+fn prepare_takes_exactly_one_statement() {
+    let entity = TestEntity::new(&create_storage(1 << 20));
+    let session = entity.begin();
+    assert!(session.prepare("SELECT 1; -- comment\r\n;").is_ok());
+    assert!(matches!(session.prepare("SELECT 1; SELECT 2"), Err(rusqlite::Error::MultipleStatement)));
+    assert!(matches!(session.prepare(" /* comment */ "), Err(rusqlite::Error::Empty)));
+    assert!(session.prepare("SELECT 1\0 WHERE false").is_err());
+}
