@@ -1,1 +1,25 @@
 //! A pindb node: wiring, configuration, HTTP API and forwarding.
+
+mod api;
+mod call_router;
+mod config;
+mod config_loader;
+mod deployments;
+mod faults;
+mod http_server;
+mod identity;
+mod node;
+mod node_queries;
+mod process;
+mod process_metrics;
+mod secrets;
+mod shared_manifest;
+mod tokens;
+
+pub use config::{HttpConfig, NodeConfig, ProcessConfig, SecurityConfig, SimulationConfig};
+pub use config_loader::{ConfigError, SECRET_KEYS};
+pub use faults::NodeFaults;
+pub use identity::initialize_bucket;
+pub use process::run_node;
+pub use secrets::Secret;
+pub use tokens::{Permissions, Scope};

@@ -1,0 +1,93 @@
+//! Deployments, rollbacks and the application's secrets.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::apply_shared_change;
+use super::error::ApiResult;
+use super::extractors::{Deployer, PathParameters, QueryParameters};
+use super::request_body::{JsonBody, RequestBody};
+use crate::Secret;
+use crate::node::Node;
+use crate::shared_manifest::SharedManifest::Deployments;
+
+pub(super) fn create_routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/v1/deployments", get(list_deployments).post(create_deployment))
+        .route("/v1/deployments/rollback", post(roll_back))
+        .route("/v1/secrets", get(list_secrets))
+        .route("/v1/secrets/{name}", put(set_secret).delete(delete_secret))
+}
+
+async fn list_deployments(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
+    Ok(Json(json!({ "deployments": node.deployments.read_manifest().await?.deployments })))
+}
+
+async fn create_deployment(
+    State(node): State<Arc<Node>>,
+    _: Deployer,
+    body: RequestBody,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Deployments, async move {
+        Ok(json!({ "deployment": node.deployments.create_deployment(body.bytes, None).await? }))
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RollbackQuery {
+    id: Option<u64>,
+    #[serde(default)]
+    force: bool,
+}
+
+async fn roll_back(
+    State(node): State<Arc<Node>>,
+    _: Deployer,
+    QueryParameters(query): QueryParameters<RollbackQuery>,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Deployments, async move {
+        Ok(json!({ "deployment": node.deployments.roll_back(query.id, query.force).await? }))
+    })
+    .await
+}
+
+async fn list_secrets(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
+    let names: Vec<_> = node.deployments.read_manifest().await?.secrets.into_keys().collect();
+    Ok(Json(json!({ "secrets": names })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SecretBody {
+    value: Secret,
+}
+
+async fn set_secret(
+    State(node): State<Arc<Node>>,
+    _: Deployer,
+    PathParameters(name): PathParameters<String>,
+    JsonBody(body): JsonBody<SecretBody>,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Deployments, async move {
+        node.deployments.set_secret(&name, body.value.expose()).await.map(|()| json!({}))
+    })
+    .await
+}
+
+async fn delete_secret(
+    State(node): State<Arc<Node>>,
+    _: Deployer,
+    PathParameters(name): PathParameters<String>,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Deployments, async move {
+        node.deployments.delete_secret(&name).await.map(|()| json!({}))
+    })
+    .await
+}

@@ -1,0 +1,111 @@
+//! Calls, SQL and the location of an entity.
+
+use std::io::Write;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use pindb_cluster::Route;
+use pindb_runtime::{ErrorCode, Operation};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::error::{ApiError, ApiResult, OwnerLocation};
+use super::extractors::{EntityTarget, PathParameters};
+use super::request_body::RequestBody;
+use crate::Scope;
+use crate::node::Node;
+
+static REQUEST_DURATION: LazyLock<metrics::Histogram> =
+    LazyLock::new(|| metrics::histogram!("pindb_request_duration_seconds"));
+
+pub(super) fn create_routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/v1/entities/{class}/{name}/call/{method}", post(call_method))
+        .route("/v1/entities/{class}/{name}/sql", post(execute_sql))
+        .route("/v1/entities/{class}/{name}/location", get(get_location))
+}
+
+#[derive(Deserialize)]
+struct MethodPath {
+    method: String,
+}
+
+async fn call_method(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    PathParameters(MethodPath { method }): PathParameters<MethodPath>,
+    body: RequestBody,
+) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Call)?;
+    let operation = Operation::Call { method, arguments: body.bytes.clone() };
+    respond_with_operation(&node, &target, operation, "result").await
+}
+
+async fn execute_sql(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    body: RequestBody,
+) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::SqlRead)?;
+    let operation =
+        Operation::Sql { body: body.bytes.clone(), read_only: !target.permissions.has_scope(Scope::Sql) };
+    respond_with_operation(&node, &target, operation, "results").await
+}
+
+async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {
+    let deadline = node.router.compute_deadline(target.timeout_ms);
+    let (relays, owner, url, epoch) = match node.router.wait_for_route(&target.key, deadline).await? {
+        Route::Local { epoch } => {
+            (node.cluster.get_relays(), node.context.instance.node_id.clone(), node.url.clone(), epoch)
+        }
+        Route::Remote { node_id, url, epoch } => (node.cluster.get_relays_of(&node_id), node_id, url, epoch),
+        Route::Unknown => unreachable!("wait_for_route returns a known route"),
+    };
+    let partition = node.cluster.get_partition(&target.key).map(|partition| partition.to_string());
+    Ok(Json(json!({ "owner": owner, "url": url, "epoch": epoch, "relays": relays, "partition": partition })))
+}
+
+/// Runs `operation` on the entity's owner.
+pub(super) async fn execute_operation(
+    node: &Node,
+    target: &EntityTarget,
+    operation: Operation,
+) -> ApiResult<pindb_runtime::Response> {
+    let start_time = Instant::now();
+    let result = node.router.route_request(target.create_request(operation), target.forwarding).await;
+    REQUEST_DURATION.record(start_time.elapsed());
+    result.map_err(|error| {
+        let route = (error.code == ErrorCode::NotOwner).then(|| node.cluster.get_route(&target.key));
+        let Some(Route::Remote { node_id, url, .. }) = route else { return error.into() };
+        ApiError { error, owner: Some(OwnerLocation { owner: node_id, url }) }
+    })
+}
+
+/// Runs `operation` and responds with `{"<field>": <its JSON body>, "sequence": …}`.
+pub(super) async fn respond_with_operation(
+    node: &Node,
+    target: &EntityTarget,
+    operation: Operation,
+    field: &str,
+) -> ApiResult<Response> {
+    let response = execute_operation(node, target, operation).await?;
+    let mut json = Vec::with_capacity(response.body.len() + 48);
+    for part in [b"{\"", field.as_bytes(), b"\":", &response.body] {
+        json.extend_from_slice(part);
+    }
+    write!(json, ",\"sequence\":{}}}", response.sequence).expect("writing to a Vec cannot fail");
+    let mut response = Response::new(Body::from(json));
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
+        && let Ok(url) = HeaderValue::from_str(&url)
+    {
+        response.headers_mut().insert("pindb-owner-url", url);
+    }
+    Ok(response)
+}

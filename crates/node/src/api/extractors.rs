@@ -1,0 +1,167 @@
+//! Extractors for the token, the path, the query and the headers, which all fail with an [`ApiError`].
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, header};
+use pindb_protocol::EntityKey;
+use pindb_runtime::{ErrorCode, Operation, Request};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::error::{ApiError, ApiResult};
+use crate::call_router::Forwarding;
+use crate::node::Node;
+use crate::{Permissions, Scope};
+
+const MAX_TIMEOUT_MS: u64 = 3_600_000;
+
+/// The permissions of the request's valid bearer token. Every route under `/v1` needs this extractor, or
+/// one that contains it.
+pub(crate) struct Caller(pub Arc<Permissions>);
+
+impl FromRequestParts<Arc<Node>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
+        let credentials =
+            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+            return Err(ApiError::new(
+                ErrorCode::Unauthorized,
+                "the request needs the header `Authorization: Bearer <token>`",
+            ));
+        };
+        let permissions = node.tokens.get_permissions(token.trim());
+        permissions
+            .map(Self)
+            .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, "the token is unknown or revoked"))
+    }
+}
+
+macro_rules! define_scope_extractor {
+    ($(#[$attribute:meta])* $name:ident, $scope:expr) => {
+        $(#[$attribute])*
+        pub(crate) struct $name;
+
+        impl FromRequestParts<Arc<Node>> for $name {
+            type Rejection = ApiError;
+
+            async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
+                Caller::from_request_parts(parts, node).await?.0.require_scope($scope)?;
+                Ok(Self)
+            }
+        }
+    };
+}
+
+define_scope_extractor! {
+    /// A caller with the `admin` scope.
+    Administrator, Scope::Admin
+}
+define_scope_extractor! {
+    /// A caller with the `deploy` scope.
+    Deployer, Scope::Deploy
+}
+
+macro_rules! define_parameter_extractor {
+    ($name:ident, $inner:ident) => {
+        pub(crate) struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Node>> for $name<T> {
+            type Rejection = ApiError;
+
+            async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
+                match $inner::from_request_parts(parts, node).await {
+                    Ok($inner(parameters)) => Ok(Self(parameters)),
+                    Err(rejection) => Err(ApiError::new(ErrorCode::BadRequest, rejection.body_text())),
+                }
+            }
+        }
+    };
+}
+
+define_parameter_extractor!(PathParameters, Path);
+define_parameter_extractor!(QueryParameters, Query);
+
+/// The entity in a path with `{class}` and `{name}`, which the token covers, and the request's headers.
+/// The handler checks the scope.
+pub(crate) struct EntityTarget {
+    pub key: EntityKey,
+    pub permissions: Arc<Permissions>,
+    pub forwarding: Forwarding,
+    pub timeout_ms: Option<u64>,
+    pub idempotency_key: Option<String>,
+    is_quorum_read: bool,
+    sender_time_ms: Option<u64>,
+}
+
+impl EntityTarget {
+    pub fn create_request(&self, operation: Operation) -> Request {
+        let mut request = Request::new(self.key.clone(), operation);
+        request.idempotency_key = self.idempotency_key.clone();
+        request.timeout_ms = self.timeout_ms;
+        request.is_quorum_read = self.is_quorum_read;
+        request.sender_time_ms = self.sender_time_ms;
+        request
+    }
+}
+
+impl FromRequestParts<Arc<Node>> for EntityTarget {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
+        #[derive(Deserialize)]
+        struct EntityPath {
+            class: String,
+            name: String,
+        }
+        let Caller(permissions) = Caller::from_request_parts(parts, node).await?;
+        let PathParameters(EntityPath { class, name }) =
+            PathParameters::from_request_parts(parts, node).await?;
+        let key = EntityKey::new(&class, &name)
+            .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        permissions.require_entity(&key)?;
+        let headers = &parts.headers;
+        let timeout_ms =
+            parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
+        let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
+        Ok(Self {
+            key,
+            permissions,
+            forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
+            timeout_ms: timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)),
+            idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
+            is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
+            sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
+        })
+    }
+}
+
+fn parse_header<T: FromStr>(headers: &HeaderMap, name: &'static str, expected: &str) -> ApiResult<Option<T>> {
+    let Some(value) = headers.get(name) else { return Ok(None) };
+    let parsed = str::from_utf8(value.as_bytes())
+        .ok()
+        .filter(|text| !text.is_empty())
+        .and_then(|text| text.parse().ok());
+    let create_error = || {
+        ApiError::new(
+            ErrorCode::BadRequest,
+            format!("the header {name} must be {expected}, but is {value:?}"),
+        )
+    };
+    parsed.map(Some).ok_or_else(create_error)
+}
+
+/// The first of `choices` is the default.
+fn parse_choice<T: Copy>(headers: &HeaderMap, name: &'static str, choices: [(&str, T); 2]) -> ApiResult<T> {
+    let Some(value) = headers.get(name) else { return Ok(choices[0].1) };
+    let choice = choices.iter().find(|(text, _)| value.as_bytes().eq_ignore_ascii_case(text.as_bytes()));
+    choice.map(|choice| choice.1).ok_or_else(|| {
+        let message =
+            format!("the header {name} must be {:?} or {:?}, but is {value:?}", choices[0].0, choices[1].0);
+        ApiError::new(ErrorCode::BadRequest, message)
+    })
+}

@@ -1,0 +1,65 @@
+//! The HTTP API. Each module defines the routes of one topic.
+
+use std::sync::Arc;
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::{Json, Router};
+use pindb_runtime::{CallError, ErrorCode, Outcome};
+use serde_json::{Value, json};
+
+pub(crate) use self::error::LoggedError;
+use self::error::{ApiError, ApiResult};
+use self::extractors::Caller;
+use crate::node::Node;
+use crate::shared_manifest::SharedManifest;
+
+mod deployments;
+mod entities;
+mod error;
+mod extractors;
+mod health;
+mod request_body;
+mod tokens;
+
+pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    Router::new()
+        .merge(entities::create_routes())
+        .merge(deployments::create_routes())
+        .merge(tokens::create_routes())
+        .merge(health::create_routes(node))
+        .fallback(reject_unknown_path)
+        .method_not_allowed_fallback(reject_method)
+        .with_state(node.clone())
+}
+
+async fn reject_unknown_path(caller: Result<Caller, ApiError>, uri: Uri) -> ApiError {
+    match caller {
+        Err(error) if uri.path().starts_with("/v1") => error,
+        _ => ApiError::new(ErrorCode::NotFound, format!("no route matches {}", uri.path())),
+    }
+}
+
+async fn reject_method(_: Caller, method: Method, uri: Uri) -> (StatusCode, ApiError) {
+    let message = format!("{} does not support the method {method}", uri.path());
+    (StatusCode::METHOD_NOT_ALLOWED, ApiError::new(ErrorCode::BadRequest, message))
+}
+
+/// Runs `change` and makes all nodes reload `manifest`, even if the client disconnects in between. The
+/// response is the object that `change` returns, with the nodes that have not yet reloaded.
+async fn apply_shared_change(
+    node: Arc<Node>,
+    manifest: SharedManifest,
+    change: impl Future<Output = Result<Value, CallError>> + Send + 'static,
+) -> ApiResult<Json<Value>> {
+    let task = tokio::spawn(async move {
+        let result = change.await;
+        if let Err(error @ CallError { outcome: Outcome::NotApplied, .. }) = result {
+            return Err(error.into());
+        }
+        let pending_nodes = manifest.propagate_change(&node).await.failures;
+        let mut body = result?;
+        body["pending_nodes"] = json!(pending_nodes);
+        Ok(Json(body))
+    });
+    task.await.map_err(|error| CallError::unknown(ErrorCode::Unavailable, error.to_string()))?
+}

@@ -1,0 +1,241 @@
+//! Delivers a request to its entity's owner, on this node or another, across moves and failovers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pindb_cluster::{Cluster, Route};
+use pindb_protocol::{EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime};
+use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+const MESSAGE_VERSION: u8 = 1;
+/// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
+/// outcome, which the forwarding node does not.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+type CallResult = Result<Response, CallError>;
+
+#[derive(Serialize, Deserialize)]
+struct ForwardedRequest<R> {
+    /// If it is not the recipient, the recipient passes the message on.
+    owner: NodeId,
+    request: R,
+}
+
+/// Whether a request for an entity on another node is sent there, or fails with `not_owner`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Forwarding {
+    Enabled,
+    Disabled,
+}
+
+pub(crate) struct CallRouter {
+    context: NodeContext,
+    cluster: Arc<Cluster>,
+    runtime: Option<Arc<Runtime>>,
+    default_timeout_ms: u64,
+    forwarded_count: metrics::Counter,
+}
+
+impl CallRouter {
+    pub fn start(
+        context: NodeContext,
+        cluster: Arc<Cluster>,
+        runtime: Option<Arc<Runtime>>,
+        default_timeout_ms: u64,
+    ) -> Arc<Self> {
+        let forwarded_count = metrics::counter!("pindb_forwarded_requests_total");
+        let router = Arc::new(Self { context, cluster, runtime, default_timeout_ms, forwarded_count });
+        let receiver = router.clone();
+        let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
+            if let Some(responder) = responder {
+                let router = receiver.clone();
+                receiver
+                    .context
+                    .tasks
+                    .spawn(async move { responder(router.answer_forwarded_request(payload).await) });
+            }
+        };
+        router.context.network.register_handler(Service::Forwarding, Arc::new(handler));
+        if let Some(runtime) = &router.runtime {
+            runtime.set_router(Arc::new(EntityCallRouter(router.clone())));
+        }
+        router
+    }
+
+    pub fn compute_deadline(&self, timeout_ms: Option<u64>) -> Instant {
+        Instant::now() + Duration::from_millis(timeout_ms.unwrap_or(self.default_timeout_ms))
+    }
+
+    /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
+    pub async fn route_request(&self, mut request: Request, forwarding: Forwarding) -> CallResult {
+        let deadline = self.compute_deadline(request.timeout_ms);
+        let mut route = self.cluster.get_route(&request.key);
+        let mut earlier_outcome = Outcome::NotApplied;
+        loop {
+            request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
+            let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
+            let result = match &route {
+                Route::Local { .. } => self.execute_locally(request.clone()).await,
+                Route::Remote { node_id, .. } if !is_redirect => {
+                    Box::pin(self.forward_request(node_id, &route, &mut request, deadline)).await
+                }
+                _ => Err(create_not_owner_error(&request.key)),
+            };
+            let mut error = match result {
+                Ok(response) => return Ok(response),
+                Err(error) => error,
+            };
+            if earlier_outcome == Outcome::Unknown {
+                error.outcome = Outcome::Unknown;
+            }
+            earlier_outcome = error.outcome;
+            let is_repeatable = error.outcome == Outcome::NotApplied || request.idempotency_key.is_some();
+            if is_redirect
+                || !is_repeatable
+                || !matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner)
+            {
+                return Err(error);
+            }
+            let next_route = Box::pin(self.refresh_route(&request.key, &route, deadline)).await;
+            route = next_route.map_err(|error| CallError { outcome: earlier_outcome, ..error })?;
+        }
+    }
+
+    /// Returns a route other than `Route::Unknown`.
+    pub async fn wait_for_route(&self, key: &EntityKey, deadline: Instant) -> Result<Route, CallError> {
+        let mut route = self.cluster.get_route(key);
+        while route == Route::Unknown {
+            route = self.refresh_route(key, &route, deadline).await?;
+        }
+        Ok(route)
+    }
+
+    async fn refresh_route(
+        &self,
+        key: &EntityKey,
+        stale_route: &Route,
+        deadline: Instant,
+    ) -> Result<Route, CallError> {
+        match tokio::time::timeout_at(deadline, self.cluster.refresh_route(key, stale_route)).await {
+            Ok(Ok(route)) if Instant::now() < deadline => Ok(route),
+            Ok(Err(error)) => Err(CallError::not_applied(ErrorCode::BadRequest, error.to_string())),
+            _ => Err(CallError::not_applied(
+                ErrorCode::NoOwner,
+                format!("no owner of {key} was reachable before the deadline"),
+            )),
+        }
+    }
+
+    async fn execute_locally(&self, request: Request) -> CallResult {
+        match &self.runtime {
+            Some(runtime) => runtime.execute(request).await,
+            None => Err(create_not_owner_error(&request.key)),
+        }
+    }
+
+    async fn forward_request(
+        &self,
+        owner: &NodeId,
+        route: &Route,
+        request: &mut Request,
+        deadline: Instant,
+    ) -> CallResult {
+        self.forwarded_count.increment(1);
+        request.sender_time_ms =
+            request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
+        let payload =
+            encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
+        let exchange = async {
+            let reply = self.send_payload(owner, payload.clone(), deadline).await;
+            if reply != Err(RequestError::NotSent) {
+                return reply;
+            }
+            // A live owner is in contact with its relays, even if this node cannot reach it.
+            let mut relays = self.cluster.get_relays_of(owner);
+            relays.retain(|relay| *relay != self.context.instance.node_id);
+            match relays.get(self.context.environment.generate_random() as usize % relays.len().max(1)) {
+                Some(relay) => self.send_payload(relay, payload, deadline).await,
+                None => reply,
+            }
+        };
+        // A paused or isolated owner never replies, so the wait ends once it has been replaced.
+        let replacement = async {
+            self.cluster.wait_until_route_changes(&request.key, route).await;
+            if request.idempotency_key.is_none() {
+                tokio::time::sleep(REPLY_GRACE_PERIOD).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = exchange => reply,
+            () = replacement => Err(RequestError::NoReply),
+        };
+        let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
+        decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
+            CallError::unknown(ErrorCode::Internal, format!("invalid reply from node {owner}: {error}"))
+        })?
+    }
+
+    async fn send_payload(
+        &self,
+        recipient: &NodeId,
+        payload: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, RequestError> {
+        let timeout = deadline - Instant::now() + REPLY_GRACE_PERIOD;
+        self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout).await
+    }
+
+    async fn answer_forwarded_request(&self, payload: Bytes) -> Bytes {
+        let result = match decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload) {
+            Err(error) => Err(CallError::not_applied(
+                ErrorCode::Internal,
+                format!("invalid forwarded request: {error}"),
+            )),
+            Ok(ForwardedRequest { owner, request }) if owner == self.context.instance.node_id => {
+                self.execute_locally(request).await
+            }
+            Ok(ForwardedRequest { owner, request }) => {
+                match self.send_payload(&owner, payload, self.compute_deadline(request.timeout_ms)).await {
+                    Ok(reply) => return reply,
+                    Err(error) => Err(convert_request_error(ErrorCode::NoOwner, &owner, error)),
+                }
+            }
+        };
+        let reply = encode_versioned(MESSAGE_VERSION, &result);
+        if reply.len() <= MAX_MESSAGE_BYTES {
+            return reply;
+        }
+        let message = format!(
+            "the response has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded",
+            reply.len()
+        );
+        encode_versioned(MESSAGE_VERSION, &CallResult::Err(CallError::unknown(ErrorCode::TooLarge, message)))
+    }
+}
+
+/// Routes the calls that entities make to other entities.
+struct EntityCallRouter(Arc<CallRouter>);
+
+impl Router for EntityCallRouter {
+    fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
+        let router = self.0.clone();
+        Box::pin(async move { router.route_request(request, Forwarding::Enabled).await })
+    }
+}
+
+fn create_not_owner_error(key: &EntityKey) -> CallError {
+    CallError::not_applied(ErrorCode::NotOwner, format!("this node does not own {key}"))
+}
+
+pub(crate) fn convert_request_error(code: ErrorCode, recipient: &NodeId, error: RequestError) -> CallError {
+    match error {
+        RequestError::NotSent => CallError::not_applied(code, format!("node {recipient} is unreachable")),
+        RequestError::NoReply => CallError::unknown(code, format!("node {recipient} did not reply")),
+    }
+}

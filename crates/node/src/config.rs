@@ -1,0 +1,215 @@
+//! A node's configuration. Each layer defines its own section.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pindb_archive::{ArchiveConfig, ObjectStoreConfig};
+use pindb_cluster::{ClusterConfig, Role};
+use pindb_javascript::JavaScriptConfig;
+use pindb_replication::{LogConfig, RelayConfig};
+use pindb_runtime::HostConfig;
+use pindb_transport::{MAX_MESSAGE_BYTES, TlsMode};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, Secret};
+
+const MIN_SECRET_BYTES: usize = 16;
+const MAX_IDENTIFIER_BYTES: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    pub node: ProcessConfig,
+    pub http: HttpConfig,
+    pub security: SecurityConfig,
+    pub object_store: ObjectStoreConfig,
+    pub cluster: ClusterConfig,
+    pub host: HostConfig,
+    pub javascript: JavaScriptConfig,
+    pub log: LogConfig,
+    pub relay: RelayConfig,
+    pub archive: ArchiveConfig,
+    pub simulation: Option<SimulationConfig>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProcessConfig {
+    /// The node's name, unique in the cluster.
+    pub id: String,
+    /// The name of the node's site.
+    pub site: String,
+    /// A `host` owns entities, and a `relay` stores the logs of other hosts.
+    pub roles: Vec<Role>,
+    /// The directory of the relay's log and the host's cache.
+    pub data_directory: PathBuf,
+    /// The address of the HTTP API.
+    pub listen: SocketAddr,
+    /// The address for connections from other nodes.
+    pub peer_listen: SocketAddr,
+    /// The DNS name or IP address of this machine. It is required if a listen address is `0.0.0.0` or `::`.
+    pub advertise_host: Option<String>,
+    /// The URL that clients are given, if it is not `advertise_host` with the port of `listen`.
+    pub advertise_url: Option<String>,
+    /// The `host:port` that nodes are given, if it is not `advertise_host` with the port of `peer_listen`.
+    pub peer_advertise_address: Option<String>,
+    /// The threads for network I/O. 0 selects a number from the core count.
+    pub io_threads: usize,
+}
+
+impl Default for ProcessConfig {
+    fn default() -> Self {
+        Self {
+            id: String::new(),
+            site: "main".into(),
+            roles: vec![Role::Host, Role::Relay],
+            data_directory: "/var/lib/pindb".into(),
+            listen: ([127, 0, 0, 1], 7400).into(),
+            peer_listen: ([127, 0, 0, 1], 7401).into(),
+            advertise_host: None,
+            advertise_url: None,
+            peer_advertise_address: None,
+            io_threads: 0,
+        }
+    }
+}
+
+impl ProcessConfig {
+    /// The `host:port` under which others reach the listener that is bound to `address`.
+    pub(crate) fn format_advertised_address(&self, address: SocketAddr) -> String {
+        match &self.advertise_host {
+            Some(host) if host.contains(':') => format!("[{host}]:{}", address.port()),
+            Some(host) => format!("{host}:{}", address.port()),
+            None => address.to_string(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HttpConfig {
+    /// The largest request body, database imports aside.
+    pub max_body_mib: usize,
+    /// The total size of the requests in progress, past which new ones get 429.
+    pub max_buffered_mib: usize,
+    /// The number of client connections, past which new ones are closed.
+    pub max_connections: usize,
+    /// The time in which a client must send its first request, and each request's body.
+    pub read_timeout_ms: u64,
+    /// The time after which an unused connection is closed.
+    pub idle_timeout_ms: u64,
+    /// The deadline of a request without a `Pindb-Timeout-Ms` header.
+    pub default_timeout_ms: u64,
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        Self {
+            max_body_mib: 16,
+            max_buffered_mib: 256,
+            max_connections: 50_000,
+            read_timeout_ms: 20_000,
+            idle_timeout_ms: 300_000,
+            default_timeout_ms: 30_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SecurityConfig {
+    /// Authenticates nodes to each other, and encrypts the application's secrets.
+    pub cluster_secret: Secret,
+    /// A bearer token with every permission. It is revoked by changing or removing it on every node.
+    pub admin_token: Secret,
+    /// Whether clients use TLS: `auto` (unless `node.listen` is a loopback address), `always` or `never`.
+    pub client_tls: TlsMode,
+    /// Whether traffic between nodes is encrypted: `auto` (except on loopback), `always` or `never`.
+    pub peer_tls: TlsMode,
+    /// A PEM certificate chain for the HTTP API. By default the cluster's own authority issues one.
+    pub certificate_file: Option<PathBuf>,
+    /// The PEM private key of `certificate_file`.
+    pub private_key_file: Option<PathBuf>,
+}
+
+/// Latency and fault injection for a cluster on one machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SimulationConfig {
+    /// A JSON file of faults, read at start-up and on `POST /simulation/reload`.
+    pub fault_file: PathBuf,
+    /// The round trip from this node to each site.
+    pub round_trip_ms: BTreeMap<String, f64>,
+}
+
+impl NodeConfig {
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        let require = |is_valid: bool, key: &str, requirement: String| {
+            if is_valid { Ok(()) } else { Err(ConfigError::Value { key: key.into(), reason: requirement }) }
+        };
+        let (node, http, security) = (&self.node, &self.http, &self.security);
+        for (key, value) in [("node.id", &node.id), ("node.site", &node.site)] {
+            let is_valid = value.len() <= MAX_IDENTIFIER_BYTES
+                && value.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && value.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+            let requirement = format!(
+                "expected up to {MAX_IDENTIFIER_BYTES} letters, digits, '-', '_' or '.' that start with a letter \
+                 or digit, found {value:?}"
+            );
+            require(is_valid, key, requirement)?;
+        }
+        require(!node.roles.is_empty(), "node.roles", "expected \"host\", \"relay\" or both".into())?;
+        for (address, advertised) in
+            [(node.listen, &node.advertise_url), (node.peer_listen, &node.peer_advertise_address)]
+        {
+            let is_valid =
+                !address.ip().is_unspecified() || advertised.is_some() || node.advertise_host.is_some();
+            require(is_valid, "node.advertise_host", format!("it is required to listen on {address}"))?;
+        }
+        let secret_requirement = || format!("expected at least {MIN_SECRET_BYTES} characters");
+        let token_bytes = security.admin_token.expose().len();
+        require(
+            security.cluster_secret.expose().len() >= MIN_SECRET_BYTES,
+            "security.cluster_secret",
+            secret_requirement(),
+        )?;
+        require(
+            token_bytes == 0 || token_bytes >= MIN_SECRET_BYTES,
+            "security.admin_token",
+            secret_requirement(),
+        )?;
+        require(
+            security.certificate_file.is_some() == security.private_key_file.is_some(),
+            "security.private_key_file",
+            "it must be set together with security.certificate_file".into(),
+        )?;
+        // A forwarded request is one message.
+        let max_body_mib = (MAX_MESSAGE_BYTES >> 20) / 2;
+        require(
+            (1..=max_body_mib).contains(&http.max_body_mib),
+            "http.max_body_mib",
+            format!("expected 1 to {max_body_mib}"),
+        )?;
+        require(
+            http.max_buffered_mib > http.max_body_mib,
+            "http.max_buffered_mib",
+            "expected more than http.max_body_mib".into(),
+        )?;
+        for (key, value) in [
+            ("http.max_connections", http.max_connections as u64),
+            ("http.read_timeout_ms", http.read_timeout_ms),
+            ("http.idle_timeout_ms", http.idle_timeout_ms),
+            ("http.default_timeout_ms", http.default_timeout_ms),
+        ] {
+            require(value > 0, key, "expected a positive number".into())?;
+        }
+        for (site, round_trip_ms) in self.simulation.iter().flat_map(|simulation| &simulation.round_trip_ms) {
+            let key = format!("simulation.round_trip_ms.{site}");
+            require((0.0..=60_000.0).contains(round_trip_ms), &key, "expected 0 to 60000".into())?;
+        }
+        self.log
+            .validate()
+            .map_err(|error| ConfigError::Value { key: "log".into(), reason: error.to_string() })
+    }
+}

@@ -1,0 +1,139 @@
+//! Builds a [`NodeConfig`] from a file, the environment and `KEY=VALUE` overrides, in rising precedence.
+
+use std::path::{Path, PathBuf};
+
+use toml::{Table, Value};
+
+use crate::NodeConfig;
+
+/// The keys whose values must not appear in process arguments.
+pub const SECRET_KEYS: [&str; 3] =
+    ["security.cluster_secret", "security.admin_token", "object_store.secret_access_key"];
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {}: {reason}", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("the setting {0:?} is not of the form SECTION.KEY=VALUE")]
+    Override(String),
+    #[error("invalid setting {key}: {reason}")]
+    Value { key: String, reason: String },
+}
+
+impl NodeConfig {
+    /// The environment variable `PINDB_HOST__CACHE_MIB` sets `host.cache_mib`, and so on.
+    pub fn load(path: Option<&Path>, overrides: &[String]) -> Result<Self, ConfigError> {
+        let table = path.map(read_table).transpose()?.unwrap_or_default();
+        let environment_overrides = std::env::vars_os().filter_map(|(name, value)| {
+            let (section, key) = name.to_str()?.strip_prefix("PINDB_")?.split_once("__")?;
+            Some(format!("{}.{}={}", section.to_lowercase(), key.to_lowercase(), value.display()))
+        });
+        Self::from_table(table, &environment_overrides.chain(overrides.iter().cloned()).collect::<Vec<_>>())
+    }
+
+    pub fn from_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
+        let defaults = Value::try_from(Self::default()).expect("the default configuration is valid TOML");
+        for assignment in overrides {
+            apply_override(&mut table, &defaults, assignment)?;
+        }
+        let config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
+            let key = error.path().to_string();
+            let reason = if SECRET_KEYS.contains(&key.as_str()) {
+                "expected a string"
+            } else {
+                error.inner().message()
+            };
+            ConfigError::Value { key, reason: reason.into() }
+        })?;
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+fn read_table(path: &Path) -> Result<Table, ConfigError> {
+    let create_error = |reason| ConfigError::File { path: path.into(), reason };
+    let text = std::fs::read_to_string(path).map_err(|error| create_error(error.to_string()))?;
+    // The parser's own message quotes the line, which may hold a secret.
+    text.parse().map_err(|error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        create_error(format!("line {line_number}: {}", error.message()))
+    })
+}
+
+fn apply_override(mut table: &mut Table, defaults: &Value, assignment: &str) -> Result<(), ConfigError> {
+    let (path, text) = assignment.split_once('=').ok_or_else(|| ConfigError::Override(assignment.into()))?;
+    let (path, text) = (path.trim(), text.trim());
+    let create_error = || ConfigError::Override(path.into());
+    let (sections, key) = path.rsplit_once('.').ok_or_else(create_error)?;
+    for section in sections.split('.') {
+        table = table
+            .entry(section)
+            .or_insert_with(|| Table::new().into())
+            .as_table_mut()
+            .ok_or_else(create_error)?;
+    }
+    let default = path.split('.').try_fold(defaults, |value, key| value.get(key));
+    let value = match (default, text.parse::<Value>()) {
+        (_, Ok(quoted @ Value::String(_))) => quoted,
+        (Some(Value::Array(_)), Err(_)) => text.split(',').map(str::trim).collect::<Vec<_>>().into(),
+        (Some(Value::String(_)), _) | (_, Err(_)) => text.into(),
+        (_, Ok(value)) => value,
+    };
+    table.insert(key.into(), value);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_cluster::Role;
+
+    use super::*;
+
+    const FILE_TEXT: &str = "[node]\nid = \"a\"\n\n[security]\ncluster_secret = \"0123456789abcdef\"\n";
+
+    fn load_text(text: &str, overrides: &[&str]) -> Result<NodeConfig, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let overrides: Vec<_> = overrides.iter().map(ToString::to_string).collect();
+        NodeConfig::load(Some(file.path()), &overrides).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn overrides_take_the_type_of_their_key() {
+        let overrides =
+            ["node.id=17", "node.roles=relay", "host.cache_mib = 64", "node.advertise_host=192.0.2.1"];
+        let config = load_text(FILE_TEXT, &overrides).unwrap();
+        assert_eq!((config.node.id.as_str(), config.host.cache_mib), ("17", 64));
+        assert_eq!(config.node.roles, [Role::Relay]);
+        assert_eq!(config.node.advertise_host.unwrap(), "192.0.2.1");
+    }
+
+    #[test]
+    fn accepts_a_byte_order_mark_and_crlf() {
+        assert_eq!(
+            load_text(&format!("\u{feff}{}", FILE_TEXT.replace('\n', "\r\n")), &[]).unwrap().node.id,
+            "a"
+        );
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        for assignment in
+            ["host.cache_mb=1", "host.cache_mib=many", "node.site=a:b", "node.listen=7000", "cache=1"]
+        {
+            let message = load_text(FILE_TEXT, &[assignment]).unwrap_err();
+            assert!(message.contains(assignment.split_once('=').unwrap().0), "{message}");
+        }
+        assert!(
+            load_text(FILE_TEXT, &["node.listen=0.0.0.0:1"]).unwrap_err().contains("node.advertise_host")
+        );
+    }
+
+    #[test]
+    fn errors_and_debug_output_omit_secrets() {
+        let message = load_text(&FILE_TEXT.replace("cdef\"", "cdef"), &[]).unwrap_err();
+        assert!(message.contains("line 5") && !message.contains("0123456789"), "{message}");
+        assert!(!format!("{:?}", load_text(FILE_TEXT, &[]).unwrap()).contains("0123456789"));
+    }
+}

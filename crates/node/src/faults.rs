@@ -1,0 +1,136 @@
+//! Injects latency and faults into a node that has a `[simulation]` section.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use pindb_protocol::NodeId;
+use pindb_relay::LocalDisk;
+use pindb_transport::{NetworkFaults, SimulatedConditions, SystemEnvironment};
+use serde::{Deserialize, Deserializer, Serialize};
+use tokio::sync::watch;
+
+use crate::SimulationConfig;
+
+const MAX_DELAY_MS: f64 = 86_400_000.0;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeFaults {
+    /// Silently drops the traffic with other nodes and the object store, but not with clients.
+    pub isolated: bool,
+    /// Silently drops the traffic with these nodes, in both directions.
+    pub blocked_nodes: Vec<NodeId>,
+    /// Silently drops only what the node sends to these nodes.
+    pub blocked_recipients: Vec<NodeId>,
+    /// Delays each message that the node sends to another node.
+    #[serde(deserialize_with = "deserialize_delay")]
+    pub delay_ms: f64,
+    /// Delays each fdatasync of the relay.
+    #[serde(deserialize_with = "deserialize_delay")]
+    pub fsync_delay_ms: f64,
+    pub wall_clock_offset_ms: i64,
+}
+
+fn deserialize_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    match f64::deserialize(deserializer)? {
+        delay_ms @ 0.0..=MAX_DELAY_MS => Ok(delay_ms),
+        delay_ms => Err(serde::de::Error::custom(format!(
+            "the delay {delay_ms} is not between 0 and {MAX_DELAY_MS} ms"
+        ))),
+    }
+}
+
+fn convert_milliseconds(milliseconds: f64) -> Duration {
+    Duration::from_secs_f64(milliseconds / 1000.0)
+}
+
+pub(crate) struct FaultInjector {
+    fault_file: PathBuf,
+    pub network_conditions: Arc<SimulatedConditions>,
+    is_isolated: watch::Sender<bool>,
+    environment: Arc<SystemEnvironment>,
+    relay_disk: Option<Arc<LocalDisk>>,
+}
+
+impl FaultInjector {
+    pub fn new(
+        config: &SimulationConfig,
+        environment: Arc<SystemEnvironment>,
+        relay_disk: Option<Arc<LocalDisk>>,
+    ) -> anyhow::Result<Self> {
+        let round_trips = config
+            .round_trip_ms
+            .iter()
+            .map(|(site, &time_ms)| (site.as_str().into(), convert_milliseconds(time_ms)));
+        let injector = Self {
+            fault_file: config.fault_file.clone(),
+            network_conditions: Arc::new(SimulatedConditions::new(round_trips.collect())?),
+            is_isolated: watch::Sender::new(false),
+            environment,
+            relay_disk,
+        };
+        injector.load_fault_file()?;
+        Ok(injector)
+    }
+
+    pub fn load_fault_file(&self) -> anyhow::Result<()> {
+        let faults = match std::fs::read(&self.fault_file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(NodeFaults::default()),
+            content => content.and_then(|content| Ok(serde_json::from_slice(&content)?)),
+        };
+        let faults = faults.with_context(|| format!("cannot read {}", self.fault_file.display()))?;
+        self.network_conditions.set_faults(NetworkFaults {
+            is_isolated: faults.isolated,
+            blocked_nodes: faults.blocked_nodes,
+            blocked_recipients: faults.blocked_recipients,
+            delay: convert_milliseconds(faults.delay_ms),
+        });
+        self.is_isolated.send_replace(faults.isolated);
+        self.environment.set_wall_clock_offset_ms(faults.wall_clock_offset_ms);
+        if let Some(disk) = &self.relay_disk {
+            disk.set_sync_delay(convert_milliseconds(faults.fsync_delay_ms));
+        }
+        Ok(())
+    }
+
+    pub fn create_object_store_connector(&self) -> impl HttpConnector + use<> {
+        IsolatingConnector { is_isolated: self.is_isolated.subscribe() }
+    }
+}
+
+#[derive(Debug)]
+struct IsolatingConnector {
+    is_isolated: watch::Receiver<bool>,
+}
+
+impl HttpConnector for IsolatingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(IsolatingClient { client, is_isolated: self.is_isolated.clone() }))
+    }
+}
+
+/// Holds requests and responses back while the node is isolated, as TCP does during a partition.
+#[derive(Debug)]
+struct IsolatingClient {
+    client: HttpClient,
+    is_isolated: watch::Receiver<bool>,
+}
+
+#[async_trait::async_trait]
+impl HttpService for IsolatingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut is_isolated = self.is_isolated.clone();
+        let _ = is_isolated.wait_for(|is_isolated| !is_isolated).await;
+        let response = self.client.execute(request).await;
+        let _ = is_isolated.wait_for(|is_isolated| !is_isolated).await;
+        response
+    }
+}

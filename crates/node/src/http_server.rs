@@ -1,0 +1,174 @@
+//! Accepts client connections: TLS, HTTP/1.1 and HTTP/2, connection limits and graceful shutdown.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::{HeaderName, HeaderValue, Request, Uri};
+use futures::TryFutureExt;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use pindb_transport::{ClusterAuthority, IssuedCertificate};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower_service::Service;
+
+use crate::api::LoggedError;
+use crate::{HttpConfig, SecurityConfig};
+
+const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
+const MAX_REQUEST_ID_BYTES: usize = 128;
+const MAX_HEADER_BYTES: usize = 64 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct HttpServer {
+    router: Router,
+    config: HttpConfig,
+    tls_acceptor: Option<TlsAcceptor>,
+    builder: auto::Builder<TokioExecutor>,
+    connections: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+pub(crate) fn create_tls_acceptor(
+    config: &SecurityConfig,
+    authority: &ClusterAuthority,
+    url: &str,
+) -> anyhow::Result<TlsAcceptor> {
+    let certificate = match (&config.certificate_file, &config.private_key_file) {
+        (Some(certificate_file), Some(private_key_file)) => IssuedCertificate {
+            chain: CertificateDer::pem_file_iter(certificate_file)
+                .and_then(Iterator::collect)
+                .context("cannot read security.certificate_file")?,
+            private_key: PrivateKeyDer::from_pem_file(private_key_file)
+                .context("cannot read security.private_key_file")?,
+        },
+        _ => {
+            let uri: Uri = url.parse().with_context(|| format!("the node's URL {url:?} is invalid"))?;
+            let host = uri.host().with_context(|| format!("the node's URL {url:?} has no host"))?;
+            authority.issue_certificate(
+                [host.trim_matches(['[', ']']), "localhost", "127.0.0.1"].map(String::from).into(),
+            )?
+        }
+    };
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut tls_config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(certificate.chain, certificate.private_key)
+        .context("invalid security.certificate_file or security.private_key_file")?;
+    tls_config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(Arc::new(tls_config).into())
+}
+
+impl HttpServer {
+    pub fn start(
+        listener: TcpListener,
+        tls_acceptor: Option<TlsAcceptor>,
+        router: Router,
+        config: HttpConfig,
+    ) -> Arc<Self> {
+        let idle_timeout = Duration::from_millis(config.idle_timeout_ms);
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(idle_timeout)
+            .max_buf_size(MAX_HEADER_BYTES);
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(idle_timeout)
+            .max_header_list_size(MAX_HEADER_BYTES as u32)
+            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            .initial_connection_window_size(8 << 20);
+        let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
+        let server = Arc::new(Self { router, config, tls_acceptor, builder, connections, shutdown });
+        tokio::spawn(server.clone().accept_connections(listener));
+        server
+    }
+
+    /// Stops accepting connections, and waits until the requests in progress are answered.
+    pub async fn shut_down(&self) {
+        self.shutdown.cancel();
+        self.connections.close();
+        self.connections.wait().await;
+    }
+
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
+            match result {
+                Ok(_) if self.connections.len() >= self.config.max_connections => {
+                    metrics::counter!("pindb_http_refused_connections_total").increment(1);
+                }
+                Ok((socket, _)) => drop(self.connections.spawn(self.clone().serve_socket(socket))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client connection");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_socket(self: Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
+        socket.set_nodelay(true)?;
+        let read_timeout = Duration::from_millis(self.config.read_timeout_ms);
+        match &self.tls_acceptor {
+            None => self.serve_connection(socket, read_timeout).await,
+            Some(acceptor) => {
+                let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
+                self.serve_connection(Box::new(stream), read_timeout).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_connection(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        read_timeout: Duration,
+    ) {
+        let has_request = AtomicBool::new(false);
+        let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
+            has_request.store(true, Ordering::Relaxed);
+            let (request_id, uri) = (get_request_id(&request), request.uri().clone());
+            self.router.clone().call(request).map_ok(move |mut response| {
+                if let Some(error) = response.extensions().get::<LoggedError>() {
+                    error.write_log(&request_id, uri.path());
+                }
+                response.headers_mut().insert(REQUEST_ID, request_id);
+                response
+            })
+        });
+        let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        let first_request_timeout = async {
+            tokio::time::sleep(read_timeout).await;
+            has_request.load(Ordering::Relaxed)
+        };
+        // A child token has its own lock, which every poll of this task takes.
+        let shutdown = self.shutdown.child_token();
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            false = first_request_timeout => return,
+            () = shutdown.cancelled() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    }
+}
+
+/// The client's request id, or a new one.
+fn get_request_id<B>(request: &Request<B>) -> HeaderValue {
+    let supplied = request.headers().get(REQUEST_ID).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
+    supplied.cloned().unwrap_or_else(|| rand::random::<u64>().into())
+}

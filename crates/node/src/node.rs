@@ -1,0 +1,207 @@
+//! Starts a node's layers from the bottom up, and holds them for the HTTP API.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::Context;
+use metrics_exporter_prometheus::PrometheusHandle;
+use pindb_archive::{Archive, ArchiveError};
+use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role};
+use pindb_protocol::{BootId, NodeInstance, PartitionHost};
+use pindb_relay::LocalDisk;
+use pindb_replication::RelayService;
+use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
+use pindb_transport::{
+    ClusterAuthority, Environment, NodeContext, PeerAddress, SystemEnvironment, TaskScope, TcpNetwork,
+    TcpNetworkOptions,
+};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+
+use crate::call_router::CallRouter;
+use crate::deployments::Deployments;
+use crate::faults::FaultInjector;
+use crate::http_server::{HttpServer, create_tls_acceptor};
+use crate::node_queries::QueryHandlers;
+use crate::shared_manifest::SharedManifest;
+use crate::tokens::TokenCache;
+use crate::{NodeConfig, api, identity, process_metrics};
+
+const LISTEN_BACKLOG: u32 = 8192;
+const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Node {
+    pub config: NodeConfig,
+    pub context: NodeContext,
+    /// The URL that clients are given for this node.
+    pub url: Arc<str>,
+    pub archive: Archive,
+    pub cluster: Arc<Cluster>,
+    pub router: Arc<CallRouter>,
+    pub deployments: Deployments,
+    pub tokens: TokenCache,
+    pub query_handlers: QueryHandlers,
+    /// One permit for each byte of `http.max_buffered_mib`.
+    pub request_memory: Arc<Semaphore>,
+    pub metrics: PrometheusHandle,
+    pub faults: Option<FaultInjector>,
+    pub is_shutting_down: AtomicBool,
+}
+
+impl Node {
+    pub async fn start(
+        config: NodeConfig,
+        native_application: Option<Arc<dyn Application>>,
+    ) -> anyhow::Result<(Arc<Self>, Arc<HttpServer>)> {
+        let tasks = TaskScope::new();
+        let metrics = process_metrics::install_recorder(&tasks)?;
+        let environment = Arc::new(SystemEnvironment::default());
+        let has_role = |role| config.node.roles.contains(&role);
+        let data_directory = &config.node.data_directory;
+
+        let client_listener = bind_listener(config.node.listen, "node.listen")?;
+        let peer_listener = bind_listener(config.node.peer_listen, "node.peer_listen")?;
+        let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
+        let description =
+            describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
+        let authority = ClusterAuthority::from_secret(config.security.cluster_secret.expose())?;
+        let tls_acceptor = uses_tls
+            .then(|| create_tls_acceptor(&config.security, &authority, &description.url))
+            .transpose()?;
+
+        let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
+        let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
+        let faults = config
+            .simulation
+            .as_ref()
+            .map(|simulation| FaultInjector::new(simulation, environment.clone(), relay_disk.clone()));
+        let faults = faults.transpose()?;
+
+        let mut store_builder = config.object_store.create_builder()?;
+        if let Some(faults) = &faults {
+            store_builder = store_builder.with_http_connector(faults.create_object_store_connector());
+        }
+        let store = config.object_store.connect_with(store_builder)?;
+        let archive = Archive::new(store, config.archive.clone(), environment.clone(), tasks.clone());
+        wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
+        wait_for_object_store(|| identity::verify_identity(&archive, &config)).await?;
+
+        let instance = NodeInstance {
+            node_id: config.node.id.as_str().into(),
+            boot_id: BootId(environment.generate_random()),
+        };
+        let address =
+            PeerAddress { site: config.node.site.as_str().into(), address: description.peer_address.clone() };
+        let network = TcpNetwork::start(TcpNetworkOptions {
+            instance: instance.clone(),
+            address: address.clone(),
+            listener: peer_listener,
+            authority: &authority,
+            tls_mode: config.security.peer_tls,
+            conditions: faults.as_ref().map(|faults| faults.network_conditions.clone()),
+            tasks: tasks.clone(),
+        })?;
+        let context = NodeContext { instance, site: address.site, network, environment, tasks };
+
+        let mut relay = None;
+        if let Some(disk) = relay_disk {
+            let service = RelayService::start(context.clone(), archive.clone(), disk, config.relay.clone());
+            relay = Some(service.await.context("cannot start the relay")?);
+        }
+        let runtime = has_role(Role::Host)
+            .then(|| Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone()));
+        let runtime = runtime.transpose().context("cannot start the host")?;
+        let deployments =
+            Deployments::new(context.clone(), archive.clone(), &config, runtime.clone(), native_application);
+        let tokens = TokenCache::new(&config.security.admin_token);
+        // A host must not claim partitions before it can serve them.
+        wait_for_object_store(|| async {
+            Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive))?)
+        })
+        .await?;
+
+        tracing::info!(node_id = config.node.id, boot_id = %context.instance.boot_id, url = description.url, "the node has started");
+        let url = description.url.as_str().into();
+        let cluster = Cluster::start(ClusterOptions {
+            context: context.clone(),
+            archive: archive.clone(),
+            description,
+            host: runtime.clone().map(|runtime| runtime as Arc<dyn PartitionHost>),
+            relay,
+            config: config.cluster.clone(),
+            log_config: config.log.clone(),
+        });
+        let router =
+            CallRouter::start(context.clone(), cluster.clone(), runtime, config.http.default_timeout_ms);
+        let node = Arc::new(Self {
+            request_memory: Arc::new(Semaphore::new(config.http.max_buffered_mib << 20)),
+            config,
+            context,
+            url,
+            archive,
+            cluster,
+            router,
+            deployments,
+            tokens,
+            query_handlers: QueryHandlers::default(),
+            metrics,
+            faults,
+            is_shutting_down: AtomicBool::new(false),
+        });
+        let routes = api::create_router(&node);
+        node.register_query::<SharedManifest>();
+        node.serve_queries();
+        for manifest in [SharedManifest::Deployments, SharedManifest::Tokens] {
+            node.context.tasks.spawn(manifest.follow_changes(node.clone()));
+        }
+        let server = HttpServer::start(client_listener, tls_acceptor, routes, node.config.http.clone());
+        Ok((node, server))
+    }
+}
+
+fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address} ({config_key})"))
+}
+
+fn describe_node(
+    config: &NodeConfig,
+    uses_tls: bool,
+    client_address: SocketAddr,
+    peer_address: SocketAddr,
+) -> NodeDescription {
+    let node = &config.node;
+    let scheme = if uses_tls { "https" } else { "http" };
+    let default_url = || format!("{scheme}://{}", node.format_advertised_address(client_address));
+    NodeDescription {
+        roles: node.roles.clone(),
+        url: node.advertise_url.clone().unwrap_or_else(default_url),
+        peer_address: node
+            .peer_advertise_address
+            .clone()
+            .unwrap_or_else(|| node.format_advertised_address(peer_address)),
+    }
+}
+
+/// Repeats a start-up step for as long as the object store is unavailable.
+async fn wait_for_object_store<T, F: Future<Output = anyhow::Result<T>>>(
+    mut run_step: impl FnMut() -> F,
+) -> anyhow::Result<T> {
+    let is_transient = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_)))
+            || matches!(error.downcast_ref(), Some(CallError { code: ErrorCode::Unavailable, .. }))
+    };
+    loop {
+        match run_step().await {
+            Err(error) if is_transient(&error) => {
+                tracing::error!(%error, "waiting for the object store; check the object_store settings")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(STARTUP_RETRY_INTERVAL).await;
+    }
+}
