@@ -8,11 +8,16 @@ use tracing_subscriber::EnvFilter;
 
 mod bench;
 mod call;
+mod cluster;
 mod connection;
+mod deploy;
 mod dev;
 mod node;
 mod object_store;
+mod output;
+mod secret;
 mod sql;
+mod token;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +46,15 @@ enum Command {
     Call(call::Arguments),
     /// Run SQL on an entity's database
     Sql(sql::Arguments),
+    #[command(flatten)]
+    Deploy(deploy::Command),
+    /// Manage the application's secrets
+    Secret(secret::Arguments),
+    /// Manage bearer tokens
+    Token(token::Arguments),
+    /// Set up a production cluster
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Run a local object store that speaks the S3 protocol
@@ -49,15 +63,26 @@ enum Command {
     Bench(Box<bench::Arguments>),
 }
 
-async fn run_command(command: Command) -> anyhow::Result<()> {
+fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Dev(arguments) => dev::run(arguments).await,
-        Command::Call(arguments) => call::run(arguments).await,
-        Command::Sql(arguments) => sql::run(arguments).await,
-        Command::Node(arguments) => node::run(arguments).await,
-        Command::ObjectStore(arguments) => object_store::run(arguments).await,
-        Command::Bench(arguments) => bench::run(*arguments).await,
+        Command::Dev(arguments) => run_async(dev::run(arguments)),
+        Command::Call(arguments) => run_async(call::run(arguments)),
+        Command::Sql(arguments) => run_async(sql::run(arguments)),
+        Command::Deploy(command) => run_async(deploy::run(command)),
+        Command::Secret(arguments) => run_async(secret::run(arguments)),
+        Command::Token(arguments) => run_async(token::run(arguments)),
+        Command::Cluster(command) => run_async(cluster::run(command)),
+        Command::Node(arguments) => node::run(arguments),
+        Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
+        Command::Bench(arguments) => run_async(bench::run(*arguments)),
     }
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
 }
 
 fn initialize_logging(format: LogFormat) {
@@ -78,12 +103,11 @@ fn raise_file_descriptor_limit() {
     }
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     initialize_logging(command_line.log_format);
     raise_file_descriptor_limit();
-    match run_command(command_line.command).await {
+    match run_command(command_line.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

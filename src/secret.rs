@@ -1,0 +1,54 @@
+//! `pindb secret`.
+
+use std::io::IsTerminal;
+
+use pindb_client::{Method, encode_path_segment};
+use serde_json::{Value, json};
+
+use crate::connection::ConnectionOptions;
+use crate::output::{format_value, print_table, report_pending_nodes};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Set `env.NAME` to the text on standard input, without its final line break
+    Put { name: String },
+    /// Remove a secret
+    Delete { name: String },
+    /// List the names of the secrets
+    List,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.connection.connect()?;
+    let (method, name, body) = match arguments.command {
+        Command::Put { name } => (Method::PUT, name, Some(json!({ "value": read_value()? }))),
+        Command::Delete { name } => (Method::DELETE, name, None),
+        Command::List => {
+            let response: Value = client.request_json(Method::GET, "/v1/secrets", None).await?;
+            print_table(
+                ["NAME"],
+                response["secrets"].as_array().into_iter().flatten().map(|name| [format_value(name)]),
+            );
+            return Ok(());
+        }
+    };
+    let path = format!("/v1/secrets/{}", encode_path_segment(&name)?);
+    report_pending_nodes(&client.request_json(method, &path, body.as_ref()).await?);
+    Ok(())
+}
+
+fn read_value() -> std::io::Result<String> {
+    if std::io::stdin().is_terminal() {
+        eprintln!("Type the value, then Enter and Ctrl-D:");
+    }
+    let text = std::io::read_to_string(std::io::stdin())?;
+    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text).into())
+}

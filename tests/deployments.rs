@@ -1,0 +1,116 @@
+//! `pindb deploy`, `deployments`, `rollback` and `secret`.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pindb_client::Method;
+use pindb_test_support::{CommandOutput, Signal, TestCluster, run_command, send_request, write_application};
+use serde_json::{Value, json};
+
+const CLUSTER_ARGUMENTS: [&str; 4] = ["--nodes", "5", "--sites", "5"];
+const ENTITY_COUNT: usize = 20;
+
+fn create_source(version: u32, extra_migration: &str) -> String {
+    format!(
+        r#"
+import {{ Entity }} from "pindb:runtime";
+
+export class Counter extends Entity {{
+  static migrations = ["CREATE TABLE events (version INTEGER)", {extra_migration}];
+
+  addEvent() {{
+    return this.ctx.storage.sql.exec("INSERT INTO events (version) VALUES ({version}) RETURNING rowid AS count, version").one();
+  }}
+
+  getKey() {{
+    return this.env.API_KEY ?? null;
+  }}
+}}
+"#
+    )
+}
+
+async fn deploy_source(cluster: &TestCluster, source: &str) -> CommandOutput {
+    cluster.run_command(&["deploy", write_application(source).path().to_str().unwrap()]).await
+}
+
+/// Sends one request, without retries, through the node that `index` selects.
+async fn call_counter(cluster: &TestCluster, index: usize, method: &str) -> (u16, Value) {
+    let node_id = &cluster.file.nodes[index % cluster.file.nodes.len()].id;
+    send_request(cluster.build_request(
+        node_id,
+        Method::POST,
+        &format!("/v1/entities/Counter/{index}/call/{method}"),
+    ))
+    .await
+}
+
+async fn expect_version(cluster: &TestCluster, expected_version: u32) {
+    for index in ENTITY_COUNT..2 * ENTITY_COUNT {
+        assert_eq!(call_counter(cluster, index, "addEvent").await.1["result"]["version"], expected_version);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployments_are_validated_and_drop_no_call() {
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    let is_finished = AtomicBool::new(false);
+    let add_events = async |index| {
+        for expected_count in (1..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+            let (status, body) = call_counter(&cluster, index, "addEvent").await;
+            assert_eq!((status, &body["result"]["count"]), (200, &json!(expected_count)), "{body}");
+        }
+    };
+    let change_versions = async {
+        deploy_source(&cluster, "export class {").await.expect_failure("index.js");
+        deploy_source(&cluster, &(create_source(9, "") + "throw new Error('broken at load');"))
+            .await
+            .expect_failure("broken at load");
+        deploy_source(&cluster, &create_source(9, "'CREATE TABEL x (y)'")).await.expect_failure("TABEL");
+        expect_version(&cluster, 1).await;
+        deploy_source(&cluster, &create_source(2, "")).await.expect_success();
+        expect_version(&cluster, 2).await;
+        cluster.run_command(&["rollback"]).await.expect_success();
+        expect_version(&cluster, 1).await;
+        deploy_source(&cluster, &create_source(3, "'ALTER TABLE events ADD COLUMN note TEXT'"))
+            .await
+            .expect_success();
+        expect_version(&cluster, 3).await;
+        is_finished.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(futures::future::join_all((0..ENTITY_COUNT).map(&add_events)), change_versions);
+
+    cluster.run_command(&["rollback", "2"]).await.expect_failure("more migrations");
+    cluster.run_command(&["rollback", "99"]).await.expect_failure("no such deployment");
+    cluster.run_command(&["rollback", "2", "--force"]).await.expect_success();
+    assert_eq!(call_counter(&cluster, ENTITY_COUNT, "addEvent").await.1["error"]["code"], "schema_too_new");
+    assert_eq!(cluster.run_command(&["deployments"]).await.expect_success().matches("Counter").count(), 5);
+}
+
+#[tokio::test]
+async fn secrets_reach_every_host_and_are_stored_encrypted() {
+    const SECRET: &str = "secret-value-81f3a0";
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    let stopped_node = &cluster.file.nodes[4].id;
+    cluster.stop_process(stopped_node, Signal::KILL).await;
+    run_command(&mut cluster.create_command(&["secret", "put", "API_KEY"]), &format!("{SECRET}\r\n"))
+        .await
+        .expect_success();
+    cluster.start_process(stopped_node);
+    cluster.wait_until_ready(stopped_node).await;
+    let expect_key = async |expected: Value| {
+        for node in &cluster.file.nodes {
+            let counter = cluster.get_entity("Counter", &format!("site:{}:c", node.site));
+            assert_eq!(counter.read::<Value>("getKey", json!([])).await.unwrap(), expected);
+        }
+    };
+    expect_key(json!(SECRET)).await;
+    assert_eq!(cluster.run_command(&["secret", "list"]).await.expect_success(), "NAME\nAPI_KEY\n");
+    let search = std::process::Command::new("grep")
+        .args(["-rlF", SECRET])
+        .arg(cluster.get_data_directory())
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&search.stdout), "", "these files contain the secret");
+    cluster.run_command(&["secret", "delete", "API_KEY"]).await.expect_success();
+    expect_key(Value::Null).await;
+}

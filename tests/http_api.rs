@@ -1,0 +1,167 @@
+//! The HTTP API for calls and SQL: responses, headers, forwarding and bad input.
+
+use pindb_client::{Method, format_entity_path};
+use pindb_test_support::{TEST_TIMEOUT, TestCluster, send_request};
+use reqwest::RequestBuilder;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+
+export class Notebook extends Entity {
+  static migrations = ["CREATE TABLE notes (text TEXT PRIMARY KEY)"];
+
+  addNote(text) {
+    this.ctx.storage.sql.exec("INSERT INTO notes VALUES (?)", text);
+    return this.countNotes();
+  }
+
+  addNoteAndThrow(text) {
+    this.addNote(text);
+    throw new Error("thrown after a write");
+  }
+
+  countNotes() {
+    return this.ctx.storage.sql.exec("SELECT count(*) AS count FROM notes").one().count;
+  }
+}
+"#;
+const SMALL_CLUSTER: [&str; 4] = ["--nodes", "4", "--sites", "4"];
+
+#[tokio::test]
+async fn any_node_serves_any_entity() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let name = "a/b?c#d %2F é\0'";
+    let path = format_entity_path("Notebook", name).unwrap();
+    let location = cluster.get_entity("Notebook", name).get_location().await.unwrap();
+    assert!(location.relays.len() == 3 && !location.relays.contains(&location.owner), "{location:?}");
+    let http2 = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let mut previous_sequence = 0;
+    for (index, node) in cluster.file.nodes.iter().enumerate() {
+        for read_mode in ["lease", "quorum"] {
+            let read =
+                http2.post(format!("{}{path}/call/countNotes", node.url)).bearer_auth(&cluster.file.token);
+            let expected = json!({ "result": index, "sequence": previous_sequence });
+            assert_eq!(send_request(read.header("Pindb-Read", read_mode)).await, (200, expected));
+        }
+        let build_write = || {
+            let request = cluster.build_request(&node.id, Method::POST, &format!("{path}/call/addNote"));
+            request.header("Idempotency-Key", &node.id).json(&[&node.id])
+        };
+        if node.id != location.owner {
+            let (status, body) = send_request(build_write().header("Pindb-Forward", "false")).await;
+            let error = &body["error"];
+            assert_eq!(
+                json!([status, error["owner"], error["url"]]),
+                json!([421, location.owner, location.url])
+            );
+        }
+        previous_sequence += 1;
+        for _ in 0..2 {
+            assert_eq!(
+                send_request(build_write()).await,
+                (200, json!({ "result": index + 1, "sequence": previous_sequence }))
+            );
+        }
+    }
+    let statements = json!({ "statements": [
+        { "sql": "DELETE FROM notes WHERE text != ?", "params": [location.owner] },
+        { "sql": "SELECT text, 9007199254740993 AS large FROM notes" },
+    ] });
+    let request = cluster.build_request(&location.relays[0], Method::POST, &format!("{path}/sql"));
+    let expected_results = json!([
+        { "columns": [], "rows": [], "rows_affected": 3 },
+        { "columns": ["text", "large"], "rows": [[location.owner, 9_007_199_254_740_993_u64]], "rows_affected": 0 },
+    ]);
+    assert_eq!(
+        send_request(request.json(&statements)).await,
+        (200, json!({ "results": expected_results, "sequence": 5 }))
+    );
+}
+
+async fn expect_refusal(request: RequestBuilder, expected_status: u16, expected_code: &str) {
+    let description = format!("{request:?}");
+    let (status, body) = send_request(request).await;
+    let actual = json!([status, body["error"]["code"], body["error"]["outcome"]]);
+    assert_eq!(actual, json!([expected_status, expected_code, "not_applied"]), "{body} for {description}");
+    assert_ne!(body["error"]["message"].as_str().unwrap(), "");
+}
+
+#[tokio::test]
+async fn bad_input_gets_the_documented_error_and_changes_nothing() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let notebook = cluster.get_entity("Notebook", "n");
+    assert_eq!(notebook.call::<u64>("addNote", ["first"]).await.unwrap(), 1);
+    let location = notebook.get_location().await.unwrap();
+    for node_id in [&location.owner, &location.relays[0]] {
+        let post = |path: &str| cluster.build_request(node_id, Method::POST, &format!("/v1/entities/{path}"));
+        let add_note = || post("Notebook/n/call/addNote").body(r#"["second"]"#);
+        let insert_then_run = |sql| {
+            post("Notebook/n/sql")
+                .json(&json!({ "statements": [{ "sql": "INSERT INTO notes VALUES ('x')" }, { "sql": sql }] }))
+        };
+        for request in [
+            add_note().body("[\"unterminated"),
+            add_note().body(r#"{"not": "an array"}"#),
+            add_note().body(&b"[\"\xff\"]"[..]),
+            add_note().body("[".repeat(100_000) + &"]".repeat(100_000)),
+            add_note().header("Pindb-Timeout-Ms", "soon"),
+            add_note().header("Pindb-Forward", "maybe"),
+            add_note().header("Idempotency-Key", ""),
+            post("Notebook/%FF/call/countNotes"),
+            post(&format!("Notebook/{}/call/countNotes", "n".repeat(513))),
+            post("Notebook/site:nowhere:n/call/countNotes"),
+            post("Notebook/n/sql").body(r#"{"statements": 1}"#),
+        ] {
+            expect_refusal(request, 400, "bad_request").await;
+        }
+        for sql in ["SELEKT 1", "INSERT INTO notes VALUES ('first')", "ATTACH 'other.db' AS other", "COMMIT"]
+        {
+            expect_refusal(insert_then_run(sql), 422, "sql_error").await;
+        }
+        for method in ["missing", "constructor", "toString", "__proto__"] {
+            expect_refusal(post(&format!("Notebook/n/call/{method}")), 404, "unknown_method").await;
+        }
+        expect_refusal(post("Missing/n/call/addNote"), 404, "unknown_class").await;
+        expect_refusal(post("Notebook/n/missing"), 404, "not_found").await;
+        expect_refusal(post("Notebook/n/location"), 405, "bad_request").await;
+        expect_refusal(post("Notebook/n/call/addNoteAndThrow").body(r#"["x"]"#), 422, "application_error")
+            .await;
+        expect_refusal(add_note().json(&["x".repeat(17 << 20)]), 413, "too_large").await;
+        let chunks = futures::stream::iter((0..17).map(|_| std::io::Result::Ok(vec![b' '; 1 << 20])));
+        expect_refusal(add_note().body(reqwest::Body::wrap_stream(chunks)), 413, "too_large").await;
+        assert_eq!(
+            send_request(post("Notebook/n/call/countNotes")).await,
+            (200, json!({ "result": 1, "sequence": 1 }))
+        );
+    }
+}
+
+#[tokio::test]
+async fn connections_that_stall_are_closed() {
+    let arguments = [&SMALL_CLUSTER[..], &["--set", "http.read_timeout_ms=3000"]].concat();
+    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
+    let head = format!(
+        "POST /v1/entities/Notebook/n/call/addNote HTTP/1.1\r\nHost: pindb\r\nAuthorization: Bearer {}\r\n",
+        cluster.file.token
+    );
+    let send_and_stall = async |text: &str| {
+        let mut socket =
+            tokio::net::TcpStream::connect(cluster.file.nodes[0].url.trim_start_matches("http://"))
+                .await
+                .unwrap();
+        socket.write_all(text.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        tokio::time::timeout(TEST_TIMEOUT, socket.read_to_string(&mut response)).await.unwrap().unwrap();
+        response
+    };
+    let partial_body = format!("{head}Content-Length: 9\r\n\r\n[");
+    let responses = tokio::join!(send_and_stall(""), send_and_stall(&head), send_and_stall(&partial_body));
+    assert_eq!((responses.0.as_str(), responses.1.as_str()), ("", ""));
+    assert!(
+        responses.2.starts_with("HTTP/1.1 400") && responses.2.contains("did not arrive"),
+        "{}",
+        responses.2
+    );
+}

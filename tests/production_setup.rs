@@ -1,0 +1,135 @@
+//! An operator's path without `pindb dev`: `pindb cluster init`, `pindb node` and TLS.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use pindb_object_store::ServerConfig;
+use pindb_test_support::{CommandOutput, create_command, run_command, wait_until, write_application};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+const APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+
+export class Counter extends Entity {
+  static migrations = ["CREATE TABLE events (id INTEGER PRIMARY KEY)"];
+  addEvent() {
+    return `event ${this.ctx.storage.sql.exec("INSERT INTO events DEFAULT VALUES RETURNING id").one().id}`;
+  }
+}
+"#;
+
+async fn initialize_cluster(
+    directory: &Path,
+    endpoint: &str,
+    prefix: &str,
+    output_directory: &str,
+) -> CommandOutput {
+    let mut command =
+        create_command(&["cluster", "init", "--bucket", "bookings", "--hosts", "4", "--sites", "4"]);
+    command.args(["--endpoint", endpoint, "--prefix", prefix, "--output-directory", output_directory]);
+    command.env("AWS_ACCESS_KEY_ID", "access").env("AWS_SECRET_ACCESS_KEY", "secret");
+    run_command(command.current_dir(directory), "").await
+}
+
+/// Listens on free loopback ports, with the TLS that other addresses get by default.
+fn create_node_command(directory: &Path, config: &str, id: &str) -> Command {
+    let mut command =
+        create_command(&["node", "--config", config, "--id", id, "--site", id, "--data-directory", id]);
+    command.args([
+        "--set",
+        "node.listen=127.0.0.1:0",
+        "--set",
+        "node.peer_listen=127.0.0.1:0",
+        "--log-format",
+        "json",
+    ]);
+    command
+        .env("PINDB_SECURITY__CLIENT_TLS", "always")
+        .env("PINDB_SECURITY__PEER_TLS", "always")
+        .env_remove("PINDB_LOG");
+    command.current_dir(directory);
+    command
+}
+
+/// Returns the process and its URL.
+async fn start_node(directory: &Path, id: &str) -> (Child, String) {
+    let mut child =
+        create_node_command(directory, "first/node.toml", id).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    loop {
+        let line = lines.next_line().await.unwrap().expect("the node has exited");
+        let record: serde_json::Value = serde_json::from_str(&line).expect(&line);
+        if let Some(url) = record["fields"]["url"].as_str() {
+            tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
+            return (child, url.into());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let store_directory = directory.join("store");
+    let store_config: ServerConfig = toml::toml! {
+        data_directory = (store_directory.to_str().unwrap())
+        listen = "127.0.0.1:0"
+        bucket = "bookings"
+        access_key_id = "access"
+        secret_access_key = "secret"
+    }
+    .try_into()
+    .unwrap();
+    let store = pindb_object_store::Server::bind(&store_config).unwrap();
+    let endpoint = format!("http://{}", store.get_address().unwrap());
+    tokio::spawn(store.serve());
+
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
+    initialize_cluster(directory, &endpoint, "first", "second").await.expect_failure("already holds cluster");
+    initialize_cluster(directory, &endpoint, "second", "first").await.expect_failure("node.toml exists");
+    initialize_cluster(directory, &endpoint, "second", "second").await.expect_success();
+
+    let mut nodes = futures::future::join_all(["a", "b", "c", "d"].map(|id| start_node(directory, id))).await;
+    let url = nodes[0].1.clone();
+    let run_client = async |arguments: &[&str], certificate_path: &str| {
+        let mut command = create_command(arguments);
+        command
+            .env("PINDB_URL", &url)
+            .env("PINDB_TOKEN_FILE", "first/admin-token")
+            .env("PINDB_CA_CERTIFICATE", certificate_path);
+        run_command(command.current_dir(directory), "").await
+    };
+    let application = write_application(APPLICATION);
+    run_client(&["deploy", application.path().to_str().unwrap()], "first/ca.pem").await.expect_success();
+    let call = ["call", "Counter", "c", "addEvent", "--idempotency-key", "k", "--timeout-ms", "2000"];
+    let output = wait_until("a call succeeds", async || {
+        Some(run_client(&call, "first/ca.pem").await).filter(|output| output.is_success)
+    })
+    .await;
+    assert!(output.stdout.contains("event 1"), "{output:?}");
+    run_client(&call, "second/ca.pem").await.expect_failure("certificate");
+
+    let run_node = async |config, id, arguments: &[&str]| {
+        run_command(create_node_command(directory, config, id).args(arguments), "").await
+    };
+    run_node("first/node.toml", "d", &[]).await.expect_failure("another process is using");
+    nodes[3].0.kill().await.unwrap();
+    run_node("second/node.toml", "d", &[]).await.expect_failure("d belongs to cluster");
+    run_node("first/node.toml", "d", &["--set", "object_store.prefix=typo"])
+        .await
+        .expect_failure("holds no cluster");
+    run_node("first/node.toml", "e", &["--set", "object_store.prefix=second"])
+        .await
+        .expect_failure("another security.cluster_secret");
+    run_node("first/node.toml", "d", &["--set", "security.admin_token=0123456789abcdef"])
+        .await
+        .expect_failure("process arguments");
+    run_node("first/node.toml", "d", &["--set", "relay.max_disk_gb=1"])
+        .await
+        .expect_failure("relay.max_disk_gb");
+    let identity_path = directory.join("d/identity.json");
+    let identity = std::fs::read_to_string(&identity_path).unwrap();
+    std::fs::write(&identity_path, identity.replace("\"format_version\":1", "\"format_version\":2")).unwrap();
+    run_node("first/node.toml", "d", &[]).await.expect_failure("format version 2");
+}
