@@ -29,6 +29,8 @@ pub struct StoreState {
     pub max_latency_ms: u64,
     pub fault_fraction: f64,
     pub next_put_faults: VecDeque<PutFault>,
+    /// Requests for paths with this prefix pause: a get before it is served, and a put after.
+    pub slow_prefix: Option<&'static str>,
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
@@ -65,6 +67,12 @@ impl FaultyStore {
 
     pub async fn read_object(&self, path: &Path) -> Bytes {
         self.objects.get(path).await.unwrap().bytes().await.unwrap()
+    }
+
+    async fn wait_if_slow(&self, path: &Path) {
+        if self.state.lock().slow_prefix.is_some_and(|prefix| path.as_ref().starts_with(prefix)) {
+            tokio::time::sleep(Duration::from_secs(8)).await;
+        }
     }
 
     fn sample_latency(&self) -> Duration {
@@ -109,21 +117,23 @@ impl ObjectStore for FaultyStore {
             _ => self.sample_latency(),
         };
         // A request that was sent is applied even if its sender stops.
-        let (objects, path) = (self.objects.clone(), path.clone());
+        let (objects, owned_path) = (self.objects.clone(), path.clone());
         let request = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
-            objects.put_opts(&path, payload, options).await
+            objects.put_opts(&owned_path, payload, options).await
         });
         if let Some(PutFault::AppliedLate(_)) = fault {
             return Err(create_error());
         }
         let result = request.await.unwrap();
+        self.wait_if_slow(path).await;
         tokio::time::sleep(self.sample_latency()).await;
         if fault.is_some() { Err(create_error()) } else { result }
     }
 
     async fn get_opts(&self, path: &Path, mut options: GetOptions) -> Result<GetResult> {
         self.state.lock().get_count += 1;
+        self.wait_if_slow(path).await;
         tokio::time::sleep(self.sample_latency()).await;
         if self.sample_fault().is_some() {
             return Err(create_error());

@@ -113,3 +113,38 @@ async fn every_commit_in_the_retention_window_can_be_restored() {
         assert!(matches!(result, Err(ArchiveError::Invalid(message)) if message.contains(cause)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_restores_while_pruning_is_ahead_of_its_checkpoint_response() {
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig { garbage_collection_interval_seconds: 0, ..create_eager_config(0) };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    store.state.lock().slow_prefix = Some("partitions");
+    host.append_commit(&mut model, &key, 500);
+    host.archive_tail().await;
+    sleep_seconds(1).await;
+    store.state.lock().slow_prefix = None;
+    sleep_seconds(3).await;
+    assert_eq!(host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap().segments, []);
+    model.assert_current(&host.restore_entity(&key).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offline_reader_sees_commits_that_are_pruned_between_its_manifest_reads() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    host.append_commit(&mut model, &key, 2);
+    host.archive_tail().await;
+    tokio::time::sleep(std::time::Duration::from_millis(5200)).await;
+    store.state.lock().slow_prefix = Some("logs");
+    let archive = cluster.create_archive();
+    let (entities, ()) = tokio::join!(archive.list_entities(ROOT_PARTITION), async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        store.state.lock().slow_prefix = None;
+        sleep_seconds(7).await;
+        assert_eq!(host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap().segments, []);
+    });
+    assert_eq!(entities.unwrap(), [(key.clone(), model.entities[&key].history[0])]);
+}
