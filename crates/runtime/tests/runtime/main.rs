@@ -8,6 +8,7 @@ mod idempotency;
 mod isolation;
 mod migrations;
 mod output_gate;
+mod random_faults;
 mod sql_batches;
 mod sql_streams;
 mod web_sockets;
