@@ -3,13 +3,11 @@
 //! Applying facts is idempotent and does not depend on their order. No fact is an authority: a stale one costs
 //! a forward or a manifest read.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use pindb_protocol::{EntityKey, Epoch, LogId, NodeId, PartitionId, PlacementGroup, SiteId};
-use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node_record::NodeRecord;
 
@@ -107,7 +105,5 @@ impl Fact {
 
 /// A hash that is equal on all nodes of one build. Builds that disagree only exchange more facts than needed.
 pub(crate) fn compute_hash(value: impl Hash) -> u64 {
-    let mut hasher = FxHasher::default();
-    value.hash(&mut hasher);
-    xxh3_64(&hasher.finish().to_le_bytes())
+    foldhash::quality::FixedState::default().hash_one(value)
 }

@@ -219,6 +219,11 @@ impl Membership {
         self.directory_changes.notify_waiters();
     }
 
+    /// The time since this node last heard from the cluster service of another.
+    pub fn get_silence(&self) -> Duration {
+        self.get_time().saturating_sub(*self.contact_time.lock())
+    }
+
     pub fn mark_superseded(&self) {
         if !self.is_superseded.send_replace(true) {
             tracing::error!(node = %self.node_id(), "another process registered this id, or the node was removed");

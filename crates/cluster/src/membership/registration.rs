@@ -82,7 +82,7 @@ pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: A
     let timeout = membership.config.get_node_timeout();
     loop {
         tokio::time::sleep(timeout).await;
-        if *membership.contact_time.lock() + timeout < membership.get_time()
+        if membership.get_silence() > timeout
             && let Err(error) = update_registration(&membership, &archive, |_| {}).await
         {
             tracing::warn!(%error, "this node reaches neither another node nor the object store");

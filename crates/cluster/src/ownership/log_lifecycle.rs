@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{ENSEMBLE_SIZE, LogId, PartitionHost};
+use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, PartitionHost};
 use pindb_replication::{HostLog, RecoveryError, RelaySelector, recover_log};
 
 use super::owned_log::OwnedLog;
@@ -26,6 +26,7 @@ pub(crate) async fn run_host(cluster: Arc<Cluster>, host: Arc<dyn PartitionHost>
         *cluster.owned_log.write() = Some(owned.clone());
         owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone()));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {
             biased;
             () = owned.log.wait_until_ended() => {}
@@ -88,6 +89,24 @@ async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
         cluster.membership.update_own_record(|record| (record.log_id, record.relays) = (log_id, relays));
         if ensembles.changed().await.is_err() {
             return;
+        }
+    }
+}
+
+/// A host that can send but not receive confirms nothing, yet its heartbeats keep the relays from recovering it.
+async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+    let (log, timeout) = (&owned.log, cluster.membership.config.get_node_timeout());
+    let is_isolated = || cluster.membership.get_silence() > timeout && !log.has_lease(None);
+    loop {
+        let was_isolated = is_isolated();
+        let next_check = tokio::time::sleep(timeout);
+        if was_isolated {
+            let _ = tokio::time::timeout(timeout, log.archive_all()).await;
+        }
+        next_check.await;
+        // If every relay is lost instead, this host holds the last copy of the unarchived commits.
+        if was_isolated && is_isolated() && log.get_archived_index() >= log.get_committed_index() {
+            return log.end();
         }
     }
 }

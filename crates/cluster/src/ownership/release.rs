@@ -12,6 +12,7 @@ use super::claim::{build_route_fact, claim_children, start_claims};
 use super::owned_log::OwnedLog;
 use crate::Cluster;
 use crate::directory::Directory;
+use crate::fact::Fact;
 use crate::messages::{Claim, PrepareMove, send_request};
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
@@ -70,6 +71,9 @@ async fn move_partition(
         && tokio::time::timeout(SUCCESSOR_TIMEOUT, membership.wait_for_directory(is_claimed)).await
             == Ok(true)
     {
+        // If the successor fails before it publishes the route, other nodes would go on routing to this host.
+        let facts = membership.read_directory().describe_route(partition.group, partition.first_hash);
+        membership.publish_facts(facts.into_iter().filter(|fact| matches!(fact, Fact::Route(_))).collect());
         let duration = membership.get_time() - start_time;
         tracing::debug!(%partition, %successor, ?release_duration, ?duration, "moved a partition");
         metrics::histogram!("pindb_cluster_move_seconds").record(duration);
