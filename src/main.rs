@@ -15,6 +15,7 @@ mod dev;
 mod node;
 mod object_store;
 mod output;
+mod recovery;
 mod secret;
 mod sql;
 mod token;
@@ -52,6 +53,8 @@ enum Command {
     Secret(secret::Arguments),
     /// Manage bearer tokens
     Token(token::Arguments),
+    /// List blocked recoveries, or accept a possible loss
+    Recovery(recovery::Arguments),
     /// Set up a production cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -71,6 +74,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Deploy(command) => run_async(deploy::run(command)),
         Command::Secret(arguments) => run_async(secret::run(arguments)),
         Command::Token(arguments) => run_async(token::run(arguments)),
+        Command::Recovery(arguments) => run_async(recovery::run(arguments)),
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Node(arguments) => node::run(arguments),
         Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),

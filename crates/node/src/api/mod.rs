@@ -18,6 +18,7 @@ mod entities;
 mod error;
 mod extractors;
 mod health;
+mod recoveries;
 mod request_body;
 mod tokens;
 
@@ -26,6 +27,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entities::create_routes())
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
+        .merge(recoveries::create_routes())
         .merge(health::create_routes(node))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
