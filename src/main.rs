@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+mod archive;
 mod bench;
 mod call;
 mod cluster;
@@ -58,6 +59,8 @@ enum Command {
     /// Set up a production cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Verify, list or export the data in the object store, with or without a running cluster
+    Archive(archive::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Run a local object store that speaks the S3 protocol
@@ -76,6 +79,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Token(arguments) => run_async(token::run(arguments)),
         Command::Recovery(arguments) => run_async(recovery::run(arguments)),
         Command::Cluster(command) => run_async(cluster::run(command)),
+        Command::Archive(arguments) => run_async(archive::run(arguments)),
         Command::Node(arguments) => node::run(arguments),
         Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
         Command::Bench(arguments) => run_async(bench::run(*arguments)),

@@ -1,0 +1,133 @@
+//! `pindb archive`: commands that read the object store directly and need no running cluster.
+
+mod export;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{HumanBytes, ProgressBar};
+use pindb_archive::{Archive, connect_object_store};
+use pindb_node::NodeConfig;
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PartitionId};
+use pindb_transport::{SystemEnvironment, TaskScope};
+use serde_json::json;
+
+const LOCAL_NODE_CONFIG: &str = ".pindb/config/node-1.toml";
+const CONCURRENT_PARTITIONS: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// A node's configuration file, which names the bucket [default: that of the local cluster]
+    #[arg(long, global = true, env = "PINDB_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Check that every object that the manifests need exists and is intact
+    Verify {
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print each archived entity as one line of JSON
+    List(EntityFilter),
+    /// Write one entity as a SQLite file, at any commit in the retention window
+    Export(export::EntityArguments),
+    /// Write every entity as a SQLite file, at its last archived commit
+    ExportAll(export::BucketArguments),
+}
+
+#[derive(clap::Args)]
+struct EntityFilter {
+    /// Only entities of this class
+    #[arg(long)]
+    class: Option<String>,
+    /// Only entities whose name starts with this text
+    #[arg(long)]
+    prefix: Option<String>,
+}
+
+impl EntityFilter {
+    fn matches_key(&self, key: &EntityKey) -> bool {
+        self.class.as_ref().is_none_or(|class| key.class() == class)
+            && self.prefix.as_ref().is_none_or(|prefix| key.name().starts_with(prefix))
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config_path =
+        arguments.config.or_else(|| Some(PathBuf::from(LOCAL_NODE_CONFIG)).filter(|path| path.exists()));
+    let config = NodeConfig::load(config_path.as_deref(), &[])
+        .context("--config must name a node's configuration file")?;
+    let store = connect_object_store(&config.object_store)?;
+    let archive =
+        Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
+    let partitions = archive.list_root_partitions().await?;
+    ensure!(
+        !partitions.is_empty(),
+        "bucket {:?} holds no partition under the prefix {:?}",
+        config.object_store.bucket,
+        config.object_store.prefix
+    );
+    match arguments.command {
+        Command::Verify { json } => verify_archive(&archive, json).await,
+        Command::List(filter) => list_entities(&archive, partitions, &filter).await,
+        Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
+        Command::ExportAll(arguments) => export::export_bucket(&archive, partitions, arguments).await,
+    }
+}
+
+async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> {
+    let progress = ProgressBar::no_length();
+    let report = archive
+        .verify_contents(|finished_count, total_count| {
+            progress.set_length(total_count as u64);
+            progress.set_position(finished_count as u64);
+        })
+        .await?;
+    progress.finish_and_clear();
+    if is_json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        report.problems.iter().for_each(|problem| println!("{problem}"));
+        let size = HumanBytes(report.database_bytes);
+        println!(
+            "Restored {} entities ({size}) from {} partitions.",
+            report.entity_count, report.partition_count
+        );
+    }
+    ensure!(report.problems.is_empty(), "the archive is damaged: found {} problems", report.problems.len());
+    Ok(())
+}
+
+fn describe_entity(key: &EntityKey, metadata: &EntityMetadata) -> serde_json::Value {
+    json!({
+        "class": key.class(),
+        "name": key.name(),
+        "sequence": metadata.sequence,
+        "size_bytes": u64::from(metadata.page_count) * PAGE_BYTES as u64,
+        "commit_time_ms": metadata.commit_time_ms,
+    })
+}
+
+async fn list_entities(
+    archive: &Archive,
+    partitions: Vec<PartitionId>,
+    filter: &EntityFilter,
+) -> anyhow::Result<()> {
+    let mut listings = stream::iter(partitions)
+        .map(|partition| archive.list_entities(partition))
+        .buffered(CONCURRENT_PARTITIONS);
+    while let Some(entities) = listings.try_next().await? {
+        for (key, metadata) in entities.iter().filter(|(key, _)| filter.matches_key(key)) {
+            writeln!(std::io::stdout(), "{}", describe_entity(key, metadata))?;
+        }
+    }
+    Ok(())
+}
