@@ -43,6 +43,8 @@ pub(crate) struct DatabaseVersion {
 #[derive(Default)]
 pub(crate) struct DatabaseState {
     pub has_session: bool,
+    /// Where the last session left its connection.
+    pub pool_shard_index: u8,
     pub commit_count: u64,
     pub page_count: u32,
     pub checksum: u64,

@@ -71,7 +71,8 @@ impl Session {
         let layout = database.load_layout()?;
         let state = database.lock_state();
         let version = DatabaseVersion { database_id: database.get_id(), commit_count: state.commit_count };
-        let (schema_key, counters) = (state.schema_key, state.counters);
+        let (schema_key, counters, pool_shard_index) =
+            (state.schema_key, state.counters, state.pool_shard_index);
         let transaction = Transaction::new(database.clone(), layout, state.checksum);
         drop(state);
         let schema_key = match schema_key {
@@ -82,12 +83,14 @@ impl Session {
             }
         };
 
-        let held_connection =
-            self.connection.take().filter(|connection| connection.can_serve(schema_key, version));
-        let connection = match held_connection.or_else(|| storage.pool.take(schema_key, version)) {
-            Some(connection) => connection,
-            None => EntityConnection::open(&storage.cache, schema_key)?,
-        };
+        let held_connection = self.connection.take().filter(|connection| {
+            connection.get_reuse_key().is_some_and(|key| key.can_serve(schema_key, version))
+        });
+        let connection =
+            match held_connection.or_else(|| storage.pool.take(schema_key, version, pool_shard_index)) {
+                Some(connection) => connection,
+                None => EntityConnection::open(&storage.cache, schema_key)?,
+            };
         connection.begin(transaction, version, counters)?;
         connection.replace_interrupt_check(self.interrupt_check.take());
         self.connection.replace(Some(connection));
@@ -299,10 +302,10 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.rollback();
         self.discard();
-        if let Some(connection) = self.connection.take() {
-            self.storage.0.pool.put(self.database.get_id(), connection);
-        }
-        self.database.lock_state().has_session = false;
+        let shard_index = self.connection.take().map(|connection| self.storage.0.pool.put(connection));
+        let mut state = self.database.lock_state();
+        state.pool_shard_index = shard_index.unwrap_or(state.pool_shard_index);
+        state.has_session = false;
     }
 }
 

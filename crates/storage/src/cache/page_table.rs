@@ -53,6 +53,11 @@ impl TableState {
             if new.is_dirty && new.address.is_none() {
                 new.address = old.address.take();
             }
+            if let (Some(old_frame), Some(new_frame)) = (&mut old.frame, &mut new.frame) {
+                // Keeping the old allocation frees the new one, which is this thread's and is in its CPU cache.
+                **old_frame = **new_frame;
+                std::mem::swap(old_frame, new_frame);
+            }
             new.is_being_spilled = false;
             std::mem::replace(old, new).address
         })

@@ -41,6 +41,19 @@ const INSTRUCTIONS_PER_INTERRUPT_CHECK: i32 = 1000;
 
 pub(crate) type InterruptCheck = Box<dyn FnMut() -> bool + Send>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct ReuseKey {
+    pub schema_key: SchemaKey,
+    pub cached_version: Option<DatabaseVersion>,
+}
+
+impl ReuseKey {
+    pub fn can_serve(self, schema_key: SchemaKey, version: DatabaseVersion) -> bool {
+        self.schema_key == schema_key
+            && (schema_key != SchemaKey::Dedicated || self.cached_version == Some(version))
+    }
+}
+
 pub(crate) struct EntityConnection {
     // The caches are declared first, so that statements are finalized before the connection closes. They are
     // separate so that application SQL never gets a statement that was authorized as internal.
@@ -97,18 +110,11 @@ impl EntityConnection {
         }))
     }
 
-    pub fn is_reusable(&self) -> bool {
-        self.is_reusable.get()
-    }
-
-    pub fn has_cached_version(&self, version: DatabaseVersion) -> bool {
-        self.cached_version.get() == Some(version)
-    }
-
-    pub fn can_serve(&self, schema_key: SchemaKey, version: DatabaseVersion) -> bool {
-        self.is_reusable()
-            && self.schema_key == schema_key
-            && (schema_key != SchemaKey::Dedicated || self.has_cached_version(version))
+    /// `None` means that the connection must be closed.
+    pub fn get_reuse_key(&self) -> Option<ReuseKey> {
+        self.is_reusable
+            .get()
+            .then(|| ReuseKey { schema_key: self.schema_key, cached_version: self.cached_version.get() })
     }
 
     pub fn begin(

@@ -1,20 +1,33 @@
 //! Idle connections.
 //!
-//! A database always uses the same shard, so a busy one gets back the connection that has its pages cached.
-//! A shard is locked only to search a short list: connections are opened and closed outside the lock.
+//! Each thread uses one shard, which keeps its connections in that core's caches. A database remembers the shard
+//! of its last session, so a busy one gets back the connection that has its pages on any thread. A shard is
+//! locked only to search a short list: connections are opened and closed outside the lock.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use parking_lot::Mutex;
 
 use super::EntityConnection;
+use super::connection::ReuseKey;
 use crate::database::DatabaseVersion;
 use crate::schema_key::SchemaKey;
 
-const SHARD_COUNT: usize = 8;
+const SHARD_COUNT: u8 = 8;
 
-struct IdleConnection(Rc<EntityConnection>);
+static NEXT_SHARD_INDEX: AtomicU8 = AtomicU8::new(0);
+
+thread_local! {
+    static THREAD_SHARD_INDEX: u8 = NEXT_SHARD_INDEX.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
+}
+
+struct IdleConnection {
+    /// A copy, so that a search does not touch the memory of each connection.
+    key: ReuseKey,
+    connection: Rc<EntityConnection>,
+}
 
 // SAFETY: `put` accepts only the last reference to a connection, and SQLite's multi-thread mode allows a
 // connection to move between threads.
@@ -26,34 +39,47 @@ unsafe impl Send for IdleConnection {}
 struct Shard(Mutex<VecDeque<IdleConnection>>);
 
 pub(crate) struct ConnectionPool {
-    shards: [Shard; SHARD_COUNT],
+    shards: [Shard; SHARD_COUNT as usize],
     shard_capacity: usize,
 }
 
 impl ConnectionPool {
     pub fn new(capacity: usize) -> Self {
-        Self { shards: Default::default(), shard_capacity: capacity.div_ceil(SHARD_COUNT) }
+        Self { shards: Default::default(), shard_capacity: capacity.div_ceil(SHARD_COUNT.into()) }
     }
 
-    pub fn take(&self, schema_key: SchemaKey, version: DatabaseVersion) -> Option<Rc<EntityConnection>> {
-        let mut shard = self.get_shard(version.database_id).lock();
-        let candidates = shard.iter().enumerate().filter(|(_, idle)| idle.0.can_serve(schema_key, version));
-        let (index, _) = candidates.min_by_key(|(_, idle)| !idle.0.has_cached_version(version))?;
-        shard.remove(index).map(|idle| idle.0)
+    pub fn take(
+        &self,
+        schema_key: SchemaKey,
+        version: DatabaseVersion,
+        last_shard_index: u8,
+    ) -> Option<Rc<EntityConnection>> {
+        self.take_first(last_shard_index, |key| key == ReuseKey { schema_key, cached_version: Some(version) })
+            .or_else(|| {
+                self.take_first(THREAD_SHARD_INDEX.with(u8::clone), |key| key.can_serve(schema_key, version))
+            })
     }
 
-    pub fn put(&self, database_id: u64, connection: Rc<EntityConnection>) {
-        if !connection.is_reusable() || Rc::strong_count(&connection) > 1 {
-            return;
+    /// Keeps the connection if it is reusable, and returns the index of this thread's shard.
+    pub fn put(&self, connection: Rc<EntityConnection>) -> u8 {
+        let shard_index = THREAD_SHARD_INDEX.with(u8::clone);
+        if let (Some(key), 1) = (connection.get_reuse_key(), Rc::strong_count(&connection)) {
+            let mut shard = self.shards[usize::from(shard_index)].0.lock();
+            shard.push_back(IdleConnection { key, connection });
+            let evicted = if shard.len() > self.shard_capacity { shard.pop_front() } else { None };
+            drop(shard);
+            drop(evicted);
         }
-        let mut shard = self.get_shard(database_id).lock();
-        shard.push_back(IdleConnection(connection));
-        let evicted = if shard.len() > self.shard_capacity { shard.pop_front() } else { None };
-        drop(shard);
-        drop(evicted);
+        shard_index
     }
 
-    fn get_shard(&self, database_id: u64) -> &Mutex<VecDeque<IdleConnection>> {
-        &self.shards[database_id as usize % SHARD_COUNT].0
+    fn take_first(
+        &self,
+        shard_index: u8,
+        predicate: impl Fn(ReuseKey) -> bool,
+    ) -> Option<Rc<EntityConnection>> {
+        let mut shard = self.shards[usize::from(shard_index)].0.lock();
+        let index = shard.iter().position(|idle| predicate(idle.key))?;
+        shard.remove(index).map(|idle| idle.connection)
     }
 }

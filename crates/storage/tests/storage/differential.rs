@@ -7,8 +7,7 @@ use rusqlite::Connection;
 
 use crate::support::*;
 
-/// Databases that were created 8 apart use the same shard of the connection pool.
-const ENTITY_INDEXES: [usize; 4] = [0, 8, 16, 1];
+const ENTITY_COUNT: usize = 4;
 
 const SCHEMA: &str = "
     CREATE TABLE parents (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT UNIQUE, size CHECK (size != 13));
@@ -115,7 +114,7 @@ fn generate_visit() -> impl Strategy<Value = Visit> {
     let ending =
         prop_oneof![4 => Just(Ending::Publish), 1 => Just(Ending::Discard), 1 => Just(Ending::Rollback)];
     let transactions = prop::collection::vec((steps, ending), 1..3);
-    (prop::sample::select(&ENTITY_INDEXES[..]), prop::option::weighted(0.04, any::<bool>()), transactions)
+    (0..ENTITY_COUNT, prop::option::weighted(0.04, any::<bool>()), transactions)
         .prop_map(|(entity_index, restore, transactions)| Visit { entity_index, restore, transactions })
 }
 
@@ -195,10 +194,9 @@ proptest! {
         visits in prop::collection::vec(generate_visit(), 1..60),
     ) {
         let storage = create_storage(cache_bytes);
-        let mut entities: Vec<_> = (0..=16).map(|_| (TestEntity::new(&storage), open_image(&[]))).collect();
-        for index in ENTITY_INDEXES {
-            entities[index].0.execute(SCHEMA).unwrap();
-            entities[index].1.execute_batch(SCHEMA).unwrap();
+        let mut entities = [(); ENTITY_COUNT].map(|()| (TestEntity::with_sql(&storage, SCHEMA), open_image(&[])));
+        for (_, reference) in &entities {
+            reference.execute_batch(SCHEMA).unwrap();
         }
         for visit in &visits {
             let (entity, reference) = &mut entities[visit.entity_index];
@@ -212,7 +210,7 @@ proptest! {
                 compare_transaction(entity, &session, reference, steps, *ending);
             }
         }
-        for (entity, reference) in ENTITY_INDEXES.map(|index| &entities[index]) {
+        for (entity, reference) in &entities {
             let expected = dump_database(|sql| query_connection(reference, sql));
             prop_assert_eq!(&dump_database(|sql| query_session(&entity.begin(), sql)), &expected);
             let image = entity.replica.image.lock().clone();
