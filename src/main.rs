@@ -16,9 +16,11 @@ mod dev;
 mod node;
 mod object_store;
 mod output;
+mod placement;
 mod recovery;
 mod secret;
 mod sql;
+mod status;
 mod token;
 
 #[global_allocator]
@@ -61,8 +63,18 @@ enum Command {
     Cluster(cluster::Command),
     /// Verify, list or export the data in the object store, with or without a running cluster
     Archive(archive::Arguments),
-    /// Run one node of a cluster
-    Node(node::Arguments),
+    /// Run one node of a cluster, or drain or remove one
+    #[command(args_conflicts_with_subcommands = true)]
+    Node {
+        #[command(subcommand)]
+        command: Option<placement::NodeCommand>,
+        #[command(flatten)]
+        arguments: node::Arguments,
+    },
+    /// Show nodes, relays, load and recent failovers
+    Status(status::Arguments),
+    /// Manage entities
+    Entity(placement::EntityArguments),
     /// Run a local object store that speaks the S3 protocol
     ObjectStore(object_store::Arguments),
     /// Measure a cluster with a self-verifying seat hold workload
@@ -80,7 +92,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Recovery(arguments) => run_async(recovery::run(arguments)),
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Archive(arguments) => run_async(archive::run(arguments)),
-        Command::Node(arguments) => node::run(arguments),
+        Command::Node { command: None, arguments } => node::run(arguments),
+        Command::Node { command: Some(command), .. } => run_async(placement::run_node_command(command)),
+        Command::Status(arguments) => run_async(status::run(arguments)),
+        Command::Entity(arguments) => run_async(placement::run_entity(arguments)),
         Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
         Command::Bench(arguments) => run_async(bench::run(*arguments)),
     }

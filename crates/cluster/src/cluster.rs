@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use pindb_archive::Archive;
-use pindb_protocol::{NodeId, PartitionHost, PlacementGroup};
+use pindb_protocol::{LogEnded, NodeId, PartitionHost, PlacementGroup};
 use pindb_replication::{LogConfig, RelayService};
 use pindb_transport::NodeContext;
 use tokio::sync::watch;
@@ -25,6 +25,7 @@ use crate::placement::rebalance::run_rebalancer;
 use crate::retry::retry_until_success;
 use crate::routing::RecentLookups;
 use crate::service::register_service;
+use crate::status::update_gauges;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -103,6 +104,7 @@ impl Cluster {
         });
         tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
+        tasks.spawn(update_gauges(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
         }
@@ -164,6 +166,11 @@ impl Cluster {
         directory.site_view().is_complete
             && directory.routes().get_group(PlacementGroup::DEFAULT).is_some()
             && directory.count_unserved_routes() == 0
+    }
+
+    /// Returns once every record that this host has appended is in the object store.
+    pub async fn archive_log(&self) -> Result<(), LogEnded> {
+        self.get_owned_log().ok_or(LogEnded)?.log.archive_all().await.map(drop)
     }
 
     /// The relays of this host's log.

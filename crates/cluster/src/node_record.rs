@@ -56,7 +56,7 @@ pub enum NodeState {
 }
 
 impl NodeState {
-    pub(crate) fn is_running(self) -> bool {
+    pub fn is_running(self) -> bool {
         matches!(self, Self::Active | Self::Draining)
     }
 }

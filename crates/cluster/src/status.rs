@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -129,5 +130,24 @@ impl Cluster {
             }
         });
         statuses.collect()
+    }
+}
+
+pub(crate) async fn update_gauges(cluster: Arc<Cluster>) {
+    let membership = &cluster.membership;
+    loop {
+        let owned_count = cluster.get_owned_log().map_or(0, |owned| owned.list_served_partitions().len());
+        let (unreachable_site_count, down_count) = {
+            let directory = membership.read_directory();
+            let site_nodes = directory.iter_site_nodes(&membership.context.site);
+            let down_count = site_nodes.filter(|entry| entry.get_state() == NodeState::Down).count();
+            (directory.site_view().unreachable_sites.len(), down_count)
+        };
+        metrics::gauge!("pindb_cluster_owned_partitions").set(owned_count as f64);
+        metrics::gauge!("pindb_cluster_unowned_partitions").set(cluster.count_unowned_partitions() as f64);
+        metrics::gauge!("pindb_cluster_unreachable_sites").set(unreachable_site_count as f64);
+        metrics::gauge!("pindb_cluster_down_site_nodes").set(down_count as f64);
+        metrics::gauge!("pindb_cluster_is_coordinator").set(u8::from(membership.get_coordinator().is_ok()));
+        tokio::time::sleep(membership.config.get_node_timeout()).await;
     }
 }

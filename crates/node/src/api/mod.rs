@@ -19,6 +19,7 @@ mod error;
 mod extractors;
 mod health;
 mod recoveries;
+mod placement;
 mod request_body;
 mod tokens;
 
@@ -27,6 +28,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entities::create_routes())
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
+        .merge(placement::create_routes())
         .merge(recoveries::create_routes())
         .merge(health::create_routes(node))
         .fallback(reject_unknown_path)
