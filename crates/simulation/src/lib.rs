@@ -15,6 +15,7 @@ mod process;
 mod run;
 mod settings;
 mod simulator;
+mod trace;
 mod world;
 
 pub use clients::Traffic;
@@ -24,5 +25,6 @@ pub use object_store::StoreFaults;
 pub use process::Process;
 pub use run::{Report, run_scenario, run_seed};
 pub use settings::Settings;
-pub use simulator::{Simulator, Step, get_trace_position};
+pub use simulator::{Simulator, Step};
+pub use trace::enable_tracing;
 pub use world::World;

@@ -7,8 +7,7 @@ use std::time::Instant;
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use pindb_simulation::{get_trace_position, run_seed};
-use tracing_subscriber::fmt::format::Writer;
+use pindb_simulation::{enable_tracing, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,23 +32,10 @@ struct Arguments {
     check_replay: bool,
 }
 
-fn format_position(writer: &mut Writer<'_>) -> std::fmt::Result {
-    match get_trace_position() {
-        (time, Some(node_index)) => write!(writer, "{:7.3} node-{node_index}", time.as_secs_f64()),
-        (time, None) => write!(writer, "{:7.3} ------", time.as_secs_f64()),
-    }
-}
-
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(filter) = &arguments.trace {
-        let timer = format_position as fn(&mut Writer<'_>) -> std::fmt::Result;
-        tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_timer(timer)
-            .with_target(false)
-            .with_ansi(false)
-            .init();
+        enable_tracing(filter);
     }
     let start_time = Instant::now();
     let progress = ProgressBar::new(arguments.count);

@@ -24,6 +24,8 @@ use crate::{Simulator, Step};
 pub struct StoreFaults {
     /// The nodes whose requests fail.
     pub blocked_nodes: BTreeSet<usize>,
+    /// The nodes that receive no response, also to requests that are already in flight.
+    pub unanswered_nodes: BTreeSet<usize>,
     /// Each direction of a request is delayed by up to this much.
     pub jitter_ms: u64,
     /// Requests that fail without an effect.
@@ -84,6 +86,7 @@ impl StoreConnection {
         });
         let result = if is_late || is_response_lost { None } else { task.await.ok() };
         sleep(response_delay).await;
+        let result = result.filter(|_| !self.faults.lock().unanswered_nodes.contains(&self.node_index));
         result.unwrap_or_else(|| Err(create_error("the response was lost")))
     }
 }

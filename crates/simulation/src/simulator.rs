@@ -1,6 +1,5 @@
 //! What all parts of one run share: its randomness, checkers, counters and breakpoints.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
@@ -16,18 +15,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Process;
 use crate::checkers::{HistoryChecker, ObjectChecker, ObjectEvent, Violation};
+use crate::trace::TRACE_POSITION;
 
 /// More polls than this without the time advancing are a busy loop.
 const MAX_POLLS_PER_INSTANT: u64 = 200_000;
-
-thread_local! {
-    static TRACE_POSITION: Cell<(Duration, Option<usize>)> = const { Cell::new((Duration::ZERO, None)) };
-}
-
-/// The virtual time, and the node whose task is running on this thread.
-pub fn get_trace_position() -> (Duration, Option<usize>) {
-    TRACE_POSITION.get()
-}
 
 /// An output of a process.
 #[derive(Clone, Copy, Debug)]

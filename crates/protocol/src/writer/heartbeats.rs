@@ -62,7 +62,15 @@ impl<T> LogWriter<T> {
             if Mutation::R3ReuseBatchIndexes.is_active()
                 && !self.membership.get_quorum_value(|member| member.is_responsive())
             {
+                let last_index = self.tail.get_last_index();
                 self.tail.truncate(self.commit_index);
+                for index in self.commit_index.0..last_index.0 {
+                    self.tail.push_batch(
+                        now,
+                        self.builder.finish_batch(crate::BatchIndex(index + 1)),
+                        Default::default(),
+                    );
+                }
             }
             self.send_heartbeat(now);
             self.request_due_selection(now);

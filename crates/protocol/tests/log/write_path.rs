@@ -33,6 +33,30 @@ fn two_relays_do_not_confirm() {
 }
 
 #[test]
+fn acknowledgements_from_outside_the_ensemble_do_not_count() {
+    let mut harness = Harness::start(5);
+    harness.relays[..3].iter_mut().for_each(|relay| relay.is_disk_stalled = true);
+    let index = harness.try_append("cold", 900).unwrap();
+    harness.run_for(ms(20));
+    let response =
+        RelayResponse::Appended(RelayProgress { durable_index: BatchIndex(1), credit_bytes: 1 << 30 });
+    for (sender, log_id) in [
+        (create_instance("another-node", 9), LOG_ID),
+        (create_instance("relay-0", 9), LOG_ID),
+        (harness.relays[0].instance.clone(), LogId(8)),
+        (harness.relays[4].instance.clone(), LOG_ID),
+    ] {
+        harness.writer.handle_message(
+            harness.now,
+            &sender,
+            WriterMessage { log_id, response: response.clone() },
+        );
+    }
+    harness.run_for(ms(20));
+    assert_eq!(harness.appends[index].outcome, None);
+}
+
+#[test]
 fn high_rate_is_batched_within_the_batch_interval() {
     let mut harness = Harness::start(5);
     for _ in 0..20_000 {

@@ -1,0 +1,10 @@
+//! Named scenarios and a few random seeds. The checkers watch every one of them, and each ends with the check that
+//! every entity accepts writes again.
+
+mod failovers;
+mod known_bugs;
+#[cfg(feature = "mutations")]
+mod mutations;
+mod relay_faults;
+mod seeds;
+mod support;

@@ -1,0 +1,82 @@
+//! Breaks each rule, and expects a scenario or a random seed to report a violation.
+
+use pindb_protocol::Mutation;
+use pindb_simulation::run_seed;
+
+use crate::failovers::*;
+use crate::known_bugs::*;
+use crate::relay_faults::*;
+
+/// Each mutation, a scenario that catches it, and the promise or rule that the violation names.
+const CASES: [(Mutation, fn(), &str); 16] = [
+    (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
+    (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "P1"),
+    (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "P4"),
+    (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P4"),
+    (Mutation::R5RecordBeforeCatchUp, owner_dies_while_new_members_lack_the_tail, "P1"),
+    (
+        Mutation::R5SkipJointQuorum,
+        owner_reaches_only_former_members_while_the_outcome_of_an_ensemble_put_is_unknown,
+        "R9",
+    ),
+    (Mutation::R6NeverEndLease, paused_owner_wakes_with_writes_and_reads_queued, "R9"),
+    (Mutation::R7SealTooFewMembers, relay_returns_with_an_old_disk, "P1"),
+    (Mutation::R7TrustRestartedMembers, relay_returns_with_an_old_disk, "P1"),
+    (Mutation::R8TakeShortestTail, owner_and_two_most_advanced_relays_are_destroyed, "P1"),
+    (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "R9"),
+    (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),
+    (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "liveness"),
+    (
+        Mutation::R11AssumeFailedPutApplied,
+        bug_09_failed_uploads_land_late_beside_their_retries_and_garbage_collection,
+        "P4",
+    ),
+    (
+        Mutation::R11DeletePendingLayers,
+        bug_09_failed_uploads_land_late_beside_their_retries_and_garbage_collection,
+        "R11",
+    ),
+    (
+        Mutation::R12AdmitEverything,
+        bug_12_many_logs_share_small_relay_disks_during_an_object_store_outage,
+        "P5",
+    ),
+];
+
+#[test]
+fn each_broken_rule_is_caught_by_a_scenario() {
+    let mut missed = Vec::new();
+    for (mutation, scenario, expected) in CASES {
+        Mutation::set_active(Some(mutation));
+        let message =
+            std::panic::catch_unwind(scenario).err().and_then(|panic| panic.downcast::<String>().ok());
+        println!("{mutation:?}: {message:?}");
+        if !message.is_some_and(|message| message.contains(&format!("{expected}: "))) {
+            missed.push(mutation);
+        }
+    }
+    assert_eq!(missed, []);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn each_rule_has_a_mutation_that_random_seeds_catch() {
+    const SEED_COUNT: u64 = 1000;
+    let count_failures = |mutation| {
+        Mutation::set_active(Some(mutation));
+        (0..SEED_COUNT).filter(|&seed| run_seed(seed).violation.is_some()).count()
+    };
+    let mut caught_rules = std::collections::BTreeSet::new();
+    for cases in CASES.chunks(8) {
+        let threads: Vec<_> = cases
+            .iter()
+            .map(|&(mutation, ..)| (mutation, std::thread::spawn(move || count_failures(mutation))))
+            .collect();
+        for (mutation, thread) in threads {
+            let (name, failure_count) = (format!("{mutation:?}"), thread.join().unwrap());
+            println!("{name}: {failure_count} of {SEED_COUNT} seeds fail");
+            caught_rules.extend((failure_count > 0).then(|| name.replace(char::is_alphabetic, "")));
+        }
+    }
+    assert_eq!(caught_rules.len(), 12, "only the rules {caught_rules:?} are caught");
+}

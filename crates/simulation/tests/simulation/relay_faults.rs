@@ -1,0 +1,176 @@
+//! Faults of relays and their disks.
+
+use std::time::Duration;
+
+use pindb_protocol::AppendRefusal;
+use pindb_simulation::{CallError, Settings, Step, World};
+use tokio::time::timeout;
+
+use crate::support::*;
+
+#[test]
+pub fn three_relays_are_unreachable() {
+    check_scenario(
+        Settings { node_count: 6, site_count: 6, ..Settings::default() },
+        async |world, target| {
+            target.relays[..3].iter().for_each(|&relay| world.isolate_nodes(&[relay]));
+            let mut delayed_write = Box::pin(target.call_owner(WRITE));
+            assert!(timeout(Duration::from_secs(1), &mut delayed_write).await.is_err());
+            // Refused writes take no memory.
+            for _ in 0..100 {
+                assert_eq!(target.call_owner(WRITE).await, Err(CallError::Refused(AppendRefusal::NoQuorum)));
+                sleep_ms(100).await;
+            }
+            world.clear_faults();
+            assert!(delayed_write.await.is_ok());
+            world.destroy_node(target.owner.node_index);
+        },
+    );
+}
+
+#[test]
+fn slow_relays_a_stalled_disk_and_a_short_pause_cause_no_failover() {
+    check_scenario(Settings::default(), async |world, target| {
+        world.network_faults.lock().node_delays_ms.extend([(target.relays[0], 200), (target.relays[1], 200)]);
+        for node_index in [target.owner.node_index, target.relays[2]] {
+            world.get_disk(node_index).set_sync_delay(Duration::from_secs(20));
+        }
+        for round in 0..15 {
+            sleep_ms(500 + 7 * round).await;
+            target.owner.pause_for(Duration::from_millis(400)).await;
+        }
+        assert!(world.wait_until_available().await < Duration::from_secs(2));
+        assert_eq!(world.simulator.get_count("closed_logs"), 0);
+    });
+}
+
+/// Of the three relays that hold some writes, one comes back without them while the other two are down. With the
+/// two relays that never had the writes, three members then reply, and the recovery must still wait.
+pub fn check_returning_relay(
+    restart_relay: impl AsyncFn(&World, usize, std::sync::Arc<pindb_relay::MemoryDisk>),
+) {
+    check_scenario(Settings::default(), async |world, target| {
+        let old_disk = world.get_disk(target.relays[2]).copy_disk();
+        target.write_past_two_relays().await;
+        for node_index in [target.owner.node_index, target.relays[3], target.relays[4]] {
+            world.cut_power(node_index);
+        }
+        restart_relay(world, target.relays[2], old_disk).await;
+        sleep_ms(8000).await;
+        let was_closed = target.is_log_closed();
+        world.heal_and_check().await;
+        assert!(!was_closed);
+    });
+}
+
+#[test]
+pub fn relay_returns_with_an_old_disk() {
+    check_returning_relay(async |world, relay, old_disk| {
+        world.cut_power(relay);
+        world.replace_disk(relay, old_disk);
+        world.start_process(relay);
+    });
+}
+
+#[test]
+fn relay_returns_with_a_corrupt_disk() {
+    check_returning_relay(async |world, relay, _| {
+        world.cut_power(relay);
+        let mut random = world.simulator.fork_random();
+        (0..10).for_each(|_| world.get_disk(relay).corrupt_random_byte(|| random.u64(..)));
+        world.start_process(relay);
+    });
+}
+
+#[test]
+fn second_process_takes_a_relays_id() {
+    check_returning_relay(async |world, relay, old_disk| {
+        world.replace_disk(relay, old_disk);
+        world.start_process(relay);
+    });
+}
+
+#[test]
+fn second_process_takes_the_owners_id() {
+    check_scenario(Settings::default(), async |world, target| {
+        world.replace_disk(target.owner.node_index, world.create_disk());
+        world.start_process(target.owner.node_index);
+        sleep_ms(5000).await;
+        assert!(target.is_log_closed());
+        target.assert_owner_answers_none(&[LEASE_READ, WRITE]).await;
+    });
+}
+
+#[test]
+pub fn relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes() {
+    check_scenario(Settings { eviction_fraction: 0.0, ..Settings::default() }, async |world, target| {
+        target.supersede_paused_owner().await;
+        for &relay in &target.relays {
+            world.cut_power(relay);
+            world.replace_disk(relay, world.create_disk());
+            world.start_process(relay);
+            sleep_ms(4000).await;
+        }
+        world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
+        target.owner.set_paused(false);
+        target.assert_owner_answers_none(&[LEASE_READ, WRITE]).await;
+    });
+}
+
+/// Enough nodes to replace three relays at once.
+fn create_large_settings() -> Settings {
+    Settings { node_count: 11, site_count: 11, ..Settings::default() }
+}
+
+#[test]
+pub fn owner_dies_while_new_members_lack_the_tail() {
+    check_scenario(create_large_settings(), async |world, target| {
+        let stall = |&node_index: &usize| world.get_disk(node_index).set_sync_delay(Duration::from_secs(8));
+        target.list_other_nodes().iter().chain(&target.relays[..2]).for_each(stall);
+        target.call_owner(WRITE).await.unwrap();
+        target.relays[2..].iter().for_each(stall);
+        sleep_ms(3000).await;
+        world.destroy_node(target.owner.node_index);
+        sleep_ms(2000).await;
+        // Every sync takes longer than a routed call waits, so this call goes to the successor directly.
+        let successor = Target::find(&target.world);
+        assert!(matches!(timeout(Duration::from_secs(30), successor.call_owner(WRITE)).await, Ok(Ok(_))));
+    });
+}
+
+#[test]
+pub fn owner_reaches_only_former_members_while_the_outcome_of_an_ensemble_put_is_unknown() {
+    check_scenario(create_large_settings(), async |world, target| {
+        let (owner, manifest_path) = (target.owner.node_index, format!("logs/{}", target.log_id));
+        let breakpoint = world
+            .simulator
+            .pause_at_step(move |_, step| matches!(step, Step::Put(path) if path == manifest_path));
+        target.relays.iter().for_each(|&relay| world.get_process(relay).set_paused(true));
+        breakpoint.await;
+        // The put has been sent and lands. The owner learns that only after it has tried to write.
+        target.cut_owner_from(&target.list_other_nodes());
+        world.store_faults.lock().unanswered_nodes.insert(owner);
+        world.simulator.list_processes().iter().for_each(|process| process.set_paused(false));
+        let result = timeout(Duration::from_secs(5), target.call_owner(WRITE)).await;
+        sleep_ms(3000).await;
+        assert!(!matches!(result, Ok(Ok(_))));
+    });
+}
+
+#[test]
+pub fn recovery_of_a_replaced_ensemble_resumes_after_later_writes() {
+    check_scenario(create_large_settings(), async |world, target| {
+        let (recoverer, manifest_path) = (target.relays[0], format!("logs/{}", target.log_id));
+        let breakpoint = world
+            .simulator
+            .pause_at_step(move |_, step| matches!(step, Step::Get(path) if path == manifest_path));
+        target.start_recovery(recoverer);
+        breakpoint.await;
+        target.relays.iter().for_each(|&relay| world.get_process(relay).set_paused(true));
+        target.cut_owner_from(&target.relays);
+        target.call_owner(WRITE).await.unwrap();
+        target.relays.iter().for_each(|&relay| world.get_process(relay).set_paused(false));
+        sleep_ms(3000).await;
+        assert!(target.is_log_closed());
+    });
+}

@@ -1,0 +1,25 @@
+use std::collections::BTreeSet;
+
+use pindb_simulation::run_seed;
+
+#[test]
+fn random_faults_break_no_promise_and_reach_every_mechanism() {
+    let mut counter_names = BTreeSet::new();
+    for seed in 0..100 {
+        let report = run_seed(seed);
+        assert_eq!(report.violation, None, "replay with `pindb-simulation --seed {seed} --trace info`");
+        counter_names.extend(report.counters.into_keys());
+    }
+    let mechanisms =
+        ["ensemble_changes", "closed_logs", "releases", "splits", "compactions", "deleted_objects"];
+    for name in mechanisms.into_iter().chain(["quorum_refusals", "unknown_outcomes"]) {
+        assert!(counter_names.contains(name), "no seed has {name}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let reports: Vec<_> = (100..115).map(run_seed).collect();
+    assert_eq!(reports, (100..115).map(run_seed).collect::<Vec<_>>());
+    assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
+}
