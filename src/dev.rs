@@ -1,8 +1,127 @@
-//! `pindb dev`.
+//! `pindb dev`: runs a local cluster in the foreground.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use pindb_local_cluster::{ApplicationSource, LocalCluster, LocalClusterOptions, Topology};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// A directory with pindb.toml [default: the built-in Marisol Fares example]
+    app_directory: Option<PathBuf>,
+    /// The number of nodes [default: 9]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// The number of simulated sites [default: 9]
+    #[arg(long)]
+    sites: Option<usize>,
+    /// The round trip between any two sites [default: 0]
+    #[arg(long)]
+    site_rtt_ms: Option<f64>,
+    /// A TOML file with `sites`, `round_trip_ms` and `[[node]]` tables. With none of these four options, a
+    /// restart keeps the previous topology
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "sites", "site_rtt_ms"])]
+    topology: Option<PathBuf>,
+    /// The directory for data, configuration, logs and cluster.json
+    #[arg(long, value_name = "DIR", default_value = ".pindb")]
+    data_directory: PathBuf,
+    /// The first node's port, which the other ports follow. 0 picks free ports [default: 7400 if it is free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Override a configuration key on every node, such as host.cache_mib=64
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+}
 
-pub async fn run(_arguments: Arguments) -> anyhow::Result<()> {
-    anyhow::bail!("this subcommand is not implemented yet")
+impl Arguments {
+    fn build_topology(&self) -> anyhow::Result<Option<Topology>> {
+        Ok(match (&self.topology, self.nodes, self.sites, self.site_rtt_ms) {
+            (Some(path), ..) => Some(Topology::load(path)?),
+            (None, None, None, None) => None,
+            (None, node_count, site_count, round_trip_ms) => Some(Topology::new_uniform(
+                node_count.unwrap_or(Topology::DEFAULT_NODE_COUNT),
+                site_count.unwrap_or(Topology::DEFAULT_SITE_COUNT),
+                round_trip_ms.unwrap_or(0.0),
+            )?),
+        })
+    }
+}
+
+struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl StopSignals {
+    fn install() -> std::io::Result<Self> {
+        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+    }
+
+    async fn wait_for_signal(&mut self) {
+        tokio::select! {
+            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+        }
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let mut stop_signals = StopSignals::install().context("cannot install the signal handlers")?;
+    let options = LocalClusterOptions {
+        executable: std::env::current_exe().context("cannot find this program's path")?,
+        data_directory: arguments.data_directory.clone(),
+        topology: arguments.build_topology()?,
+        first_port: arguments.port,
+        overrides: arguments.overrides.clone(),
+    };
+    let mut source = ApplicationSource::new(arguments.app_directory.clone());
+    let application = source.load_application()?;
+    let cluster = tokio::select! {
+        cluster = LocalCluster::start(options, &application) => cluster?,
+        () = stop_signals.wait_for_signal() => return Ok(()),
+    };
+    print_instructions(&cluster, arguments.app_directory.is_none());
+
+    tokio::select! {
+        () = redeploy_on_change(&cluster, &mut source) => {}
+        () = stop_signals.wait_for_signal() => {}
+    }
+    // A second signal drops the cluster, which kills its processes.
+    tokio::select! {
+        () = cluster.stop() => {}
+        () = stop_signals.wait_for_signal() => {}
+    }
+    Ok(())
+}
+
+/// Never returns. After an error, the cluster keeps serving the previous version.
+async fn redeploy_on_change(cluster: &LocalCluster, source: &mut ApplicationSource) {
+    loop {
+        source.wait_for_change().await;
+        match async { anyhow::Ok(cluster.deploy(&source.load_application()?).await?) }.await {
+            Ok(()) => tracing::info!("reloaded the application"),
+            Err(error) => tracing::error!("the previous version keeps running: {error:#}"),
+        }
+    }
+}
+
+fn print_instructions(cluster: &LocalCluster, is_example: bool) {
+    let cluster_file = cluster.get_cluster_file();
+    let url = &cluster_file.list_host_urls()[0];
+    let print_call = |path: &str, arguments: &str| {
+        println!("  curl {url}/v1/entities/{path} \\");
+        println!("    -H 'Authorization: Bearer {}' -d '{arguments}'", cluster_file.token);
+    };
+    println!("pindb is serving at {url} with {} nodes. Ctrl-C stops it.", cluster_file.nodes.len());
+    println!("  cluster file  {}", cluster.get_cluster_file_path().display());
+    println!("  logs          {}\n", cluster.get_log_directory().display());
+    if is_example {
+        println!("Create a flight and hold a seat:\n");
+        print_call("Flight/MF101/call/addSeats", "[180]");
+        print_call("Flight/MF101/call/holdSeat", r#"[12, "hold-1", "Ada Lovelace"]"#);
+    } else {
+        println!("Call a method:\n");
+        print_call("CLASS/NAME/call/METHOD", "[]");
+    }
 }

@@ -13,6 +13,7 @@ mod cluster;
 mod connection;
 mod deploy;
 mod dev;
+mod init;
 mod node;
 mod object_store;
 mod output;
@@ -44,6 +45,8 @@ enum LogFormat {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Create an application
+    Init(init::Arguments),
     /// Start a local cluster and deploy an application to it
     Dev(dev::Arguments),
     /// Call a method of an entity
@@ -83,6 +86,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Init(arguments) => run_async(init::run(arguments)),
         Command::Dev(arguments) => run_async(dev::run(arguments)),
         Command::Call(arguments) => run_async(call::run(arguments)),
         Command::Sql(arguments) => run_async(sql::run(arguments)),

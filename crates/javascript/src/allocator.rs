@@ -7,12 +7,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::allocator::{Allocator, RustAllocator};
 
+/// QuickJS polls for interrupts every 10,000 calls or loop iterations, however long each takes. Those that work
+/// on large values usually allocate one, so the allocator polls too.
+const LARGE_BLOCK_BYTES: usize = 64 << 10;
+
 /// Only the thread that runs the isolate writes these, so a load and a store suffice for an update.
 #[derive(Default)]
 pub(crate) struct HeapUsage {
     max_mib: usize,
     byte_count: AtomicUsize,
     is_exhausted: AtomicBool,
+    reserve_bytes: AtomicUsize,
 }
 
 impl HeapUsage {
@@ -22,6 +27,11 @@ impl HeapUsage {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count.load(Relaxed)
+    }
+
+    /// Raises the limit by enough for the error that stops the isolate.
+    pub fn grant_reserve(&self) {
+        self.reserve_bytes.fetch_add(LARGE_BLOCK_BYTES, Relaxed);
     }
 
     /// Fails if an allocation was ever refused. The application may have caught that error, but QuickJS may
@@ -46,8 +56,13 @@ impl LimitedAllocator {
     /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes fit in the limit.
     fn resize_block(&self, old_size: usize, new_size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
         let other_bytes = self.usage.get_byte_count() - old_size;
-        if other_bytes.saturating_add(new_size) > self.usage.max_mib.saturating_mul(1 << 20) {
+        if other_bytes.saturating_add(new_size).saturating_sub(self.usage.reserve_bytes.load(Relaxed))
+            > self.usage.max_mib.saturating_mul(1 << 20)
+        {
             self.usage.is_exhausted.store(true, Relaxed);
+            return std::ptr::null_mut();
+        }
+        if new_size >= LARGE_BLOCK_BYTES && crate::host::should_stop() {
             return std::ptr::null_mut();
         }
         let block = allocate();

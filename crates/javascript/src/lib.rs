@@ -11,6 +11,7 @@ mod bundle;
 mod bundler;
 mod config;
 mod dispatch;
+mod engine;
 mod host;
 mod isolate;
 mod module_table;

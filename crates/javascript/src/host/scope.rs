@@ -80,10 +80,14 @@ pub(super) fn with_turn<T>(
     ctx: &Ctx<'_>,
     body: impl FnOnce(&mut dyn Turn) -> std::result::Result<T, EntityError>,
 ) -> Result<T> {
-    match with_scope(|scope| scope.get_turn().map(|turn| body(turn))).flatten() {
+    match with_scope(|scope| Some(body(scope.get_turn()?))).flatten() {
         Some(Ok(value)) => Ok(value),
         Some(Err(_)) if ctx.has_exception() => Err(rquickjs::Error::Exception),
-        Some(Err(error)) => Err(Exception::throw_message(ctx, &error.message)),
+        Some(Err(error)) => {
+            // If the statement was interrupted, a loop that catches the error must not start another one.
+            should_stop();
+            Err(Exception::throw_message(ctx, &error.message))
+        }
         None => Err(Exception::throw_message(
             ctx,
             "this function is available only while an entity handles an event",

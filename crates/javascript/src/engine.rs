@@ -1,0 +1,104 @@
+//! A QuickJS runtime and context under limits of memory, stack and time.
+
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use pindb_runtime::EntityError;
+use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, qjs};
+
+use crate::allocator::{HeapUsage, LimitedAllocator};
+use crate::dispatch::call_export;
+use crate::host::{self, Activity};
+use crate::module_table::ModuleTable;
+
+const MAX_STACK_BYTES: usize = 1 << 20;
+
+pub(crate) struct Engine {
+    context: Context,
+    usage: Arc<HeapUsage>,
+}
+
+impl Engine {
+    pub fn new(modules: &ModuleTable, max_heap_mib: usize) -> rquickjs::Result<Self> {
+        let usage = Arc::new(HeapUsage::new(max_heap_mib));
+        let runtime = Runtime::new_with_alloc(LimitedAllocator { usage: usage.clone() })?;
+        runtime.set_max_stack_size(MAX_STACK_BYTES);
+        runtime.set_loader(modules.clone(), modules.clone());
+        runtime.set_host_promise_rejection_tracker(Some(Box::new(|ctx, promise, reason, is_handled| {
+            if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled))
+                .is_err()
+            {
+                // The stack or the heap is exhausted, which costs only a log message here.
+                ctx.catch();
+            }
+        })));
+        let context = Context::full(&runtime)?;
+        let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
+        runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
+        Ok(Self { context, usage })
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        self.usage.get_byte_count()
+    }
+
+    /// Runs `body` with host functions bound to `activity`. A passed limit wins over whatever `body` returns.
+    pub fn enter<'a, T>(
+        &'a self,
+        activity: Activity<'a>,
+        body: impl for<'js> FnOnce(&Ctx<'js>) -> rquickjs::Result<T>,
+    ) -> Result<T, EntityError> {
+        host::run_in_scope(activity, &self.usage, || {
+            self.context.with(|ctx| body(&ctx).map_err(|error| describe_error(&ctx, error)))
+        })
+    }
+}
+
+struct InterruptHandler {
+    context: NonNull<qjs::JSContext>,
+    usage: Arc<HeapUsage>,
+}
+
+// SAFETY: the runtime owns the handler, so the pointer moves between threads together with its context.
+unsafe impl Send for InterruptHandler {}
+
+impl InterruptHandler {
+    /// Returning true makes QuickJS throw an error that `catch` ignores. That alone does not stop a loop: the
+    /// error needs memory, and QuickJS discards it if it comes from a stack trace hook or a promise's executor.
+    /// So this also provides the memory, removes the hook, and makes every further function call fail.
+    fn poll_interrupt(&self) -> bool {
+        if !host::should_stop() {
+            return false;
+        }
+        self.usage.grant_reserve();
+        // SAFETY: QuickJS calls the handler only while this thread runs the runtime's only context.
+        let ctx = unsafe { Ctx::from_raw(self.context) };
+        // Each assignment calls a setter and so counts toward the next poll. A random number of them keeps a loop
+        // from being polled at the same instruction every time.
+        for _ in 0..rand::random_range(1..=64) {
+            let error_class = ctx.globals().get::<_, Object>("Error");
+            if error_class.and_then(|class| class.set("prepareStackTrace", Undefined)).is_err() {
+                ctx.catch();
+            }
+        }
+        // SAFETY: as above.
+        unsafe { qjs::JS_SetMaxStackSize(qjs::JS_GetRuntime(self.context.as_ptr()), 1) };
+        true
+    }
+}
+
+fn describe_error(ctx: &Ctx<'_>, error: rquickjs::Error) -> EntityError {
+    let convert_to_text = |value: &rquickjs::Value<'_>| {
+        value
+            .get::<Coerced<String>>()
+            .map_or_else(|_| format!("uncaught {}", ctx.catch().type_name()), |text| text.0)
+    };
+    EntityError::new(match CaughtError::from_error(ctx, error) {
+        CaughtError::Error(rquickjs::Error::WouldBlock) => "a top-level `await` never finishes".to_owned(),
+        CaughtError::Error(error) => error.to_string(),
+        CaughtError::Exception(exception) => {
+            exception.stack().unwrap_or_else(|| convert_to_text(exception.as_value()))
+        }
+        CaughtError::Value(value) => convert_to_text(&value),
+    })
+}

@@ -1,0 +1,77 @@
+//! Runaway code fails its own call, commits nothing, and leaves its entity usable.
+
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{ErrorCode, HostConfig, Outcome};
+use serde_json::json;
+
+use crate::support::*;
+
+async fn check_runaway(
+    body: &str,
+    host_config: HostConfig,
+    expected_code: ErrorCode,
+    expected_message: &str,
+) {
+    let config = JavaScriptConfig { max_heap_mib: 8, ..JavaScriptConfig::default() };
+    let application = load_class(&format!("async run() {{ this.append(1); {body} }}"), &config);
+    let host = TestHost::start_with_config(application, host_config);
+    let error = call_method(&host, "a", "run").await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (expected_code, Outcome::NotApplied), "{body}");
+    assert_contains(&error.message, expected_message);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]), "{body}");
+}
+
+#[tokio::test]
+async fn endless_computation_hits_the_cpu_limit() {
+    for body in [
+        "for (;;);",
+        "for (;;) try { for (;;); } catch {}",
+        "for (;;) await null;",
+        "for (;;) new Promise(() => { for (;;); });",
+        "for (;;) Promise.reject(new Error()).catch(() => {}), await null;",
+        "for (;;) 'ab'.repeat(1e6).toUpperCase();",
+        "const loop = () => { Promise.resolve().then(() => { for (;;); }).catch(loop); }; loop();",
+        "/(a+)+$/.test('a'.repeat(64) + 'b');",
+        "for (;;) try { this.sql.exec('WITH n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n'); } catch {}",
+    ] {
+        let host_config = HostConfig { max_turn_cpu_ms: 100, ..HostConfig::default() };
+        check_runaway(body, host_config, ErrorCode::LimitExceeded, "CPU").await;
+    }
+}
+
+#[tokio::test]
+async fn endless_allocation_hits_the_memory_limit() {
+    for body in [
+        "const list = []; for (;;) list.push({ length: list.length });",
+        "const list = []; for (;;) try { list.push(new ArrayBuffer(1e5)); } catch {}",
+        "new ArrayBuffer(1e9);",
+        "let list; for (;;) try { for (;;) try { list = { list }; } catch {} } catch {}",
+        "this.sql.exec('WITH n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT randomblob(1000) FROM n');",
+    ] {
+        check_runaway(body, HostConfig::default(), ErrorCode::LimitExceeded, "javascript.max_heap_mib = 8")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn endless_recursion_hits_the_stack_limit() {
+    for body in [
+        "const recurse = () => recurse() + 1; recurse();",
+        "const recurse = () => this.sql.exec('SELECT 1') + recurse(); recurse();",
+        "JSON.parse('['.repeat(1e6));",
+    ] {
+        check_runaway(body, HostConfig::default(), ErrorCode::ApplicationError, "call stack").await;
+    }
+}
+
+#[tokio::test]
+async fn instance_limit_refuses_new_entities() {
+    let host = TestHost::start(load_class(
+        "run() { setTimeout(() => {}, 1e6); }",
+        &JavaScriptConfig { max_instances: 1, ..Default::default() },
+    ));
+    call_method(&host, "a", "run").await.unwrap();
+    assert_eq!(call_method(&host, "b", "run").await.unwrap_err().code, ErrorCode::Overloaded);
+    call_method(&host, "a", "run").await.unwrap();
+}

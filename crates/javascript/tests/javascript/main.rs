@@ -1,0 +1,7 @@
+//! JavaScript applications on the real runtime and storage, with an in-memory log.
+
+mod limits;
+mod modules;
+mod support;
+mod transactions;
+mod values;

@@ -1,0 +1,146 @@
+//! Bundling, module formats, stack traces and the validation of applications.
+
+use pindb_javascript::{
+    JavaScriptConfig, bundle_application, bundle_example, create_application, load_application,
+    load_development_secrets,
+};
+use pindb_runtime::testing::TestHost;
+use serde_json::json;
+
+use crate::support::*;
+
+fn start_files(files: &[(&str, &str)]) -> TestHost {
+    TestHost::start(load_files(files, &JavaScriptConfig::default()).unwrap())
+}
+
+#[tokio::test]
+async fn modules_of_every_format_can_import_each_other() {
+    let main = format_main_module(
+        r#"import legacy, { computed, modern, optional, cycle } from "legacy"; import * as all from "legacy";
+           import compiled from "./compiled.cjs"; import data from "./data.json"; import query from "./query.SQL";
+           import { isEven } from "./even.js"; const awaited = await Promise.resolve("awaited");"#,
+        r#"async run() {
+             const { Color } = await import("./colors.js");
+             return [legacy(), computed, all.computed, modern, optional, cycle, compiled, data, query, isEven(4), awaited, Color.Blue];
+           }"#,
+    );
+    let host = start_files(&[
+        ("index.js", &main),
+        ("colors.ts", "import type { Absent } from 'absent'; import { Unused } from 'unused'; export enum Color { Red, Blue }"),
+        ("compiled.cjs", "exports.__esModule = true; exports.default = 'compiled';"),
+        ("data.json", "\u{feff}{\"key\": 1}\r\n"),
+        ("query.SQL", "\u{feff}SELECT 1\r\n"),
+        ("even.js", "import { isOdd } from './odd'; export const isEven = (n) => n === 0 || isOdd(n - 1);"),
+        ("odd.js", "import { isEven } from './even.js'; export const isOdd = (n) => n !== 0 && isEven(n - 1);"),
+        ("node_modules/legacy/package.json", r#"{"main": "main.js", "browser": {"./node.js": false}}"#),
+        (
+            "node_modules/legacy/main.js",
+            "#!/usr/bin/env node
+             exports = module.exports = () => process.env.NODE_ENV; exports['comp' + 'uted'] = 7; require('./node.js');
+             exports.modern = require('modern').name; exports.cycle = require('./cycle');
+             try { require('absent'); } catch { exports.optional = 'skipped'; } // no final line break",
+        ),
+        ("node_modules/legacy/cycle.js", "module.exports = require('./main').computed + 1;"),
+        ("node_modules/legacy/node.js", "require('fs');"),
+        ("node_modules/modern/package.json", r#"{"exports": {"node": "./absent.js", "default": "./main.js"}}"#),
+        ("node_modules/modern/main.js", "export const name = 'modern';"),
+    ]);
+    let expected = json!(["production", 7, 7, "modern", "skipped", 8, "compiled", {"key": 1}, "SELECT 1\n", true, "awaited", 1]);
+    for name in ["a", "b"] {
+        assert_eq!(call_method(&host, name, "run").await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn stack_trace_has_source_lines() {
+    let helper = "interface Unused {\n  field: number;\n}\n\nexport async function fail(text: string): Promise<void> {\n  throw new RangeError(text);\n}";
+    let main =
+        format_main_module("import { fail } from './lib/helper.ts';", "run() { return fail('failure'); }");
+    let host = start_files(&[("index.js", &main), ("lib/helper.ts", helper)]);
+    let message = call_method(&host, "a", "run").await.unwrap_err().message;
+    let lines: Vec<&str> = message.lines().collect();
+    assert_eq!((lines[0], lines.len()), ("RangeError: failure", 3), "{message}");
+    assert_contains(lines[1], "at fail (lib/helper.ts:6:");
+    assert_contains(lines[2], "at run (index.js:7:");
+}
+
+#[test]
+fn broken_application_is_rejected_with_its_cause() {
+    let with_prelude = |prelude: &str| format_main_module(prelude, "");
+    for (source, expected) in [
+        ("\nlet x = ;".to_owned(), "index.js:2:9: syntax error"),
+        ("export class Test {}".to_owned(), "exports no class that extends Entity"),
+        (with_prelude("import './absent.js';"), "index.js:1:48: cannot resolve \"./absent.js\""),
+        (with_prelude("import 'absent';"), "cannot find the package \"absent\""),
+        (with_prelude("import 'node:fs';"), "is a Node.js module"),
+        (with_prelude("import { absent } from 'pindb:runtime';"), "absent"),
+        (with_prelude("throw new Error('failure');"), "Error: failure\n    at <anonymous> (index.js:1:"),
+        (with_prelude("await new Promise(() => {});"), "never finishes"),
+        (with_prelude("setTimeout(() => {});"), "not available at the top level"),
+        (with_prelude("new ArrayBuffer(1e9);"), "memory limit"),
+        (
+            with_prelude("export class A extends Entity { static migrations = [1]; }"),
+            "A.migrations must be an array of SQL strings",
+        ),
+        (with_prelude("export default class A extends Entity {}"), "must be a named export"),
+    ] {
+        assert_contains(
+            &load_files(&[("index.js", &source)], &JavaScriptConfig::default()).err().unwrap(),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn broken_manifest_is_rejected_with_its_cause() {
+    let main = format_main_module("", "");
+    for (manifest, expected) in [
+        ("", "missing field `main`"),
+        ("mian = 'index.js'", "unknown field `mian`"),
+        ("main = 'absent.js'", "absent.js: No such file"),
+        ("main = 'index.js'\nformat_version = 2", "newer than this program"),
+        ("main = 'index.js'\nvars = { Test = 1 }", "env.Test is both"),
+        ("main = 'index.js'\nbindings = { ROOMS = 'Room' }", "no entity class named Room"),
+    ] {
+        let files = [("index.js", main.as_str()), ("pindb.toml", manifest)];
+        assert_contains(&load_files(&files, &JavaScriptConfig::default()).err().unwrap(), expected);
+    }
+}
+
+#[test]
+fn only_own_methods_are_exposed() {
+    let source = "import { Entity } from 'pindb:runtime';
+        class Base extends Entity { inherited() {} }
+        export class Test extends Base {
+          field = () => {}; get accessor() { throw 1; } static create() {} #hidden() {}
+          alarm() {} webSocketMessage() {} webSocketClose() {} exposed() {}
+        }";
+    let application = load_files(&[("index.js", source)], &JavaScriptConfig::default()).unwrap();
+    assert_eq!(application.list_classes()[0].methods, ["exposed".to_owned()].into());
+}
+
+#[test]
+fn secrets_file_error_does_not_quote_the_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("secrets.toml"), "\nKEY = hunter2").unwrap();
+    let message = load_development_secrets(directory.path(), &mut Vec::new()).unwrap_err().to_string();
+    assert!(message.starts_with("secrets.toml:2:") && !message.contains("hunter2"), "{message}");
+}
+
+#[tokio::test]
+async fn embedded_applications_run() {
+    let config = JavaScriptConfig::default();
+    let example = TestHost::start(load_application(&bundle_example().unwrap(), &config).unwrap());
+    example.call_method("Flight", "a", "addSeats", json!([3])).await.unwrap();
+    assert_eq!(
+        example.call_method("Flight", "a", "holdSeat", json!([1, "h", "p"])).await.unwrap()["held"],
+        true
+    );
+
+    let directory = tempfile::tempdir().unwrap();
+    create_application(directory.path()).unwrap();
+    assert_contains(&create_application(directory.path()).unwrap_err().to_string(), "already exists");
+    let starter =
+        TestHost::start(load_application(&bundle_application(directory.path()).unwrap(), &config).unwrap());
+    assert_eq!(starter.call_method("Counter", "a", "increment", json!([5])).await.unwrap(), 5);
+}

@@ -1,0 +1,54 @@
+//! Builds applications from source text.
+
+use std::sync::Arc;
+
+use pindb_javascript::{JavaScriptConfig, bundle_application, load_application};
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{Application, CallError};
+use serde_json::{Value, json};
+
+/// Loads `files`, the first of which is the main module. The bundle passes through JSON, as in a deployment.
+pub fn load_files(files: &[(&str, &str)], config: &JavaScriptConfig) -> Result<Arc<dyn Application>, String> {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
+    for (name, contents) in files {
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, contents).unwrap();
+    }
+    let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
+    let bundle = serde_json::from_value(json!(bundle)).unwrap();
+    load_application(&bundle, config).map_err(|error| error.to_string())
+}
+
+/// Returns a main module with `prelude` on line 1, and a class `Test` with `members` and a table `log (value)`.
+pub fn format_main_module(prelude: &str, members: &str) -> String {
+    format!(
+        r#"import {{ Entity }} from "pindb:runtime"; {prelude}
+        export class Test extends Entity {{
+          static migrations = ["CREATE TABLE log (value)"];
+          sql = this.ctx.storage.sql;
+          append(value) {{ this.sql.exec("INSERT INTO log VALUES (?)", value); }}
+          readLog() {{ return this.sql.exec("SELECT value FROM log ORDER BY rowid").raw().toArray().flat(); }}
+          {members}
+        }}"#
+    )
+}
+
+pub fn load_class(members: &str, config: &JavaScriptConfig) -> Arc<dyn Application> {
+    load_files(&[("index.js", &format_main_module("", members))], config).unwrap()
+}
+
+pub fn start_class(members: &str) -> TestHost {
+    TestHost::start(load_class(members, &JavaScriptConfig::default()))
+}
+
+/// Calls `Test/<name>` without arguments.
+pub async fn call_method(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
+    host.call_method("Test", name, method, json!([])).await
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in {text:?}");
+}

@@ -1,0 +1,124 @@
+//! What an exception rolls back.
+
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::Outcome::{self, NotApplied, Unknown};
+use pindb_runtime::testing::TestHost;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Runs the method `run` of `members`, which must throw, and compares the log that survives a failover.
+async fn check_failure(members: &str, expected_outcome: Outcome, expected_log: Value) {
+    let mut host = start_class(members);
+    let error = call_method(&host, "a", "run").await.unwrap_err();
+    assert_contains(&error.message, "failure");
+    assert_eq!(error.outcome, expected_outcome, "{members}");
+    host.fail_over();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log, "{members}");
+}
+
+#[tokio::test]
+async fn exception_before_any_await_rolls_back_everything() {
+    for members in [
+        "run() { this.append(1); throw new Error('failure'); }",
+        "run() { this.append(1); throw 'failure'; }",
+        "run() { this.append(1); return { toJSON() { throw new Error('failure'); } }; }",
+        "async run() { this.append(1); throw new Error('failure'); }",
+        "async run() { this.append(1); throw { reason: 'failure' }; }",
+        "async run() { await this.#a(); } async #a() { await this.#b(); }
+         async #b() { this.append(1); throw new Error('failure'); }",
+        "async run() { await (async () => (this.append(1), this.sql.exec('SELECT failure')))(); }",
+        "run() { this.ctx.storage.transactionSync(() => this.append(1)); throw new Error('failure'); }",
+        "run() { this.append(1); try { this.ctx.abort('failure'); } catch { return 'ignored'; } }",
+    ] {
+        check_failure(members, NotApplied, json!([])).await;
+    }
+}
+
+#[tokio::test]
+async fn exception_rolls_back_only_the_code_since_the_last_await() {
+    for pause in ["null", "scheduler.wait(1)", "this.ctx.storage.get('key')"] {
+        let body = format!("this.append(1); await {pause}; this.append(2); throw new Error('failure');");
+        check_failure(&format!("async run() {{ {body} }}"), Unknown, json!([1])).await;
+        check_failure(
+            &format!("async run() {{ await this.#a(); }} async #a() {{ {body} }}"),
+            Unknown,
+            json!([1]),
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn caught_exception_rolls_back_nothing() {
+    let host = start_class(
+        "async run() { try { await this.#fail(); } catch { this.append(2); } }
+         async #fail() { this.append(1); throw new Error('failure'); }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1, 2]));
+}
+
+#[tokio::test]
+async fn calls_that_resume_in_one_turn_commit_and_roll_back_separately() {
+    let host = start_class(
+        "barrier = Promise.withResolvers(); count = 0;
+         async run(value) {
+           if (++this.count === 6) this.barrier.resolve();
+           await this.barrier.promise;
+           this.append(value);
+           if (value % 2) throw new Error('failure');
+           if (value === 2) await scheduler.wait(1);
+         }",
+    );
+    let calls = (0..6).map(|value| host.call_method("Test", "a", "run", json!([value])));
+    let successes: Vec<bool> = futures::future::join_all(calls).await.iter().map(Result::is_ok).collect();
+    assert_eq!(successes, [true, false, true, false, true, false]);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([0, 2, 4]));
+}
+
+#[tokio::test]
+async fn rejecting_another_call_keeps_the_rejecting_calls_writes() {
+    let host = start_class(
+        "waiter = Promise.withResolvers();
+         wait() { return this.waiter.promise; }
+         async cancel() { this.append(1); this.waiter.reject(new Error('failure')); await scheduler.wait(1); }",
+    );
+    let (waited, cancelled) =
+        tokio::join!(biased; call_method(&host, "a", "wait"), call_method(&host, "a", "cancel"));
+    assert_contains(&waited.unwrap_err().message, "failure");
+    cancelled.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]));
+}
+
+#[tokio::test]
+async fn constructor_runs_again_after_its_writes_were_rolled_back() {
+    let host = start_class(
+        "constructor(ctx, env) { super(ctx, env); this.append('constructed'); setTimeout(() => {}, 1e6); }
+         run() { throw new Error('failure'); }",
+    );
+    call_method(&host, "a", "run").await.unwrap_err();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["constructed"]));
+}
+
+#[tokio::test]
+async fn async_transaction_that_awaits_a_timer_fails_without_committing() {
+    let host = start_class(
+        "run() { return this.ctx.storage.transaction(async () => { this.append(1); await scheduler.wait(1); }); }",
+    );
+    assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "only storage operations");
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+}
+
+#[tokio::test]
+async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
+    let source = format_main_module(
+        "let sql;",
+        "run() { (sql ??= this.sql).exec('INSERT INTO log VALUES (1)'); throw 'failure'; }",
+    );
+    let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
+    // A rollback drops the instance, which returns its isolate to the pool before the entity's next request.
+    assert_eq!(call_method(&host, "a", "run").await.unwrap_err().message, "failure");
+    host.run_sql("Test", "a", "SELECT 1").await.unwrap();
+    assert_contains(&call_method(&host, "b", "run").await.unwrap_err().message, "no longer exists");
+}

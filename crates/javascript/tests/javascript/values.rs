@@ -1,0 +1,69 @@
+//! Values keep their content from JSON through JavaScript into SQLite and back.
+
+use pindb_runtime::testing::create_call_request;
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn values_survive_a_round_trip_and_a_failover() {
+    let mut host = start_class("");
+    let values = json!([i64::MAX, i64::MIN, 9_007_199_254_740_993_i64, 42, 0.1, 1e300, null, "a\0é😀", "", {"$base64": "AP8="}, {"$base64": ""}]);
+    for value in values.as_array().unwrap() {
+        host.execute_json(create_call_request("Test", "a", "append", &json!([value]))).await.unwrap();
+    }
+    host.fail_over();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), values);
+    assert_eq!(
+        host.run_sql("Test", "a", "SELECT group_concat(typeof(value), ' ') FROM log").await.unwrap(),
+        json!([["integer integer integer integer real real null text text blob blob"]])
+    );
+}
+
+#[tokio::test]
+async fn results_have_exact_json() {
+    let host = start_class(
+        "run() {
+           const view = new Uint8Array([1, 2, 3, 4]).subarray(1, 3);
+           const row = this.sql.exec('SELECT hex(?) AS view, ? AS flag', view, true).one();
+           return [row, view, new Map([['a', 1n]]), new Set([2]), new Date(0), undefined];
+         }",
+    );
+    let expected = json!([{"view": "0203", "flag": 1}, {"$base64": "AgM="}, [["a", 1]], [2], "1970-01-01T00:00:00.000Z", null]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn value_that_would_change_is_an_error() {
+    for (statement, expected) in [
+        ("this.append(2n ** 63n)", "9223372036854775808 does not fit in 64 bits"),
+        ("this.append(NaN)", "NaN"),
+        ("this.append('\\ud800')", "unpaired surrogate"),
+        ("this.append({})", "parameter 1: expected a string"),
+        ("this.append(new Date())", "parameter 1: expected a string"),
+        ("this.sql.exec(`SELECT CAST(x'ff' AS TEXT)`)", "not valid UTF-8"),
+        ("this.sql.exec('DELETE FROM log\\0 WHERE 0')", "NUL"),
+        ("this.sql.exec('SELECT ?')", "has 1 parameters, but 0 values"),
+        ("this.sql.exec('SELECT ?; SELECT 1', 1)", "only the last"),
+        ("return this.sql.exec('SELECT 1')", "toArray()"),
+    ] {
+        let host = start_class(&format!("run() {{ {statement} }}"));
+        assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, expected);
+    }
+}
+
+#[tokio::test]
+async fn cached_statement_sees_a_new_column() {
+    let host = start_class(
+        "run() {
+           this.append(1);
+           const before = this.sql.exec('SELECT * FROM log').one();
+           this.sql.exec('ALTER TABLE log ADD extra DEFAULT 2; -- a comment');
+           return [before, this.sql.exec('SELECT * FROM log').one()];
+         }",
+    );
+    assert_eq!(
+        call_method(&host, "a", "run").await.unwrap(),
+        json!([{"value": 1}, {"value": 1, "extra": 2}])
+    );
+}

@@ -1,0 +1,285 @@
+//! Start-up, deployment and shutdown of a local cluster.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use pindb_client::{ClusterFile, NodeProcess, ObjectStoreProcess};
+use reqwest::Method;
+use serde::Serialize;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::configuration::{OBJECT_STORE_NAME, format_node_id, write_config_files};
+use crate::directory::{
+    ClusterDirectory, ClusterState, Credentials, remove_file_if_present, write_private_json,
+};
+use crate::fault_endpoint::{FaultTargets, NodeTarget, build_fault_router};
+use crate::ports::PortRange;
+use crate::process::ChildProcess;
+use crate::{LocalApplication, LocalClusterError, Topology};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const DEPLOY_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug)]
+pub struct LocalClusterOptions {
+    /// The absolute path of a program with the subcommands `node` and `object-store`.
+    pub executable: PathBuf,
+    pub data_directory: PathBuf,
+    /// `None` selects the topology of the directory's previous run, or else the default one.
+    pub topology: Option<Topology>,
+    /// The first node's port. `None` and 0 select the previous run's ports if they are free, or else free ones.
+    pub first_port: Option<u16>,
+    /// `KEY=VALUE` settings for every node.
+    pub overrides: Vec<String>,
+}
+
+/// Running processes. Dropping the cluster kills them.
+pub struct LocalCluster {
+    cluster_file: ClusterFile,
+    nodes: Vec<ChildProcess>,
+    object_store: ChildProcess,
+    http_client: reqwest::Client,
+    directory: ClusterDirectory,
+    _fault_server: AbortOnDropHandle<std::io::Result<()>>,
+    _ports: PortRange,
+}
+
+impl LocalCluster {
+    /// Starts the processes, deploys `application`, waits until every partition is served and writes `cluster.json`.
+    /// The processes are killed when the thread that started them ends.
+    pub async fn start(
+        options: LocalClusterOptions,
+        application: &LocalApplication,
+    ) -> Result<Self, LocalClusterError> {
+        let directory = ClusterDirectory::open(&options.data_directory)?;
+        let (state, ports) = resolve_state(&directory, &options)?;
+        write_config_files(&directory, &state, &ports, &options.overrides)?;
+        directory.save_state(&state)?;
+        // Without a pool, a request never fails on a connection to a node's previous process.
+        let http_client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build();
+        let http_client = http_client.map_err(LocalClusterError::HttpClient)?;
+
+        let object_store =
+            spawn_process(&options.executable, "object-store", OBJECT_STORE_NAME, &directory, &[])?;
+        let object_store_url = format!("http://{}", ports.get_object_store_address());
+        wait_until_ok(&http_client, &format!("{object_store_url}/_healthz"), &object_store, &[]).await?;
+
+        let mut cluster_file = ClusterFile {
+            format_version: ClusterFile::FORMAT_VERSION,
+            token: state.credentials.token,
+            fault_url: format!("http://{}", ports.get_fault_address()),
+            object_store: ObjectStoreProcess {
+                url: object_store_url,
+                pid: object_store.pid,
+                command: object_store.command.clone(),
+            },
+            nodes: Vec::new(),
+        };
+        let mut nodes = Vec::new();
+        for (node_index, node) in state.topology.nodes.into_iter().enumerate() {
+            let id = format_node_id(node_index);
+            remove_file_if_present(&directory.get_fault_path(&id))?;
+            let process = spawn_process(&options.executable, "node", &id, &directory, &options.overrides)?;
+            cluster_file.nodes.push(NodeProcess {
+                site: node.site,
+                roles: node.roles,
+                url: format!("http://{}", ports.get_client_address(node_index)),
+                pid: process.pid,
+                data_directory: directory.get_data_directory(&id),
+                command: process.command.clone(),
+                id,
+            });
+            nodes.push(process);
+        }
+        let fault_server = start_fault_server(&cluster_file, &directory, &ports, &http_client).await?;
+
+        let cluster = Self {
+            cluster_file,
+            nodes,
+            object_store,
+            http_client,
+            directory,
+            _fault_server: fault_server,
+            _ports: ports,
+        };
+        cluster.wait_for_nodes("healthz", |_| true).await?;
+        cluster.deploy(application).await?;
+        cluster.wait_for_nodes("readyz", |node| node.has_role("host")).await?;
+        write_private_json(&cluster.get_cluster_file_path(), &cluster.cluster_file)?;
+        Ok(cluster)
+    }
+
+    pub fn get_cluster_file(&self) -> &ClusterFile {
+        &self.cluster_file
+    }
+
+    pub fn get_cluster_file_path(&self) -> PathBuf {
+        self.directory.get_cluster_file_path()
+    }
+
+    pub fn get_log_directory(&self) -> PathBuf {
+        self.directory.get_log_directory()
+    }
+
+    /// Sets the secrets, which top-level code may read, and then deploys the bundle.
+    pub async fn deploy(&self, application: &LocalApplication) -> Result<(), LocalClusterError> {
+        for (name, value) in &application.secrets {
+            let path = format!("secrets/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+            self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await?;
+        }
+        self.send_to_host(Method::POST, "deployments", &application.bundle).await
+    }
+
+    /// Sends `body` to the first host that accepts a connection.
+    async fn send_to_host(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<(), LocalClusterError> {
+        for url in self.cluster_file.list_host_urls() {
+            let request =
+                self.http_client.request(method.clone(), format!("{url}/v1/{path}")).timeout(DEPLOY_TIMEOUT);
+            let reason = match request.bearer_auth(&self.cluster_file.token).json(body).send().await {
+                Ok(response) if response.status().is_success() => return Ok(()),
+                Ok(response) => describe_response(response).await,
+                Err(error) if error.is_connect() => continue,
+                Err(error) => error.to_string(),
+            };
+            return Err(LocalClusterError::Deployment(reason));
+        }
+        Err(LocalClusterError::Deployment("no host is running".to_owned()))
+    }
+
+    /// Stops the nodes, and then the object store, to which they archive their logs.
+    pub async fn stop(self) {
+        if let Err(error) = remove_file_if_present(&self.get_cluster_file_path()) {
+            tracing::warn!("{error}");
+        }
+        futures::future::join_all(self.nodes.into_iter().map(|node| node.stop(STOP_TIMEOUT))).await;
+        self.object_store.stop(STOP_TIMEOUT).await;
+    }
+
+    async fn wait_for_nodes(
+        &self,
+        path: &str,
+        is_selected: impl Fn(&NodeProcess) -> bool,
+    ) -> Result<(), LocalClusterError> {
+        for (node, process) in self.cluster_file.nodes.iter().zip(&self.nodes) {
+            if is_selected(node) {
+                wait_until_ok(&self.http_client, &format!("{}/{path}", node.url), process, &self.nodes)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Combines `options` with the state of the directory's previous run.
+fn resolve_state(
+    directory: &ClusterDirectory,
+    options: &LocalClusterOptions,
+) -> Result<(ClusterState, PortRange), LocalClusterError> {
+    let previous_state = directory.load_state()?;
+    let previous_topology = previous_state.as_ref().map(|state| &state.topology);
+    let topology = match options.topology.as_ref().or(previous_topology) {
+        Some(topology) => topology.clone(),
+        None => Topology::new_uniform(Topology::DEFAULT_NODE_COUNT, Topology::DEFAULT_SITE_COUNT, 0.0)?,
+    };
+    topology.validate().map_err(LocalClusterError::Topology)?;
+    let previous_node_count = previous_topology.map_or(0, |topology| topology.nodes.len());
+    if topology.nodes.len() < previous_node_count {
+        tracing::warn!(
+            "the previous run had {previous_node_count} nodes and this one has {}; a log that was left open on \
+             the missing nodes cannot be recovered without them",
+            topology.nodes.len()
+        );
+    }
+    let previous_port = previous_state.as_ref().map(|state| state.first_port);
+    let ports = PortRange::select(options.first_port, previous_port, topology.nodes.len())?;
+    let credentials = previous_state.map_or_else(Credentials::generate, |state| state.credentials);
+    Ok((ClusterState::new(credentials, ports.get_first_port(), topology), ports))
+}
+
+fn spawn_process(
+    executable: &Path,
+    subcommand: &str,
+    name: &str,
+    directory: &ClusterDirectory,
+    overrides: &[String],
+) -> Result<ChildProcess, LocalClusterError> {
+    let config_path = directory.get_config_path(name).display().to_string();
+    let mut command =
+        vec![executable.display().to_string(), subcommand.to_owned(), "--config".to_owned(), config_path];
+    command.extend(overrides.iter().flat_map(|setting| ["--set".to_owned(), setting.clone()]));
+    ChildProcess::spawn(name, command, &directory.get_log_directory())
+}
+
+async fn start_fault_server(
+    cluster_file: &ClusterFile,
+    directory: &ClusterDirectory,
+    ports: &PortRange,
+    http_client: &reqwest::Client,
+) -> Result<AbortOnDropHandle<std::io::Result<()>>, LocalClusterError> {
+    let build_target = |node: &NodeProcess| {
+        (
+            node.id.clone(),
+            NodeTarget { url: node.url.clone(), fault_path: directory.get_fault_path(&node.id) },
+        )
+    };
+    let router = build_fault_router(FaultTargets {
+        token: cluster_file.token.clone(),
+        http_client: http_client.clone(),
+        object_store_url: cluster_file.object_store.url.clone(),
+        nodes: cluster_file.nodes.iter().map(build_target).collect(),
+    });
+    let address = ports.get_fault_address();
+    let listener = tokio::net::TcpListener::bind(address).await.map_err(|error| {
+        LocalClusterError::PortsUnavailable {
+            first_port: address.port(),
+            count: 1,
+            reason: error.to_string(),
+        }
+    })?;
+    Ok(AbortOnDropHandle::new(tokio::spawn(axum::serve(listener, router).into_future())))
+}
+
+/// Polls `url`, which `server` serves, until it answers 200. Fails as soon as `server` or one of `peers` exits.
+async fn wait_until_ok(
+    http_client: &reqwest::Client,
+    url: &str,
+    server: &ChildProcess,
+    peers: &[ChildProcess],
+) -> Result<(), LocalClusterError> {
+    let start_time = Instant::now();
+    loop {
+        server.check_running()?;
+        peers.iter().try_for_each(ChildProcess::check_running)?;
+        let last_result = match http_client.get(url).timeout(POLL_TIMEOUT).send().await {
+            Ok(response) if response.status().is_success() => return Ok(()),
+            Ok(response) => describe_response(response).await,
+            Err(error) => error.to_string(),
+        };
+        if start_time.elapsed() > START_TIMEOUT {
+            return Err(LocalClusterError::StartTimeout {
+                url: url.to_owned(),
+                timeout_s: START_TIMEOUT.as_secs(),
+                last_result,
+                log_path: server.log_path.clone(),
+            });
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the message of an API error, or else the status and the body.
+async fn describe_response(response: reqwest::Response) -> String {
+    let status = response.status();
+    let body = response.text().await.unwrap_or_default();
+    let json: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
+    json["error"]["message"].as_str().map_or_else(|| format!("{status} {}", body.trim()), str::to_owned)
+}

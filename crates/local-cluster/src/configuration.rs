@@ -1,0 +1,73 @@
+//! The configuration files of the object store and the nodes.
+
+use pindb_node::NodeConfig;
+use serde_json::{Value, json};
+
+use crate::LocalClusterError;
+use crate::directory::{ClusterDirectory, ClusterState, write_private_file};
+use crate::ports::PortRange;
+
+pub(crate) const OBJECT_STORE_NAME: &str = "object-store";
+const BUCKET: &str = "pindb";
+const ACCESS_KEY_ID: &str = "pindb-dev";
+
+pub(crate) fn format_node_id(node_index: usize) -> String {
+    format!("node-{}", node_index + 1)
+}
+
+/// Writes every process's file, and checks that each node accepts its file together with `overrides`.
+pub(crate) fn write_config_files(
+    directory: &ClusterDirectory,
+    state: &ClusterState,
+    ports: &PortRange,
+    overrides: &[String],
+) -> Result<(), LocalClusterError> {
+    let ClusterState { credentials, topology, .. } = state;
+    let object_store_table = convert_to_toml(json!({
+        "data_directory": directory.get_data_directory(OBJECT_STORE_NAME).to_string_lossy(),
+        "listen": ports.get_object_store_address(),
+        "bucket": BUCKET,
+        "access_key_id": ACCESS_KEY_ID,
+        "secret_access_key": credentials.object_store_secret,
+        "fault_token": credentials.token,
+    }));
+    write_private_file(&directory.get_config_path(OBJECT_STORE_NAME), &object_store_table.to_string())?;
+
+    for (node_index, node) in topology.nodes.iter().enumerate() {
+        let node_id = format_node_id(node_index);
+        let table = convert_to_toml(json!({
+            "node": {
+                "id": node_id,
+                "site": node.site,
+                "roles": node.roles,
+                "data_directory": directory.get_data_directory(&node_id).to_string_lossy(),
+                "listen": ports.get_client_address(node_index),
+                "peer_listen": ports.get_peer_address(node_index),
+            },
+            "security": { "cluster_secret": credentials.cluster_secret, "admin_token": credentials.token },
+            "object_store": {
+                "endpoint": format!("http://{}", ports.get_object_store_address()),
+                "bucket": BUCKET,
+                "region": "us-east-1",
+                "access_key_id": ACCESS_KEY_ID,
+                "secret_access_key": credentials.object_store_secret,
+            },
+            "cluster": {
+                "initial_hosts": topology.count_hosts(None),
+                "initial_site_hosts": topology.count_hosts(Some(&node.site)).max(1),
+            },
+            "simulation": {
+                "fault_file": directory.get_fault_path(&node_id).to_string_lossy(),
+                "round_trip_ms": topology.get_round_trips_ms(&node.site),
+            },
+        }));
+        write_private_file(&directory.get_config_path(&node_id), &table.to_string())?;
+        NodeConfig::from_table(table, overrides)
+            .map_err(|error| LocalClusterError::Configuration(error.to_string()))?;
+    }
+    Ok(())
+}
+
+fn convert_to_toml(value: Value) -> toml::Table {
+    toml::Table::try_from(value).expect("the value is an object without nulls")
+}

@@ -1,0 +1,138 @@
+//! The HTTP endpoint that injects faults into the nodes and the object store.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Request, State};
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::put;
+use axum::{Json, Router};
+use bytes::Bytes;
+use pindb_node::NodeFaults;
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+
+use crate::directory::write_private_json;
+
+/// How long a `PUT` waits for a node to apply its faults. A paused node applies them when it resumes.
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct FaultTargets {
+    pub token: String,
+    pub http_client: reqwest::Client,
+    pub object_store_url: String,
+    pub nodes: BTreeMap<String, NodeTarget>,
+}
+
+pub(crate) struct NodeTarget {
+    pub url: String,
+    pub fault_path: PathBuf,
+}
+
+struct FaultError {
+    status: StatusCode,
+    code: &'static str,
+    message: String,
+}
+
+impl FaultError {
+    fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        Self { status, code, message: message.to_string() }
+    }
+}
+
+impl IntoResponse for FaultError {
+    fn into_response(self) -> Response {
+        let outcome = if self.status.is_client_error() { "not_applied" } else { "unknown" };
+        let body = json!({ "error": { "code": self.code, "message": self.message, "outcome": outcome } });
+        (self.status, Json(body)).into_response()
+    }
+}
+
+pub(crate) fn build_fault_router(targets: FaultTargets) -> Router {
+    let targets = Arc::new(targets);
+    Router::new()
+        .route("/object-store", put(forward_to_object_store).get(forward_to_object_store))
+        .route("/nodes/{id}", put(set_node_faults))
+        .layer(middleware::from_fn_with_state(targets.clone(), require_token))
+        .with_state(targets)
+}
+
+async fn require_token(
+    State(targets): State<Arc<FaultTargets>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, FaultError> {
+    let token = request
+        .headers()
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    if !token.is_some_and(|token| token.ct_eq(targets.token.as_bytes()).into()) {
+        let message = "expected the header `Authorization: Bearer <token>` with the token from cluster.json";
+        return Err(FaultError::new(StatusCode::UNAUTHORIZED, "unauthorized", message));
+    }
+    Ok(next.run(request).await)
+}
+
+async fn forward_to_object_store(
+    State(targets): State<Arc<FaultTargets>>,
+    method: Method,
+    body: Bytes,
+) -> Result<Response, FaultError> {
+    let convert_error = |error: reqwest::Error| {
+        FaultError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "unavailable",
+            format!("the object store does not answer: {error}"),
+        )
+    };
+    let request = targets.http_client.request(method, format!("{}/_faults", targets.object_store_url));
+    let request =
+        request.bearer_auth(&targets.token).header(header::CONTENT_TYPE, "application/json").body(body);
+    let response = request.timeout(Duration::from_secs(10)).send().await.map_err(convert_error)?;
+    let status = response.status();
+    let body = response.bytes().await.map_err(convert_error)?;
+    Ok((status, [(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+async fn set_node_faults(
+    State(targets): State<Arc<FaultTargets>>,
+    Path(node_id): Path<String>,
+    body: Bytes,
+) -> Result<Json<Value>, FaultError> {
+    let reject_request = |message: String| FaultError::new(StatusCode::BAD_REQUEST, "bad_request", message);
+    let report_failure =
+        |message: String| FaultError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message);
+    let Some(node) = targets.nodes.get(&node_id) else {
+        return Err(FaultError::new(
+            StatusCode::NOT_FOUND,
+            "not_found",
+            format!("there is no node {node_id:?}"),
+        ));
+    };
+    let faults: NodeFaults =
+        serde_json::from_slice(&body).map_err(|error| reject_request(format!("invalid faults: {error}")))?;
+    if let Some(unknown_id) = faults.blocked_nodes.iter().find(|id| !targets.nodes.contains_key(id.as_str()))
+    {
+        return Err(reject_request(format!("`blocked_nodes` has \"{unknown_id}\", which is not a node")));
+    }
+    write_private_json(&node.fault_path, &faults).map_err(|error| report_failure(error.to_string()))?;
+
+    // The request is a task of its own, so that it outlives the timeout.
+    let reload =
+        targets.http_client.post(format!("{}/simulation/reload", node.url)).bearer_auth(&targets.token);
+    let is_applied = match tokio::time::timeout(RELOAD_TIMEOUT, tokio::spawn(reload.send())).await {
+        Ok(Ok(Ok(response))) if response.status().is_success() => true,
+        Ok(Ok(Ok(response))) => {
+            let reason = response.text().await.unwrap_or_default();
+            return Err(report_failure(format!("{node_id} refused the faults: {reason}")));
+        }
+        // A node that is down reads the file when it starts.
+        _ => false,
+    };
+    Ok(Json(json!({ "applied": is_applied })))
+}
