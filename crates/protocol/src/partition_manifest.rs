@@ -253,7 +253,7 @@ impl PartitionManifest {
     fn rotate_restore_points(&mut self, time_ms: u64, retention_ms: u64) {
         let is_due = self.restore_points.last().is_none_or(|newest| {
             newest.checkpoint != self.checkpoint
-                && newest.time_ms.saturating_add(retention_ms / RESTORE_POINTS_PER_WINDOW) <= time_ms
+                && newest.time_ms.abs_diff(time_ms) >= retention_ms / RESTORE_POINTS_PER_WINDOW
         });
         if is_due {
             self.restore_points.push(RestorePoint { time_ms, checkpoint: self.checkpoint.clone() });
@@ -418,6 +418,21 @@ mod tests {
                 [LogRange { last_batch: Some(BatchIndex(5)), ..owned.log_ranges[0] }]
             );
         }
+    }
+
+    #[test]
+    fn a_restore_point_from_a_clock_that_was_ahead_expires() {
+        let mut manifest = create_owned_manifest();
+        for time_ms in [1_000_000, 1000, 1100, 1200] {
+            manifest = apply_twice(&create_checkpoint(&manifest, 1), &manifest);
+            let rotation =
+                PartitionChange::RotateRestorePoints { epoch: Epoch(1), time_ms, retention_ms: 160 };
+            manifest = apply_twice(&rotation, &manifest);
+        }
+        assert_eq!(
+            Vec::from_iter(manifest.restore_points.iter().map(|point| point.time_ms)),
+            [1000, 1100, 1200]
+        );
     }
 
     #[test]
