@@ -123,8 +123,9 @@ impl Membership {
     ) -> Vec<NodeId> {
         let mut ensemble = Ensemble { generation: self.last_generation.next(), members: Vec::new() };
         // A slow member is better than none.
-        let responsive = self.members.iter().filter(|member| member.is_recorded && member.is_responsive());
-        for instance in instances.iter().chain(responsive.map(|member| &member.instance)) {
+        let recorded = self.members.iter().filter(|member| member.is_recorded);
+        let slow = recorded.filter(|member| member.is_responsive() && !member.is_healthy());
+        for instance in instances.iter().chain(slow.map(|member| &member.instance)) {
             let is_eligible = instance.node_id != *writer && ensemble.find_node(&instance.node_id).is_none();
             if is_eligible && ensemble.members.len() < ENSEMBLE_SIZE {
                 ensemble.members.push(instance.clone());

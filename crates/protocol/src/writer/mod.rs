@@ -192,7 +192,7 @@ impl<T> LogWriter<T> {
         }
     }
 
-    /// Answers a [`WriterAction::SelectRelays`]. Responsive members fill a proposal of fewer than five relays, and a
+    /// Answers a [`WriterAction::SelectRelays`]. Slow members fill a proposal of fewer than five relays, and a
     /// proposal that still has fewer than three is ignored.
     pub fn propose_ensemble(&mut self, now: Duration, members: Vec<NodeInstance>) {
         if self.state >= State::Closing {

@@ -52,6 +52,16 @@ fn ensemble_shrinks_to_three_and_grows_back() {
 }
 
 #[test]
+fn proposal_of_three_drops_a_healthy_member_and_keeps_a_slow_one() {
+    let mut harness = Harness::start(5);
+    harness.relays[0].is_disk_stalled = true;
+    harness.run_load(ms(2500));
+    harness.preferred_relays = Some(vec![2, 3, 4]);
+    harness.run_load(ms(500));
+    assert_eq!(harness.get_member_indexes(), [0, 2, 3, 4]);
+}
+
+#[test]
 fn commits_need_both_ensembles_while_the_put_is_pending() {
     for stalled_indexes in [0..3, 5..8] {
         let mut harness = Harness::start(10);
