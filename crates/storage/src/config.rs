@@ -10,6 +10,8 @@ pub struct StorageConfig {
     pub cache_bytes: u64,
     /// The total size of the spill files.
     pub spill_bytes: u64,
+    /// The spill files stop growing when the disk has less free space, which a relay on the same disk needs.
+    pub disk_reserve_bytes: u64,
     /// The size past which a database cannot grow.
     pub max_database_bytes: u64,
     /// The limit on the encoded page deltas of one commit.
@@ -25,9 +27,10 @@ impl Default for StorageConfig {
         Self {
             directory: std::env::temp_dir(),
             cache_bytes: 512 << 20,
-            spill_bytes: 64 << 30,
+            spill_bytes: 32 << 30,
+            disk_reserve_bytes: 1 << 30,
             max_database_bytes: 10 << 30,
-            max_commit_bytes: 256 << 20,
+            max_commit_bytes: 128 << 20,
             max_statement_memory_bytes: 384 << 20,
             max_idle_connections: 128,
         }

@@ -103,6 +103,11 @@ impl Database {
         self.0.is_damaged.load(Ordering::Relaxed)
     }
 
+    /// Whether a `Snapshot` exists. It can fail if the entity is restored again and written through another handle.
+    pub fn has_snapshots(&self) -> bool {
+        !self.list_snapshots().is_empty()
+    }
+
     /// Fetches the pages that are only in the object store, while sessions go on. It blocks until it is done,
     /// the spill files are nearly full or `should_continue` returns false.
     pub fn page_in(&self, should_continue: &dyn Fn() -> bool) -> Result<()> {

@@ -53,7 +53,8 @@ pub fn measure_host() -> Result<()> {
     let is_finished = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            let sql = "UPDATE history SET data = randomblob(1000) WHERE id <= 100000; SELECT max(data) FROM history";
+            let sql = "UPDATE history SET data = randomblob(1000) WHERE id <= 100000;
+                       SELECT max(data) FROM history; SELECT length(randomblob(100000000))";
             while !is_finished.load(Relaxed) {
                 run_sql(&storage, &large, sql).expect("the bulk update failed");
             }

@@ -22,9 +22,9 @@ pub fn measure_operation(
     times_us.sort_by(f64::total_cmp);
     let mean = times_us.iter().sum::<f64>() / call_count as f64;
     let [p50, p99, p999] = [500, 990, 999].map(|per_mille| times_us[call_count * per_mille / 1000]);
-    let mean_bytes = delta_bytes / call_count;
+    let (max, mean_bytes) = (times_us[call_count - 1], delta_bytes / call_count);
     println!(
-        "{label:<36} mean {mean:7.1} µs  p50 {p50:7.1}  p99 {p99:7.1}  p99.9 {p999:7.1}  deltas {mean_bytes} B"
+        "{label:<36} mean {mean:7.1} µs  p50 {p50:7.1}  p99 {p99:7.1}  p99.9 {p999:7.1}  max {max:6.0}  deltas {mean_bytes} B"
     );
     Ok(())
 }

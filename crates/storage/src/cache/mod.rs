@@ -51,7 +51,7 @@ impl Cache {
         let cache = Arc::new(Self {
             budget_pages: (config.cache_bytes / PAGE_BYTES as u64) as i64,
             resident_pages: AtomicI64::new(0),
-            spill: SpillStore::create(&config.directory, config.spill_bytes)?,
+            spill: SpillStore::create(&config)?,
             evictor: handle,
             observer,
             config,

@@ -5,23 +5,25 @@ use std::io::{self, IoSliceMut};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::Page;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::convert_to_bytes;
 use super::extent_allocator::ExtentAllocator;
+use crate::StorageConfig;
 use crate::error::{Result, StorageError};
 
 /// The kernel serializes buffered writes to one file, and each file has its own allocator lock.
 const FILE_COUNT: usize = 8;
 const POSITION_BITS: u32 = 28;
+/// How far a file may grow between two checks of the free disk space.
+const GROWTH_STEP_BYTES: u64 = 4 << 20;
 
 /// A file index and a position in that file, counted in pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,11 +53,13 @@ impl SpillAddress {
 pub(super) struct SpillFile {
     pub file: File,
     allocator: Mutex<ExtentAllocator>,
+    allowed_size_bytes: AtomicU64,
 }
 
 pub(super) struct SpillStore {
     pub files: Vec<SpillFile>,
     capacity_pages: i64,
+    disk_reserve_bytes: u64,
     used_pages: AtomicI64,
     next_file_index: AtomicUsize,
     is_failing: AtomicBool,
@@ -64,17 +68,23 @@ pub(super) struct SpillStore {
 }
 
 impl SpillStore {
-    pub fn create(directory: &Path, capacity_bytes: u64) -> io::Result<Self> {
+    pub fn create(config: &StorageConfig) -> io::Result<Self> {
+        let directory = &config.directory;
         std::fs::create_dir_all(directory)?;
         let file_pages =
-            (capacity_bytes / (PAGE_BYTES * FILE_COUNT) as u64).min((1 << POSITION_BITS) - 1) as u32;
+            (config.spill_bytes / (PAGE_BYTES * FILE_COUNT) as u64).min((1 << POSITION_BITS) - 1) as u32;
         let create_file = |_| {
             let allocator = Mutex::new(ExtentAllocator::new(file_pages));
-            Ok(SpillFile { file: tempfile::tempfile_in(directory)?, allocator })
+            Ok(SpillFile {
+                file: tempfile::tempfile_in(directory)?,
+                allocator,
+                allowed_size_bytes: AtomicU64::new(0),
+            })
         };
         Ok(Self {
             files: (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>()?,
             capacity_pages: i64::from(file_pages) * FILE_COUNT as i64,
+            disk_reserve_bytes: config.disk_reserve_bytes,
             used_pages: AtomicI64::new(0),
             next_file_index: AtomicUsize::new(0),
             is_failing: AtomicBool::new(false),
@@ -150,6 +160,16 @@ impl SpillStore {
 
     fn write_at(&self, address: SpillAddress, pages: &[Page]) -> io::Result<()> {
         let (file, offset) = self.locate(address);
+        let allowed_size_bytes = &self.files[address.get_file_index()].allowed_size_bytes;
+        let end = offset + size_of_val(pages) as u64;
+        if end > allowed_size_bytes.load(Relaxed) {
+            let disk = fstatvfs(file)?;
+            // A file system without a fixed size reports 0 for all block counts.
+            if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < self.disk_reserve_bytes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            allowed_size_bytes.fetch_max(end + GROWTH_STEP_BYTES, Relaxed);
+        }
         file.write_all_at(pages.as_flattened(), offset)
     }
 

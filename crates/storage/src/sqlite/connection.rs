@@ -9,6 +9,7 @@
 //! - Settings and temporary objects, which the guard forbids.
 
 use std::cell::Cell;
+use std::ptr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,7 @@ use rusqlite::{PrepFlags, ffi};
 
 use super::counters::CounterBaseline;
 use super::guard::{Guard, describe_reserved_name};
+use super::random::install_random_functions;
 use super::statement::{CompiledStatement, StatementCache};
 use super::{
     ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile, VfsConnection,
@@ -79,6 +81,7 @@ impl EntityConnection {
         metrics::counter!("pindb_sqlite_connections_opened_total").increment(1);
         let mut inner = VfsConnection::open(cache, TemporaryFile::new(cache))?;
         inner.sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
+        install_random_functions(&inner.sqlite)?;
         let guard = Arc::new(Guard::default());
         let interrupt_check = Arc::new(Mutex::new(None::<InterruptCheck>));
         let authorize = {
@@ -147,20 +150,23 @@ impl EntityConnection {
         ))
     }
 
+    fn has_sqlite_transaction(&self) -> bool {
+        // SAFETY: The handle belongs to an open connection.
+        unsafe { ffi::sqlite3_txn_state(self.inner.sqlite.handle(), ptr::null()) != ffi::SQLITE_TXN_NONE }
+    }
+
     fn drop_cached_pages(&self) {
+        assert!(!self.has_sqlite_transaction(), "SQLite keeps its cached pages inside a transaction");
         // SAFETY: The handle belongs to an open connection, and the operation takes no argument.
-        unsafe {
-            let handle = self.inner.sqlite.handle();
-            // Inside a transaction, SQLite would silently keep the pages.
-            assert_eq!(ffi::sqlite3_txn_state(handle, std::ptr::null()), ffi::SQLITE_TXN_NONE);
-            let code = ffi::sqlite3_file_control(
-                handle,
-                std::ptr::null(),
+        let code = unsafe {
+            ffi::sqlite3_file_control(
+                self.inner.sqlite.handle(),
+                ptr::null(),
                 ffi::SQLITE_FCNTL_RESET_CACHE,
-                std::ptr::null_mut(),
-            );
-            assert_eq!(code, ffi::SQLITE_OK);
-        }
+                ptr::null_mut(),
+            )
+        };
+        assert_eq!(code, ffi::SQLITE_OK);
     }
 
     pub fn has_writes(&self) -> bool {
@@ -201,7 +207,8 @@ impl EntityConnection {
 
     /// Records that the latest commit did not change the schema.
     pub fn confirm_schema(&self) {
-        self.is_reusable.set(!self.guard.has_changed_settings.load(Relaxed));
+        self.is_reusable
+            .set(!self.guard.has_changed_settings.load(Relaxed) && !self.has_sqlite_transaction());
     }
 
     /// Records that the latest commit did not change the schema, and was published as `version`.
@@ -222,6 +229,7 @@ impl EntityConnection {
             || files.failure.get().is_some())
             && (self.inner.sqlite.is_autocommit() || self.execute_internal("ROLLBACK").is_ok())
             && files.failure.get().is_none()
+            && !self.has_sqlite_transaction()
         {
             if self.has_writes() {
                 self.drop_cached_pages();

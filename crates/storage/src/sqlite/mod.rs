@@ -6,6 +6,7 @@ mod guard;
 mod heap;
 mod journal;
 mod pool;
+mod random;
 mod script;
 mod statement;
 mod temporary_file;

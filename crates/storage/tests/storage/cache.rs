@@ -80,6 +80,15 @@ fn a_full_cache_refuses_writes_until_databases_are_dropped() {
 }
 
 #[test]
+fn spill_files_leave_the_disk_reserve_free() {
+    let config =
+        StorageConfig { cache_bytes: 1 << 20, disk_reserve_bytes: u64::MAX, ..StorageConfig::default() };
+    let entity = TestEntity::with_items(&Storage::new(config, None).unwrap(), 500);
+    assert_eq!(entity.execute(&format_item_insert(1000)), Err(StorageError::CacheFull));
+    assert_eq!(entity.storage.get_usage().spill_bytes, 0);
+}
+
+#[test]
 fn install_verifies_the_image() {
     let entity = TestEntity::with_items(&create_storage(1 << 20), 10);
     let mut restored = entity.get_restored_entity(false);

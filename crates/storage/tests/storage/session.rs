@@ -142,3 +142,17 @@ fn prepare_takes_exactly_one_statement() {
     assert!(matches!(session.prepare(" /* comment */ "), Err(rusqlite::Error::Empty)));
     assert!(session.prepare("SELECT 1\0 WHERE false").is_err());
 }
+
+#[test]
+fn random_functions_behave_like_those_of_sqlite() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 100);
+    assert_eq!(
+        entity.query("SELECT count(DISTINCT data), count(DISTINCT random()) FROM items"),
+        [[100.into(), 100.into()]]
+    );
+    for argument in ["16", "0", "-5", "NULL", "7.9", "' +12x'", "'-3'", "x'3432'", "1e12"] {
+        let sql = format!("SELECT length(randomblob({argument}))");
+        let expected = query_connection(&open_image(&[]), &sql).map_err(StorageError::from);
+        assert_eq!(query_session(&entity.begin(), &sql).map_err(StorageError::from), expected, "{sql}");
+    }
+}
