@@ -1,0 +1,15 @@
+//! Three models for exhaustive checking, each of which assumes what the one before it shows.
+//!
+//! | Model | Shows |
+//! |---|---|
+//! | [`ManifestModel`] | Late, repeated and unanswered conditional puts still apply each change once (R11). |
+//! | [`LogModel`] | A closed log holds every commit, and its writer has no lease (R1, R4 to R10). |
+//! | [`OwnershipModel`] | Claims, releases and splits leave one owner, which has every commit (R9, R10). |
+
+mod log;
+mod manifest;
+mod ownership;
+
+pub use log::{LogFlaw, LogModel, Role};
+pub use manifest::{ManifestFlaw, ManifestModel};
+pub use ownership::{OwnershipFlaw, OwnershipModel};
