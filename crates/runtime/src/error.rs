@@ -173,7 +173,11 @@ impl From<EntityError> for CallError {
 
 impl From<rusqlite::Error> for CallError {
     fn from(error: rusqlite::Error) -> Self {
-        Self::not_applied(ErrorCode::SqlError, error.to_string())
+        let is_forbidden = error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly);
+        Self::not_applied(
+            if is_forbidden { ErrorCode::Forbidden } else { ErrorCode::SqlError },
+            error.to_string(),
+        )
     }
 }
 

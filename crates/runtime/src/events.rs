@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use serde::de::IgnoredAny;
-
 use crate::application::Class;
+use crate::arguments::parse_arguments;
 use crate::gate::Output;
 use crate::idempotency::Fingerprint;
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
@@ -20,19 +19,6 @@ use crate::{CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, W
 
 /// The time for a handler that no caller waits for, such as an alarm's.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-
-fn parse_arguments(arguments: &[u8]) -> Result<&str, CallError> {
-    let create_error = |cause: &dyn std::fmt::Display| {
-        CallError::bad_request(format!("the body must be a JSON array of arguments: {cause}"))
-    };
-    let text = std::str::from_utf8(arguments).map_err(|error| create_error(&error))?;
-    let text = text.trim_start_matches('\u{feff}').trim_ascii();
-    if text.is_empty() {
-        return Ok("[]");
-    }
-    serde_json::from_str::<Vec<IgnoredAny>>(text).map_err(|error| create_error(&error))?;
-    Ok(text)
-}
 
 fn create_instance(slot: &Slot, class: &Arc<Class>, deadline: Instant) -> Result<Box<Instance>, CallError> {
     slot.get_host().metrics.created_instances.increment(1);

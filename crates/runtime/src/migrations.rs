@@ -1,17 +1,20 @@
 //! An entity's schema: the runtime's own tables and its class's migrations.
 
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pindb_storage::Session;
+use pindb_storage::{Session, Storage, StorageConfig};
 
 use crate::application::Class;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
-use crate::{CallError, ErrorCode, idempotency};
+use crate::{Application, CallError, ErrorCode, idempotency};
 
 /// The version of the `_pindb_*` tables.
 const FORMAT_VERSION: u32 = 1;
+
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) const TABLE_NAME: &str = "_pindb_schema";
 const CREATE_TABLE: &str = "CREATE TABLE _pindb_schema \
@@ -46,6 +49,28 @@ pub(crate) fn run_migrations(
         session.execute_batch(sql).map_err(|error| {
             CallError::not_applied(ErrorCode::MigrationFailed, format!("migrations[{index}] failed: {error}"))
         })
+    })
+}
+
+/// Runs each class's migrations on an empty database. It blocks for up to 10 s.
+pub fn validate_migrations(application: &dyn Application, scratch_directory: &Path) -> Result<(), CallError> {
+    let config = StorageConfig {
+        directory: scratch_directory.into(),
+        cache_bytes: 32 << 20,
+        spill_bytes: 1 << 30,
+        ..Default::default()
+    };
+    let storage = Storage::new(config, None).map_err(|error| {
+        CallError::not_applied(ErrorCode::Unavailable, format!("cannot create a scratch database: {error}"))
+    })?;
+    let deadline = Instant::now() + VALIDATION_TIMEOUT;
+    application.list_classes().iter().try_for_each(|class| {
+        let session = storage.open(&storage.create_empty())?;
+        session.set_interrupt_check(Some(Box::new(move || Instant::now() > deadline)));
+        session.begin()?;
+        initialize(&session, &class.migrations)
+            .and_then(|()| Ok(session.prepare_commit().map(drop)?))
+            .map_err(|error| CallError { message: format!("class {}: {error}", class.name), ..error })
     })
 }
 

@@ -154,6 +154,13 @@ impl<'a> Store<'a> {
         Ok(&self.session)
     }
 
+    /// Begins a write to the runtime's own tables, which the change counters do not show.
+    pub fn begin_internal_write(&mut self) -> Result<&Session, CallError> {
+        self.begin()?;
+        self.transaction.baseline = None;
+        Ok(&self.session)
+    }
+
     /// Whether a commit might append a record.
     pub fn has_changes(&self) -> Result<bool, CallError> {
         Ok(self.has_alarm_change()

@@ -5,11 +5,11 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use pindb_protocol::EntityKey;
-use pindb_storage::{Import, Session, Snapshot, Storage};
+use pindb_protocol::{EntityKey, RestoredEntity};
+use pindb_storage::{Database, Session, Snapshot, Storage};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, Response, Runtime, migrations};
+use crate::{CallError, ErrorCode, Response, Runtime, migrations};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportOptions {
@@ -50,14 +50,14 @@ fn infer_migration_count(
     Ok(matching_count)
 }
 
-/// Validates the file and gives it the runtime's own tables.
+/// Gives `database` the runtime's own tables.
 fn prepare_snapshot(
     storage: &Storage,
-    import: Import,
+    database: &Database,
     migrations: &[String],
     options: ImportOptions,
 ) -> Result<Snapshot, CallError> {
-    let session = storage.open(&import.finish()?)?;
+    let session = storage.open(database)?;
     session.begin()?;
     let names = list_schema_names(&session)?;
     let is_exported = names.contains(&(migrations::TABLE_NAME.into(), String::new()));
@@ -89,15 +89,47 @@ impl Runtime {
         options: ImportOptions,
     ) -> Result<Response, CallError> {
         self.get_slot(key)?;
-        let (class, storage, pool) =
-            (self.host.find_class(key.class())?, self.host.storage.clone(), &self.host.pool);
-        let (mut import, mut chunks) = (storage.begin_import(), pin!(chunks));
+        self.host.find_class(key.class())?;
+        let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
         while let Some(chunk) = chunks.try_next().await? {
-            import = pool.run_closure(move || import.write(&chunk).map(|()| import)).await?;
+            import = self.host.pool.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
-        let snapshot = pool
-            .run_closure(move || prepare_snapshot(&storage, import, &class.definition.migrations, options))
-            .await?;
+        self.replace_database(key, options, |_| Ok(import.finish()?)).await
+    }
+
+    /// Like [`Self::import_database`], with an archived state of this entity or another one as the source.
+    pub async fn restore_database(
+        &self,
+        key: &EntityKey,
+        restored: RestoredEntity,
+        options: ImportOptions,
+    ) -> Result<Response, CallError> {
+        let load_database = move |storage: &Storage| {
+            let database = storage.install(&restored)?;
+            if storage.open(&database)?.create_snapshot()?.get_size_bytes() == 0 {
+                let message = format!(
+                    "entity {} did not exist at sequence {}",
+                    restored.key, restored.metadata.sequence
+                );
+                return Err(CallError::not_applied(ErrorCode::NotFound, message));
+            }
+            database.page_in(&|| true)?;
+            Ok(database)
+        };
+        self.replace_database(key, options, load_database).await
+    }
+
+    async fn replace_database(
+        &self,
+        key: &EntityKey,
+        options: ImportOptions,
+        load_database: impl FnOnce(&Storage) -> Result<Database, CallError> + Send + 'static,
+    ) -> Result<Response, CallError> {
+        let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
+        let prepare = move || {
+            prepare_snapshot(&storage, &load_database(&storage)?, &class.definition.migrations, options)
+        };
+        let snapshot = self.host.pool.run_closure(prepare).await?;
         let slot = self.get_slot(key)?;
         let timeout_ms = Some(self.host.config.max_timeout_ms);
         slot.submit_action(timeout_ms, move |state, slot, responder| {

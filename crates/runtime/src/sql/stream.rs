@@ -85,7 +85,11 @@ impl StreamRunner<'_> {
         let is_enabled = step.condition.as_ref().is_none_or(|condition| self.evaluate_condition(condition));
         let result = match is_enabled.then(|| self.run_command(&step.command)) {
             Some(Ok(output)) => Some(Ok(StepOutput { is_autocommit: self.mode.is_none(), ..output })),
-            Some(Err(StepError { error, .. })) if error.code != ErrorCode::SqlError => return Err(error),
+            Some(Err(StepError { error, .. }))
+                if !matches!(error.code, ErrorCode::SqlError | ErrorCode::Forbidden) =>
+            {
+                return Err(error);
+            }
             result => result,
         };
         self.results.push(result);

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use pindb_protocol::RestoreError;
+use pindb_protocol::{PartitionSource, RestoreError};
 
 use crate::fixtures::*;
 
@@ -41,6 +41,26 @@ async fn an_export_is_a_snapshot_and_its_import_is_a_fork() {
         2
     );
     assert_eq!(get_value(&host, "Counter", "a").await, 11);
+}
+
+#[tokio::test]
+async fn an_archived_state_can_replace_the_current_one() {
+    let host = start_host();
+    let key = create_key("a");
+    let before_creation = host.source.restore_entity(&key).await.unwrap();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.archive_log();
+    call_counter(&host, "add", json!([10])).await.unwrap();
+    assert_refused(
+        host.runtime.restore_database(&key, before_creation, ImportOptions::default()).await,
+        ErrorCode::NotFound,
+    );
+    let restored = host.source.restore_entity(&key).await.unwrap();
+    assert_eq!(
+        host.runtime.restore_database(&key, restored, ImportOptions::default()).await.unwrap().sequence.0,
+        3
+    );
+    assert_eq!(get_value(&host, "Counter", "a").await, 1);
 }
 
 #[tokio::test]

@@ -70,6 +70,20 @@ async fn a_partly_applied_call_is_never_repeated() {
 }
 
 #[tokio::test]
+async fn an_entity_call_from_a_new_entity_is_not_repeated() {
+    let host = start_host();
+    for _ in 0..2 {
+        for mode in ["awaited", "detached"] {
+            let request = create_call_request("Script", mode, "run", &json!([["addTo", "b", mode]]));
+            host.execute_json(with_key(request, "key")).await.unwrap();
+        }
+        wait_until(async || get_value(&host, "Counter", "b").await.as_i64() >= Some(2)).await;
+    }
+    sleep_briefly().await;
+    assert_eq!(get_value(&host, "Counter", "b").await, 2);
+}
+
+#[tokio::test]
 async fn keys_expire_by_age_and_sooner_on_a_busy_entity() {
     for (max_commits, age_seconds, is_expired) in
         [(10, 500, false), (10, 700, true), (9999, 700, false), (9999, 90_000, true)]

@@ -61,6 +61,22 @@ async fn a_failed_migration_is_rolled_back_and_sql_can_repair_the_data() {
     assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 10);
 }
 
+#[test]
+fn validation_names_the_migration_that_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let validate = |sql| {
+        validate_migrations(
+            &*create_application(create_counter_class().with_migration(sql)),
+            directory.path(),
+        )
+    };
+    validate(SECOND_MIGRATION).unwrap();
+    assert!(
+        assert_refused(validate(SCHEMA), ErrorCode::MigrationFailed)
+            .starts_with("class Counter: migrations[1]")
+    );
+}
+
 #[tokio::test]
 async fn delete_all_drops_every_table_and_keeps_idempotency_keys() {
     let mut host = start_host();

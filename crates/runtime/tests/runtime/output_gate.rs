@@ -141,6 +141,10 @@ async fn bad_requests_name_their_cause() {
         host.execute_json(with_key(create_call("get", json!([])), "")).await,
         ErrorCode::BadRequest,
     );
+    for (depth, code) in [(127, ErrorCode::ApplicationError), (128, ErrorCode::BadRequest)] {
+        let nested = (0..depth).fold(json!("\\\"[{"), |value, _| json!([value]));
+        assert_refused(call_counter(&host, "add", json!([nested])).await, code);
+    }
     for arguments in [&b"{}"[..], b"[1", b"[1] x", b"[\"\xff\"]"] {
         let request = Request::new(
             create_key("a"),

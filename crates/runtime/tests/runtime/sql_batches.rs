@@ -41,7 +41,7 @@ async fn a_bad_statement_fails_the_whole_batch() {
         assert_refused(host.execute_json(create_raw_request(&body, false)).await, code);
     }
     let write = r#"{"statements": [{"sql": "UPDATE counter SET value = 9"}]}"#;
-    assert_refused(host.execute_json(create_raw_request(write, true)).await, ErrorCode::SqlError);
+    assert_refused(host.execute_json(create_raw_request(write, true)).await, ErrorCode::Forbidden);
     let read = create_raw_request(r#"{"statements": [{"sql": "SELECT value FROM counter"}]}"#, true);
     assert_eq!(host.execute_json(read).await.unwrap()[0]["rows"], json!([[1]]));
 }
