@@ -15,7 +15,7 @@ use tokio::sync::broadcast::error::RecvError;
 
 use crate::Cluster;
 use crate::fact::{Fact, FailoverEvent};
-use crate::messages::{Claim, NotAccepting, RequestBody, WarmUp, send_request};
+use crate::messages::{Claim, NotAccepting, RequestBody, Suspect, WarmUp, send_message, send_request};
 use crate::node_record::NodeRecord;
 use crate::placement::successors::{Assignment, assign_successors};
 
@@ -36,6 +36,7 @@ type SharedRecovery = Shared<BoxFuture<'static, Option<Arc<LogManifest>>>>;
 #[derive(Default)]
 struct Plan {
     start_time: Duration,
+    suspecting_relays: BTreeSet<NodeId>,
     successors: BTreeMap<PartitionId, NodeId>,
     failed_hosts: BTreeMap<NodeId, SiteId>,
     responsive_sites: BTreeSet<SiteId>,
@@ -84,11 +85,15 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
     while relay.is_running() {
         match tokio::time::timeout(membership.config.get_node_timeout(), events.recv()).await {
             Ok(Ok(RelayEvent::LogSuspected { log_id, writer })) => {
-                let cluster = cluster.clone();
-                membership.context.tasks.spawn(async move {
-                    send_to_successors(&cluster, &writer.node_id, log_id, |partitions| WarmUp { partitions })
-                        .await;
-                });
+                let build_suspect = || Suspect { writer: writer.node_id.clone(), log_id };
+                for relay in cluster
+                    .get_relays_of(&writer.node_id)
+                    .iter()
+                    .filter(|&relay| relay != membership.node_id())
+                {
+                    send_message(&membership.context, relay, build_suspect());
+                }
+                add_suspicion(&cluster, build_suspect(), membership.node_id().clone());
             }
             Ok(Ok(RelayEvent::LogClosed { manifest })) => {
                 membership.context.tasks.spawn(fail_over(cluster.clone(), Arc::new(manifest)));
@@ -99,6 +104,18 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
         }
     }
     membership.update_own_record(|record| record.is_relay = false);
+}
+
+/// Warms up successors once two relays suspect a log. A single relay is more likely to be cut off itself.
+pub(crate) fn add_suspicion(cluster: &Arc<Cluster>, Suspect { writer, log_id }: Suspect, relay: NodeId) {
+    let plan = get_plan(cluster, log_id);
+    let suspecting_relays = &mut plan.lock().suspecting_relays;
+    if suspecting_relays.insert(relay) && suspecting_relays.len() == 2 {
+        let task_cluster = cluster.clone();
+        cluster.membership.context.tasks.spawn(async move {
+            send_to_successors(&task_cluster, &writer, log_id, |partitions| WarmUp { partitions }).await;
+        });
+    }
 }
 
 /// Asks successors to claim the partitions of a closed log.
@@ -214,7 +231,8 @@ pub(crate) async fn sweep_logs(cluster: Arc<Cluster>) {
             let mut sites: Vec<&SiteId> = directory.iter_sites().collect();
             let own_index = sites.partition_point(|&site| site < own_site);
             sites.rotate_left(own_index);
-            let is_unreachable = |site: &&SiteId| directory.site_view().unreachable_sites.contains(*site);
+            let is_unreachable =
+                |site: &&SiteId| !directory.iter_site_nodes(site).any(|entry| entry.get_state().is_running());
             let covered_sites = sites.into_iter().rev().take_while(is_unreachable).chain([own_site]);
             let nodes = covered_sites.flat_map(|site| directory.iter_site_nodes(site));
             nodes

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_protocol::{
-    LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned, encode_versioned,
+    LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned, encode_versioned,
 };
 use pindb_transport::{Lane, NodeContext, RequestError, Service};
 use serde::de::DeserializeOwned;
@@ -58,6 +58,7 @@ define_requests! {
     Donate on Control -> ();
     SetDrained on Control -> Option<Arc<NodeRecord>>;
     GetLoad on Control -> HostLoad;
+    Suspect on Control -> ();
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +135,13 @@ pub(crate) struct Notify {
 pub(crate) struct Locate {
     pub group: PlacementGroup,
     pub hash: u64,
+}
+
+/// Tells a relay that another relay of the log has stopped hearing its writer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Suspect {
+    pub writer: NodeId,
+    pub log_id: LogId,
 }
 
 /// Asks a likely successor to read the partitions' manifests and indexes. The reply does not wait for that.

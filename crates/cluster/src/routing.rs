@@ -32,9 +32,13 @@ pub enum RouteError {
     UnknownSite { site: String },
 }
 
-/// For each partition that was looked up recently, the time of the last lookup and the count in a row.
 #[derive(Default)]
-pub(crate) struct RecentLookups(Mutex<BTreeMap<PartitionId, (Duration, u64)>>);
+pub(crate) struct RecentLookups {
+    /// The time of each partition's last lookup, and the number of lookups in a row.
+    partitions: Mutex<BTreeMap<PartitionId, (Duration, u64)>>,
+    /// The last time at which a group was found not to exist.
+    missing_group_time: Mutex<Option<Duration>>,
+}
 
 impl Cluster {
     /// Answers from memory.
@@ -74,24 +78,35 @@ impl Cluster {
         stale: &Route,
     ) -> Result<Route, RouteError> {
         let (group, hash) = (key.placement_group(), key.partition_hash());
-        let refresh = async {
-            let entry = self.membership.read_directory().routes().find_entry(group, hash);
-            match (entry, key.home_site()) {
-                (Some(entry), _) if self.get_route(key) == *stale => self.start_lookup(entry, hash),
-                (None, Some(site)) if matches!(read_group(self, group).await, Ok(None)) => {
-                    return Err(RouteError::UnknownSite { site: site.into() });
-                }
-                _ => {}
+        let entry = self.membership.read_directory().routes().find_entry(group, hash);
+        match (entry, key.home_site()) {
+            (Some(entry), _) if self.get_route(key) == *stale => self.start_lookup(entry, hash),
+            (None, Some(site)) if self.is_group_missing(group).await => {
+                return Err(RouteError::UnknownSite { site: site.into() });
             }
-            let _ = tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale)).await;
-            Ok(())
-        };
-        refresh.await.map(|()| self.get_route(key))
+            _ => {}
+        }
+        let _ = tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale)).await;
+        Ok(self.get_route(key))
+    }
+
+    /// A complete directory lacks a group only briefly, so that names with a wrong site cause few reads.
+    async fn is_group_missing(&self, group: PlacementGroup) -> bool {
+        let now = self.membership.get_time();
+        let missing_time = *self.recent_lookups.missing_group_time.lock();
+        if missing_time.is_some_and(|time| now < time + LOOKUP_INTERVAL) && self.is_ready() {
+            return true;
+        }
+        let is_missing = matches!(read_group(self, group).await, Ok(None));
+        if is_missing {
+            *self.recent_lookups.missing_group_time.lock() = Some(self.membership.get_time());
+        }
+        is_missing
     }
 
     fn start_lookup(self: &Arc<Self>, entry: RouteEntry, hash: u64) {
         let now = self.membership.get_time();
-        let mut lookups = self.recent_lookups.0.lock();
+        let mut lookups = self.recent_lookups.partitions.lock();
         if lookups.get(&entry.partition).is_some_and(|&(time, _)| now < time + LOOKUP_INTERVAL) {
             return;
         }

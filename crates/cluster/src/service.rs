@@ -7,6 +7,7 @@ use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
 use pindb_transport::{Responder, Service};
 
 use crate::Cluster;
+use crate::failover::add_suspicion;
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody};
 use crate::node_record::NodeState;
 use crate::ownership::claim::{start_claims, start_warm_up, warm_up_partition};
@@ -103,6 +104,10 @@ fn handle_request(
                 }
             });
             send_reply::<messages::SetDrained>(responder, membership.get_own_record());
+        }
+        Request::Suspect(request) => {
+            add_suspicion(&cluster, request, sender.node_id);
+            send_reply::<messages::Suspect>(responder, ());
         }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }

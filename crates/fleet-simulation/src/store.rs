@@ -104,6 +104,7 @@ impl fmt::Display for NodeStore {
 #[async_trait::async_trait]
 impl ObjectStore for NodeStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        tracing::trace!(%path, "put");
         self.run_request(&self.bucket.puts, self.bucket.objects.put_opts(path, payload, options)).await
     }
 
@@ -116,6 +117,7 @@ impl ObjectStore for NodeStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        tracing::trace!(%path, "get");
         self.run_request(&self.bucket.gets, self.bucket.objects.get_opts(path, options)).await
     }
 
@@ -125,6 +127,7 @@ impl ObjectStore for NodeStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        tracing::trace!(path = prefix.map(Path::as_ref), "list");
         self.delay_listing(self.bucket.objects.list(prefix))
     }
 

@@ -220,6 +220,7 @@ impl Peers {
             .iter_sites()
             .filter(|&site| *site != membership.context.site)
             .filter(|&site| *site_times.entry(site.clone()).or_insert(now) + timeout < now)
+            .filter(|&site| directory.iter_site_nodes(site).any(|entry| entry.record.state.is_running()))
             .cloned()
             .collect();
         view
