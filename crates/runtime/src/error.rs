@@ -149,6 +149,13 @@ impl CallError {
         Self::not_applied(ErrorCode::DeadlineExceeded, "the request's deadline passed")
     }
 
+    pub(crate) fn host_panicked() -> Self {
+        Self::unknown(
+            ErrorCode::Internal,
+            "the host panicked while it served the entity; its log has the details",
+        )
+    }
+
     pub(crate) fn bad_request(message: impl Into<String>) -> Self {
         Self::not_applied(ErrorCode::BadRequest, message)
     }

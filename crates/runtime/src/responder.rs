@@ -29,7 +29,7 @@ fn decide(state: &AtomicU8, target: u8) -> bool {
 
 /// Dropping a responder tells the caller that this host no longer owns the entity.
 pub(crate) struct Responder {
-    sender: oneshot::Sender<CallResult>,
+    sender: Option<oneshot::Sender<CallResult>>,
     state: Arc<AtomicU8>,
     pub permit: AdmissionPermit,
     pub deadline: Instant,
@@ -51,7 +51,7 @@ impl Responder {
         let (sender, receiver) = oneshot::channel();
         let state = Arc::new(AtomicU8::new(NO_EFFECT));
         let pending = PendingResponse { receiver, state: state.clone(), deadline };
-        (Self { sender, state, permit, deadline, read_policy }, pending)
+        (Self { sender: Some(sender), state, permit, deadline, read_policy }, pending)
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -69,8 +69,16 @@ impl Responder {
     }
 
     /// Bypasses the output gate, so `result` must not depend on unconfirmed state.
-    pub fn send(self, result: CallResult) {
-        _ = self.sender.send(result);
+    pub fn send(mut self, result: CallResult) {
+        _ = self.sender.take().map(|sender| sender.send(result));
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if let Some(sender) = self.sender.take_if(|_| std::thread::panicking()) {
+            _ = sender.send(Err(CallError::host_panicked()));
+        }
     }
 }
 

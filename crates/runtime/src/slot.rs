@@ -1,6 +1,7 @@
 //! An entity's entry in its partition's table: its inbox, its state and its output gate.
 
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
 use tokio::task::JoinHandle;
 
+use crate::CallError;
 use crate::admission::{AdmissionPermit, EntityLoad};
 use crate::gate::{OutputGate, ReadPolicy};
 use crate::host::Host;
@@ -115,7 +117,11 @@ impl Task for Slot {
         let mut state = self.state.lock();
         while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.inbox.lock().jobs.pop_front())
         {
-            state.handle_job(&self, job);
+            // Aborting would let one request, retried at each successor, stop every host. Commits are guarded apart.
+            if catch_unwind(AssertUnwindSafe(|| state.handle_job(&self, job))).is_err() {
+                state.exclusive_work = None;
+                state.reset_instance(&self, &CallError::host_panicked());
+            }
             if start_time.elapsed() >= SLICE_DURATION {
                 break;
             }

@@ -12,6 +12,7 @@ use serde_json::json;
 use super::ImportOptions;
 use crate::gate::Output;
 use crate::job::Job;
+use crate::panic_guard::abort_on_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
@@ -94,7 +95,7 @@ impl EntityState {
         else {
             return;
         };
-        let result = replacement.append_next_commit(slot, self.get_stored());
+        let result = abort_on_panic(|| replacement.append_next_commit(slot, self.get_stored()));
         let sequence = self.get_stored().metadata.sequence;
         match result {
             Ok(true) => {
