@@ -254,7 +254,7 @@ impl Injection {
             }
             Fault::CorruptDisk => {
                 for _ in 0..choose(&mut self.random, &[1, 20]) {
-                    disk.corrupt_random_byte(|| self.random.u64(..));
+                    world.corrupt_disk(node_index, || self.random.u64(..));
                 }
                 if self.random.bool() {
                     self.cut_power(&[node_index]).await;

@@ -129,7 +129,10 @@ impl SimulatedHost {
         wait_for_confirmations(last_commit).await.map_err(|_| CallError::Unknown)?;
         let log = &partition.owned.log;
         match operation {
-            Operation::Write { .. } => return Ok((partition.owned.epoch, version)),
+            Operation::Write { .. } => {
+                self.simulator.check_confirmation(log.log_id(), key, version.sequence);
+                return Ok((partition.owned.epoch, version));
+            }
             Operation::LeaseRead { sender_time_ms } if log.has_lease(sender_time_ms) => {}
             Operation::LeaseRead { .. } | Operation::QuorumRead => {
                 let (callback, confirmation) = create_confirmation();

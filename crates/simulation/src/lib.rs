@@ -3,6 +3,7 @@
 //!
 //! A small host with page-array databases stands in for SQLite and the entity runtime.
 
+mod audits;
 pub mod checkers;
 mod clients;
 mod clock;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pindb_transport::MemoryNetwork;
 
 use crate::process::parse_node_index;
-use crate::{Simulator, Step};
+use crate::{Settings, Simulator, Step};
 
 #[derive(Clone, Debug, Default)]
 pub struct NetworkFaults {
@@ -38,13 +38,16 @@ const MAX_LATENESS_MS: u64 = 8000;
 pub(crate) fn create_network(
     simulator: Arc<Simulator>,
     faults: Arc<Mutex<NetworkFaults>>,
-    site_delay_ms: u64,
+    settings: &Settings,
 ) -> Arc<MemoryNetwork> {
+    let (site_delay_ms, max_unarchived_bytes) =
+        (settings.site_delay_ms, settings.log.max_unarchived_mib << 20);
     let network = MemoryNetwork::new();
     let mut random = simulator.fork_random();
     network.set_delivery_policy(move |message| {
         let link = (parse_node_index(message.sender), parse_node_index(message.recipient));
         simulator.record_step(link.0, Step::Send(message.service), message.payload);
+        simulator.check_message(message, max_unarchived_bytes);
         if link.0 == link.1 {
             return vec![Duration::ZERO];
         }

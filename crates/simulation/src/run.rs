@@ -72,7 +72,8 @@ pub fn run_scenario(seed: u64, settings: Settings, scenario: impl AsyncFnOnce(&A
         let run = async {
             scenario(&world).await;
             world.heal_and_check().await;
-            simulator.counters.lock().insert("virtual_seconds", simulator.get_time().as_secs());
+            world.heal_until(world.wait_until_archived()).await;
+simulator.counters.lock().insert("virtual_seconds", simulator.get_time().as_secs());
             world.verify_archive().await;
         };
         let mut violations = simulator.violation.subscribe();

@@ -64,9 +64,8 @@ impl Settings {
     /// collection all occur within seconds.
     pub fn generate(random: &mut Rng) -> Self {
         let defaults = Self::default();
-        let node_count = random.usize(4..=9);
-        Self {
-            node_count,
+        let mut settings = Self {
+            node_count: random.usize(4..=9),
             site_count: choose(random, &[1, 2, 3, 3, 4]),
             entity_count: choose(random, &[2, 6, 16]),
             hot_entity_count: choose(random, &[0, 0, 2]),
@@ -112,7 +111,33 @@ impl Settings {
                 rebalance_interval_ms: choose(random, &[500, 2000]),
                 ..defaults.cluster
             },
+        };
+        match random.u8(0..100) {
+            // Writes that fill the relays' disks and the bound on unarchived data.
+            0..10 => settings.enlarge_writes(300 << 10, 0.3),
+            // Databases that are restored on demand.
+            10 => {
+                settings.enlarge_writes(12 << 20, 0.02);
+                settings.traffic.mean_interval_ms = 50;
+                settings.eviction_fraction = settings.eviction_fraction.min(0.1);
+                (settings.log.max_unarchived_mib, settings.log.segment_kib, settings.relay.max_disk_mib) =
+                    (256, 4096, 1024);
+            }
+            _ => {}
         }
+        settings
+    }
+
+    fn enlarge_writes(&mut self, max_write_bytes: usize, large_write_fraction: f64) {
+        self.traffic = Traffic { max_write_bytes, large_write_fraction, ..self.traffic };
+        let LogConfig { max_unarchived_mib, max_unarchived_seconds, segment_interval_ms, .. } = self.log;
+        self.log = LogConfig {
+            max_unarchived_mib,
+            max_unarchived_seconds,
+            segment_interval_ms,
+            segment_kib: 400,
+            ..LogConfig::default()
+        };
     }
 
     pub fn get_site(&self, node_index: usize) -> SiteId {

@@ -1,20 +1,20 @@
 //! What all parts of one run share: its randomness, checkers, counters and breakpoints.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use pindb_protocol::{EntityKey, LogId};
-use pindb_transport::Service;
+use pindb_protocol::{EntityKey, LogId, RelayMessage, WireMessage, WriterMessage};
+use pindb_transport::{Service, Transmission};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Process;
-use crate::checkers::{HistoryChecker, ObjectChecker, ObjectEvent, Violation};
+use crate::checkers::{HistoryChecker, ObjectChecker, ObjectEvent, ReplicationChecker, Violation};
 use crate::trace::TRACE_POSITION;
 
 /// More polls than this without the time advancing are a busy loop.
@@ -33,10 +33,12 @@ pub enum Step<'a> {
 type StepPredicate = Box<dyn FnMut(usize, Step<'_>) -> bool + Send>;
 
 pub struct Simulator {
+    pub(crate) seed: u64,
     start_time: Instant,
     random: Mutex<Rng>,
     pub(crate) histories: Mutex<BTreeMap<EntityKey, HistoryChecker>>,
     pub objects: Mutex<ObjectChecker>,
+    pub(crate) replication: Mutex<ReplicationChecker>,
     pub(crate) violation: watch::Sender<Option<Violation>>,
     pub(crate) counters: Mutex<BTreeMap<&'static str, u64>>,
     /// A hash of every step, with its time and content.
@@ -50,10 +52,12 @@ pub struct Simulator {
 impl Simulator {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
+            seed,
             start_time: Instant::now(),
             random: Mutex::new(Rng::with_seed(seed)),
             histories: Mutex::default(),
             objects: Mutex::default(),
+            replication: Mutex::default(),
             violation: watch::Sender::new(None),
             counters: Mutex::default(),
             trace_digest: Mutex::default(),
@@ -70,10 +74,6 @@ impl Simulator {
     /// Returns an independent generator.
     pub fn fork_random(&self) -> Rng {
         self.random.lock().fork()
-    }
-
-    pub fn generate_duration(&self, range_ms: RangeInclusive<u64>) -> Duration {
-        Duration::from_millis(self.random.lock().u64(range_ms))
     }
 
     /// Ends the run with `violation`, unless it has already failed.
@@ -149,21 +149,53 @@ impl Simulator {
         }
     }
 
+    fn report_result(&self, result: Result<(), Violation>) {
+        result.unwrap_or_else(|violation| self.report_violation(violation));
+    }
+
+    pub(crate) fn check_message(&self, message: &Transmission<'_>, max_unarchived_bytes: u64) {
+        let mut replication = self.replication.lock();
+        if message.service == Service::Relay {
+            let decoded = RelayMessage::decode(message.payload).expect("a relay can decode its messages");
+            self.report_result(replication.check_relay_message(
+                &decoded,
+                &self.objects.lock(),
+                max_unarchived_bytes,
+            ));
+        } else if message.service == Service::LogWriter {
+            let decoded = WriterMessage::decode(message.payload).expect("a writer can decode its messages");
+            replication.record_writer_message(message.sender, &decoded);
+        }
+    }
+
+    pub(crate) fn check_confirmation(&self, log_id: LogId, key: &EntityKey, sequence: u64) {
+        self.report_result(self.replication.lock().check_confirmation(
+            self.objects.lock().get_log(log_id),
+            key,
+            sequence,
+        ));
+    }
+
     pub(crate) fn check_put(&self, path: &str, content: &[u8]) {
         let result = self.objects.lock().check_put(path, content);
         TRACE_POSITION.set((self.get_time(), None));
         tracing::debug!(path, ?result, "put");
         match result {
-            Ok(ObjectEvent::LogClosed(log_id)) => self.check_closed_log(log_id),
+            Ok(ObjectEvent::LogChanged(log_id, counter)) => {
+                self.increment_counter(counter);
+                self.check_changed_log(log_id);
+            }
             Ok(ObjectEvent::Other(counter)) => self.increment_counter(counter),
             Err(violation) => self.report_violation(violation),
         }
     }
 
-    fn check_closed_log(&self, log_id: LogId) {
-        self.increment_counter("closed_logs");
+    fn check_changed_log(&self, log_id: LogId) {
+        let objects = self.objects.lock();
+        let manifest = objects.get_log(log_id);
+        self.report_result(self.replication.lock().check_copies(manifest));
         let mut processes = self.list_processes().into_iter().filter(|process| !process.clock.has_stopped());
-        if processes.any(|process| process.host.has_lease(log_id)) {
+        if manifest.is_closed() && processes.any(|process| process.host.has_lease(log_id)) {
             self.report_violation(format!("R9: log {log_id} was closed while its writer held a lease"));
         }
     }

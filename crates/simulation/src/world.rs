@@ -18,14 +18,16 @@ use crate::{NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults,
 
 pub(crate) const DISK_CAPACITY_BYTES: u64 = 1 << 34;
 /// How long a cluster without faults may take until every entity accepts a write.
-const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Machine {
     disk: Arc<MemoryDisk>,
     /// The latest process, which may have ended.
     process: Arc<Process>,
     is_destroyed: bool,
+    /// Whether the disk was ever replaced or corrupted.
+    is_damaged: bool,
 }
 
 pub struct World {
@@ -45,7 +47,7 @@ impl World {
     pub(crate) fn start(simulator: Arc<Simulator>, settings: Settings) -> Arc<Self> {
         let network_faults = Arc::<Mutex<NetworkFaults>>::default();
         let world = Arc::new(Self {
-            network: create_network(simulator.clone(), network_faults.clone(), settings.site_delay_ms),
+            network: create_network(simulator.clone(), network_faults.clone(), &settings),
             keys: (0..settings.entity_count).map(|index| settings.create_key(index)).collect(),
             traffic: Mutex::new(Some(settings.traffic)),
             settings: Arc::new(settings),
@@ -58,9 +60,10 @@ impl World {
         for node_index in 0..world.settings.node_count {
             let disk = world.create_disk();
             let process = Process::start(&world, node_index, disk.clone());
-            world.machines.lock().push(Machine { disk, process, is_destroyed: false });
+            world.machines.lock().push(Machine { disk, process, is_destroyed: false, is_damaged: false });
         }
         tokio::spawn(world.clone().run_traffic());
+        tokio::spawn(world.clone().run_disk_audits());
         world
     }
 
@@ -93,7 +96,18 @@ impl World {
 
     /// Gives the node's next process another disk.
     pub fn replace_disk(&self, node_index: usize, disk: Arc<MemoryDisk>) {
-        self.machines.lock()[node_index].disk = disk;
+        let machine = &mut self.machines.lock()[node_index];
+        (machine.disk, machine.is_damaged) = (disk, true);
+    }
+
+    pub fn corrupt_disk(&self, node_index: usize, generate_random: impl FnMut() -> u64) {
+        let machine = &mut self.machines.lock()[node_index];
+        machine.disk.corrupt_random_byte(generate_random);
+        machine.is_damaged = true;
+    }
+
+    pub(crate) fn is_damaged(&self, node_index: usize) -> bool {
+        self.machines.lock()[node_index].is_damaged
     }
 
     pub fn get_process(&self, node_index: usize) -> Arc<Process> {
@@ -171,11 +185,15 @@ impl World {
     /// Ends all faults, acts as an operator would, and checks that every entity accepts a write again and that
     /// every node becomes ready.
     pub async fn heal_and_check(&self) {
+        self.heal_until(futures::future::join(self.wait_until_available(), self.wait_until_ready())).await;
+    }
+
+    pub(crate) async fn heal_until(&self, condition: impl Future) {
         self.clear_faults();
         tokio::select! {
             biased;
             _ = futures::future::join(self.restart_failed_nodes(), self.remove_destroyed_nodes()) => {}
-            _ = futures::future::join(self.wait_until_available(), self.wait_until_ready()) => {}
+            _ = condition => {}
         }
     }
 
@@ -228,23 +246,6 @@ impl World {
             self.simulator.report_violation(format!(
                 "liveness: {key} accepts no write: {last_error:?}, owner {owner:?}"
             ));
-        }
-    }
-
-    /// Stops the cluster, and checks that every object that the manifests need exists and is intact.
-    pub async fn verify_archive(&self) {
-        let process = &self.simulator.list_processes()[0];
-        let tasks = pindb_transport::TaskScope::new_single_threaded();
-        let store = self.connect_object_store(self.settings.node_count);
-        let archive =
-            pindb_archive::Archive::new(store, self.settings.archive.clone(), process.clock.clone(), tasks);
-        self.simulator.list_processes().iter().for_each(|process| process.kill());
-        *self.traffic.lock() = None;
-        // Requests that are still in flight take effect first.
-        sleep(AVAILABILITY_TIMEOUT).await;
-        match archive.verify_contents(|_, _| {}).await {
-            Ok(report) if report.problems.is_empty() => {}
-            result => self.simulator.report_violation(format!("the archive does not verify: {result:?}")),
         }
     }
 

@@ -2,9 +2,11 @@
 
 mod history;
 mod objects;
+mod replication;
 
 pub use history::{CallStart, HistoryChecker, Version};
 pub use objects::{ObjectChecker, ObjectEvent};
+pub use replication::{ReplicationChecker, RequiredBatches};
 
 /// Describes a broken promise or rule.
 pub type Violation = String;

@@ -10,11 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Violation, ensure};
 
-/// What a put has done.
+/// What a put has done, with the name of its counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectEvent {
-    LogClosed(LogId),
-    /// Another change, with the name of its counter.
+    LogChanged(LogId, &'static str),
     Other(&'static str),
 }
 
@@ -112,15 +111,16 @@ impl ObjectChecker {
             && (!previous.is_closed() || previous.end_index == manifest.end_index)
             && manifest.end_index.is_none_or(|end_index| end_index == manifest.archived_index);
         ensure(is_monotonic, || format!("R8: {previous:?} became {manifest:?}"))?;
-        Ok(if previous.end_index != manifest.end_index {
-            ObjectEvent::LogClosed(manifest.log_id)
+        let counter = if previous.end_index != manifest.end_index {
+            "closed_logs"
         } else if previous.ensemble != manifest.ensemble {
-            ObjectEvent::Other("ensemble_changes")
+            "ensemble_changes"
         } else if previous.archived_index != manifest.archived_index {
-            ObjectEvent::Other("segment_additions")
+            "segment_additions"
         } else {
-            ObjectEvent::Other("segment_merges_and_prunings")
-        })
+            "segment_merges_and_prunings"
+        };
+        Ok(ObjectEvent::LogChanged(manifest.log_id, counter))
     }
 
     fn check_partition(&mut self, manifest: PartitionManifest) -> Result<&'static str, Violation> {

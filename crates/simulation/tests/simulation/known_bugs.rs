@@ -78,7 +78,7 @@ fn bug_05_every_copy_is_corrupt_in_the_middle() {
             target.relays[2..].iter().map(|&relay| (relay, world.get_disk(relay).copy_disk())).collect();
         let mut random = world.simulator.fork_random();
         for &relay in &target.relays[2..] {
-            world.get_disk(relay).corrupt_random_byte(|| random.u64(..));
+            world.corrupt_disk(relay, || random.u64(..));
             world.start_process(relay);
         }
         sleep_ms(8000).await;

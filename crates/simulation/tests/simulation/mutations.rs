@@ -10,22 +10,22 @@ use crate::relay_faults::*;
 /// Each mutation, a scenario that catches it, and the promise or rule that the violation names.
 const CASES: [(Mutation, fn(), &str); 16] = [
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
-    (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "P1"),
-    (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "P4"),
-    (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P4"),
+    (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
+    (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "R3"),
+    (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P1"),
     (Mutation::R5RecordBeforeCatchUp, owner_dies_while_new_members_lack_the_tail, "P1"),
     (
         Mutation::R5SkipJointQuorum,
         owner_reaches_only_former_members_while_the_outcome_of_an_ensemble_put_is_unknown,
-        "R9",
+        "P1",
     ),
     (Mutation::R6NeverEndLease, paused_owner_wakes_with_writes_and_reads_queued, "R9"),
     (Mutation::R7SealTooFewMembers, relay_returns_with_an_old_disk, "P1"),
     (Mutation::R7TrustRestartedMembers, relay_returns_with_an_old_disk, "P1"),
     (Mutation::R8TakeShortestTail, owner_and_two_most_advanced_relays_are_destroyed, "P1"),
-    (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "R9"),
+    (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "P1"),
     (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),
-    (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "liveness"),
+    (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "R10"),
     (
         Mutation::R11AssumeFailedPutApplied,
         bug_09_failed_uploads_land_late_beside_their_retries_and_garbage_collection,

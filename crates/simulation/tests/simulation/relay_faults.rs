@@ -77,7 +77,7 @@ fn relay_returns_with_a_corrupt_disk() {
     check_returning_relay(async |world, relay, _| {
         world.cut_power(relay);
         let mut random = world.simulator.fork_random();
-        (0..10).for_each(|_| world.get_disk(relay).corrupt_random_byte(|| random.u64(..)));
+        (0..10).for_each(|_| world.corrupt_disk(relay, || random.u64(..)));
         world.start_process(relay);
     });
 }
