@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 mod archive;
 mod bench;
@@ -13,7 +14,10 @@ mod cluster;
 mod connection;
 mod deploy;
 mod dev;
+mod entity;
 mod init;
+mod logs;
+mod migrate;
 mod node;
 mod object_store;
 mod output;
@@ -76,8 +80,12 @@ enum Command {
     },
     /// Show nodes, relays, load and recent failovers
     Status(status::Arguments),
-    /// Manage entities
-    Entity(placement::EntityArguments),
+    /// List, inspect, export, import, restore, fork, delete or move entities
+    Entity(entity::Arguments),
+    /// Apply the pending migrations of every entity of a class
+    Migrate(migrate::Arguments),
+    /// Print the application's recent console output
+    Logs(logs::Arguments),
     /// Run a local object store that speaks the S3 protocol
     ObjectStore(object_store::Arguments),
     /// Measure a cluster with a self-verifying seat hold workload
@@ -99,7 +107,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node { command: None, arguments } => node::run(arguments),
         Command::Node { command: Some(command), .. } => run_async(placement::run_node_command(command)),
         Command::Status(arguments) => run_async(status::run(arguments)),
-        Command::Entity(arguments) => run_async(placement::run_entity(arguments)),
+        Command::Entity(arguments) => run_async(entity::run(arguments)),
+        Command::Migrate(arguments) => run_async(migrate::run(arguments)),
+        Command::Logs(arguments) => run_async(logs::run(arguments)),
         Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
         Command::Bench(arguments) => run_async(bench::run(*arguments)),
     }
@@ -114,11 +124,15 @@ fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resul
 
 fn initialize_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_env("PINDB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,pindb=info"));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().init(),
-    }
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let layer = match format {
+        LogFormat::Text => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => layer.json().boxed(),
+    };
+    tracing_subscriber::registry()
+        .with(layer.with_filter(filter))
+        .with(pindb_node::create_application_log_layer())
+        .init();
 }
 
 /// Servers and load generators hold more connections than the usual soft limit of 1,024 allows.

@@ -122,15 +122,3 @@ pub async fn run_entity_command(client: &Client, command: EntityCommand) -> anyh
     }
     Ok(())
 }
-
-#[derive(clap::Args)]
-pub struct EntityArguments {
-    #[command(subcommand)]
-    command: EntityCommand,
-    #[command(flatten)]
-    connection: ConnectionOptions,
-}
-
-pub async fn run_entity(arguments: EntityArguments) -> anyhow::Result<()> {
-    run_entity_command(&arguments.connection.connect()?, arguments.command).await
-}

@@ -115,6 +115,11 @@ impl CallRouter {
         Ok(route)
     }
 
+    pub async fn wait_until_owner_is_replaced(&self, key: &EntityKey, route: &Route) {
+        self.cluster.wait_until_route_changes(key, route).await;
+        tokio::time::sleep(REPLY_GRACE_PERIOD).await;
+    }
+
     async fn refresh_route(
         &self,
         key: &EntityKey,
@@ -165,9 +170,9 @@ impl CallRouter {
         };
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
-            self.cluster.wait_until_route_changes(&request.key, route).await;
-            if request.idempotency_key.is_none() {
-                tokio::time::sleep(REPLY_GRACE_PERIOD).await;
+            match request.idempotency_key {
+                Some(_) => self.cluster.wait_until_route_changes(&request.key, route).await,
+                None => self.wait_until_owner_is_replaced(&request.key, route).await,
             }
         };
         let reply = tokio::select! {
@@ -229,7 +234,7 @@ impl Router for EntityCallRouter {
     }
 }
 
-fn create_not_owner_error(key: &EntityKey) -> CallError {
+pub(crate) fn create_not_owner_error(key: &EntityKey) -> CallError {
     CallError::not_applied(ErrorCode::NotOwner, format!("this node does not own {key}"))
 }
 

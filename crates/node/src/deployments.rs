@@ -1,6 +1,7 @@
 //! The history of the cluster's application in the bucket, and the version that this node runs.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,7 +9,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use pindb_archive::Archive;
 use pindb_javascript::{Bundle, JavaScriptConfig, load_application};
-use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
+use pindb_runtime::{Application, CallError, ErrorCode, Runtime, validate_migrations};
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,7 @@ pub(crate) struct Deployments {
     is_native: bool,
     javascript_config: JavaScriptConfig,
     cluster_secret: Secret,
+    scratch_directory: PathBuf,
     /// The manifest version that was loaded last. The lock orders concurrent loads.
     loaded_version: tokio::sync::Mutex<u64>,
     /// 0 until a deployment is loaded.
@@ -82,6 +84,7 @@ impl Deployments {
             is_native,
             javascript_config: config.javascript.clone(),
             cluster_secret: config.security.cluster_secret.clone(),
+            scratch_directory: config.node.data_directory.clone(),
             loaded_version: Default::default(),
             loaded_id: AtomicU64::new(0),
         }
@@ -129,6 +132,11 @@ impl Deployments {
             .iter()
             .map(|class| (class.name.clone(), class.migrations.len()))
             .collect();
+        let scratch_directory = self.scratch_directory.clone();
+        self.context
+            .tasks
+            .run_blocking(move || validate_migrations(&*application, &scratch_directory))
+            .await?;
         let bundle_hash = hex::encode(digest(&SHA256, &bundle_json));
         self.archive
             .put_object(&get_bundle_path(&bundle_hash), bundle_json)

@@ -1,6 +1,7 @@
 //! A pindb node: wiring, configuration, HTTP API and forwarding.
 
 mod api;
+mod application_logs;
 mod call_router;
 mod config;
 mod config_loader;
@@ -10,12 +11,14 @@ mod http_server;
 mod identity;
 mod node;
 mod node_queries;
+mod owner_proxy;
 mod process;
 mod process_metrics;
 mod secrets;
 mod shared_manifest;
 mod tokens;
 
+pub use application_logs::create_application_log_layer;
 pub use config::{HttpConfig, NodeConfig, ProcessConfig, SecurityConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
 pub use faults::NodeFaults;

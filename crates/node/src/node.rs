@@ -25,6 +25,7 @@ use crate::deployments::Deployments;
 use crate::faults::FaultInjector;
 use crate::http_server::{HttpServer, create_tls_acceptor};
 use crate::node_queries::QueryHandlers;
+use crate::owner_proxy::OwnerProxy;
 use crate::shared_manifest::SharedManifest;
 use crate::tokens::TokenCache;
 use crate::{NodeConfig, api, identity, process_metrics};
@@ -39,7 +40,10 @@ pub(crate) struct Node {
     pub url: Arc<str>,
     pub archive: Archive,
     pub cluster: Arc<Cluster>,
+    /// Present if the node has the `host` role.
+    pub runtime: Option<Arc<Runtime>>,
     pub router: Arc<CallRouter>,
+    pub owner_proxy: OwnerProxy,
     pub deployments: Deployments,
     pub tokens: TokenCache,
     pub query_handlers: QueryHandlers,
@@ -47,6 +51,7 @@ pub(crate) struct Node {
     pub request_memory: Arc<Semaphore>,
     pub metrics: PrometheusHandle,
     pub faults: Option<FaultInjector>,
+    pub was_ready: AtomicBool,
     pub is_shutting_down: AtomicBool,
 }
 
@@ -70,6 +75,8 @@ impl Node {
         let tls_acceptor = uses_tls
             .then(|| create_tls_acceptor(&config.security, &authority, &description.url))
             .transpose()?;
+
+        let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
 
         let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
         let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
@@ -133,10 +140,16 @@ impl Node {
             config: config.cluster.clone(),
             log_config: config.log.clone(),
         });
-        let router =
-            CallRouter::start(context.clone(), cluster.clone(), runtime, config.http.default_timeout_ms);
+        let router = CallRouter::start(
+            context.clone(),
+            cluster.clone(),
+            runtime.clone(),
+            config.http.default_timeout_ms,
+        );
         let node = Arc::new(Self {
             request_memory: Arc::new(Semaphore::new(config.http.max_buffered_mib << 20)),
+            owner_proxy,
+            runtime,
             config,
             context,
             url,
@@ -148,6 +161,7 @@ impl Node {
             query_handlers: QueryHandlers::default(),
             metrics,
             faults,
+            was_ready: AtomicBool::new(false),
             is_shutting_down: AtomicBool::new(false),
         });
         let routes = api::create_router(&node);

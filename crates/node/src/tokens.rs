@@ -57,10 +57,14 @@ impl Permissions {
         Err(CallError::not_applied(ErrorCode::Forbidden, message))
     }
 
+    /// Whether the token covers every name with `name_prefix` in `class`, or in all classes if that is `None`.
+    pub(crate) fn covers_names(&self, class: Option<&str>, name_prefix: &str) -> bool {
+        (self.class.is_none() || self.class.as_deref() == class)
+            && self.name_prefix.as_ref().is_none_or(|prefix| name_prefix.starts_with(prefix))
+    }
+
     pub(crate) fn require_entity(&self, key: &EntityKey) -> Result<(), CallError> {
-        if self.class.as_ref().is_none_or(|class| class == key.class())
-            && self.name_prefix.as_ref().is_none_or(|prefix| key.name().starts_with(prefix))
-        {
+        if self.covers_names(Some(key.class()), key.name()) {
             return Ok(());
         }
         Err(CallError::not_applied(

@@ -1,4 +1,4 @@
-//! Calls, SQL and the location of an entity.
+//! The operations on one entity that are a single request to its owner, and its location.
 
 use std::io::Write;
 use std::sync::{Arc, LazyLock};
@@ -11,7 +11,8 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use pindb_cluster::Route;
-use pindb_runtime::{ErrorCode, Operation};
+use pindb_protocol::EntityKey;
+use pindb_runtime::{CallError, ErrorCode, Operation};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -29,6 +30,8 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route("/v1/entities/{class}/{name}/call/{method}", post(call_method))
         .route("/v1/entities/{class}/{name}/sql", post(execute_sql))
         .route("/v1/entities/{class}/{name}/location", get(get_location))
+        .route("/v1/entities/{class}/{name}/migrate", post(migrate_entity))
+        .route("/v1/entities/{class}/{name}", get(inspect_entity).delete(delete_entity))
 }
 
 #[derive(Deserialize)]
@@ -58,6 +61,21 @@ async fn execute_sql(
     respond_with_operation(&node, &target, operation, "results").await
 }
 
+async fn inspect_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::SqlRead)?;
+    respond_with_operation(&node, &target, Operation::Inspect, "result").await
+}
+
+async fn migrate_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Deploy)?;
+    respond_with_operation(&node, &target, Operation::Migrate, "result").await
+}
+
+async fn delete_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Sql)?;
+    respond_with_operation(&node, &target, Operation::Delete, "result").await
+}
+
 async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {
     let deadline = node.router.compute_deadline(target.timeout_ms);
     let (relays, owner, url, epoch) = match node.router.wait_for_route(&target.key, deadline).await? {
@@ -80,21 +98,33 @@ pub(super) async fn execute_operation(
     let start_time = Instant::now();
     let result = node.router.route_request(target.create_request(operation), target.forwarding).await;
     REQUEST_DURATION.record(start_time.elapsed());
-    result.map_err(|error| {
-        let route = (error.code == ErrorCode::NotOwner).then(|| node.cluster.get_route(&target.key));
-        let Some(Route::Remote { node_id, url, .. }) = route else { return error.into() };
-        ApiError { error, owner: Some(OwnerLocation { owner: node_id, url }) }
-    })
+    result.map_err(|error| attach_owner(node, &target.key, error))
 }
 
-/// Runs `operation` and responds with `{"<field>": <its JSON body>, "sequence": …}`.
-pub(super) async fn respond_with_operation(
+/// Names the owner in a `not_owner` error.
+pub(super) fn attach_owner(node: &Node, key: &EntityKey, error: CallError) -> ApiError {
+    let route = (error.code == ErrorCode::NotOwner).then(|| node.cluster.get_route(key));
+    let Some(Route::Remote { node_id, url, .. }) = route else { return error.into() };
+    ApiError { error, owner: Some(OwnerLocation { owner: node_id, url }) }
+}
+
+async fn respond_with_operation(
     node: &Node,
     target: &EntityTarget,
     operation: Operation,
     field: &str,
 ) -> ApiResult<Response> {
-    let response = execute_operation(node, target, operation).await?;
+    let mut response = encode_response(field, execute_operation(node, target, operation).await?);
+    if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
+        && let Ok(url) = HeaderValue::from_str(&url)
+    {
+        response.headers_mut().insert("pindb-owner-url", url);
+    }
+    Ok(response)
+}
+
+/// Returns `{"<field>": <the response's JSON body>, "sequence": …}`.
+pub(super) fn encode_response(field: &str, response: pindb_runtime::Response) -> Response {
     let mut json = Vec::with_capacity(response.body.len() + 48);
     for part in [b"{\"", field.as_bytes(), b"\":", &response.body] {
         json.extend_from_slice(part);
@@ -102,10 +132,5 @@ pub(super) async fn respond_with_operation(
     write!(json, ",\"sequence\":{}}}", response.sequence).expect("writing to a Vec cannot fail");
     let mut response = Response::new(Body::from(json));
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
-        && let Ok(url) = HeaderValue::from_str(&url)
-    {
-        response.headers_mut().insert("pindb-owner-url", url);
-    }
-    Ok(response)
+    response
 }

@@ -77,7 +77,7 @@ impl IntoResponse for ApiError {
 
 /// Attached to a response, so that the server can log the error with the request's id.
 #[derive(Clone)]
-pub(crate) struct LoggedError(CallError);
+pub(crate) struct LoggedError(pub CallError);
 
 impl LoggedError {
     pub fn write_log(&self, request_id: &HeaderValue, path: &str) {

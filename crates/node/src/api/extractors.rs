@@ -26,9 +26,7 @@ impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
-        let credentials =
-            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        let Some(token) = find_token(&parts.headers) else {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
                 "the request needs the header `Authorization: Bearer <token>`",
@@ -39,6 +37,16 @@ impl FromRequestParts<Arc<Node>> for Caller {
             .map(Self)
             .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, "the token is unknown or revoked"))
     }
+}
+
+/// A browser cannot set a WebSocket's headers, so it offers the subprotocol `bearer.<token>` instead.
+fn find_token(headers: &HeaderMap) -> Option<&str> {
+    let Some(authorization) = headers.get(header::AUTHORIZATION) else {
+        let protocols = headers.get(header::SEC_WEBSOCKET_PROTOCOL)?.to_str().ok()?;
+        return protocols.split(',').find_map(|protocol| protocol.trim().strip_prefix("bearer."));
+    };
+    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 macro_rules! define_scope_extractor {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -26,17 +26,19 @@ pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     if node.faults.is_some() { routes.route("/simulation/reload", post(reload_faults)) } else { routes }
 }
 
-async fn check_readiness(State(node): State<Arc<Node>>) -> ApiResult<&'static str> {
+async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     let reason = if node.is_shutting_down.load(Ordering::Relaxed) {
         "the node is shutting down"
     } else if !node.deployments.has_application() {
         "no application is deployed"
-    } else if !node.cluster.is_ready() {
+    } else if !node.was_ready.load(Ordering::Relaxed) && !node.cluster.is_ready() {
         "some partitions have no serving owner"
     } else {
-        return Ok("ready\n");
+        // A later failover anywhere in the cluster must not take every node out of a load balancer.
+        node.was_ready.store(true, Ordering::Relaxed);
+        return (StatusCode::OK, "ready\n".into());
     };
-    Err(ApiError::new(ErrorCode::Unavailable, reason))
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }
 
 async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {

@@ -13,18 +13,32 @@ use self::extractors::Caller;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 
+mod databases;
 mod deployments;
 mod entities;
+mod entity_listing;
 mod error;
 mod extractors;
 mod health;
-mod recoveries;
+mod hrana;
+mod logs;
+mod opaque_token;
+mod owner_routes;
 mod placement;
+mod recoveries;
 mod request_body;
 mod tokens;
+mod web_sockets;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
+    let forward_to_owner = axum::middleware::from_fn_with_state(node.clone(), owner_routes::forward_to_owner);
     Router::new()
+        .merge(
+            databases::create_routes(node).merge(web_sockets::create_routes()).route_layer(forward_to_owner),
+        )
+        .merge(entity_listing::create_routes(node))
+        .merge(hrana::create_routes())
+        .merge(logs::create_routes(node))
         .merge(entities::create_routes())
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())

@@ -1,0 +1,130 @@
+//! Lists the cluster's entities in key order, by merging the lists of all hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use pindb_cluster::Role;
+use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, PlacementGroup};
+use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::error::{ApiError, ApiResult};
+use super::extractors::{Caller, QueryParameters};
+use super::opaque_token;
+use crate::Scope;
+use crate::node::Node;
+use crate::node_queries::NodeQuery;
+
+const DEFAULT_LIMIT: usize = 1000;
+const MAX_LIMIT: usize = 10_000;
+/// The number of entries that one round asks of all hosts together.
+const MAX_ENTRIES_PER_ROUND: usize = 100_000;
+
+pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
+    node.register_query::<ListQuery>();
+    Router::new().route("/v1/entities", get(list_entities))
+}
+
+impl NodeQuery for ListQuery {
+    const NAME: &str = "list-entities";
+    type Reply = EntityListing;
+
+    async fn answer(self, node: Arc<Node>) -> Result<EntityListing, CallError> {
+        let Some(runtime) = node.runtime.clone() else { return Ok(EntityListing::default()) };
+        Ok(node.context.tasks.run_blocking(move || runtime.list_entities(&self)).await)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListParameters {
+    class: Option<String>,
+    prefix: Option<String>,
+    cursor: Option<String>,
+    limit: Option<usize>,
+}
+
+async fn list_entities(
+    State(node): State<Arc<Node>>,
+    Caller(permissions): Caller,
+    QueryParameters(parameters): QueryParameters<ListParameters>,
+) -> ApiResult<Json<Value>> {
+    // Migrating a class needs its list.
+    permissions.require_scope(Scope::Deploy).or_else(|_| permissions.require_scope(Scope::SqlRead))?;
+    let class = parameters.class.or(permissions.class.clone());
+    let name_prefix = parameters.prefix.or(permissions.name_prefix.clone()).unwrap_or_default();
+    if !permissions.covers_names(class.as_deref(), &name_prefix) {
+        return Err(ApiError::new(ErrorCode::Forbidden, "the token does not cover this class and prefix"));
+    }
+    let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
+    if !(1..=MAX_LIMIT).contains(&limit) {
+        return Err(ApiError::new(
+            ErrorCode::BadRequest,
+            format!("limit must be 1 to {MAX_LIMIT}, but is {limit}"),
+        ));
+    }
+    let after = parameters.cursor.map(|cursor| opaque_token::decode_token("cursor", &cursor)).transpose()?;
+    let host_limit = (MAX_ENTRIES_PER_ROUND / node.cluster.list_nodes().len().max(1)).clamp(1, limit + 1);
+    let mut query = ListQuery { class, name_prefix, after, limit: host_limit };
+    let mut entities = BTreeMap::new();
+    loop {
+        query.after = collect_round(&node, &query, &mut entities).await?;
+        if query.after.is_none() || entities.len() > limit {
+            break;
+        }
+    }
+    let next_cursor =
+        entities.keys().nth(limit - 1).filter(|_| entities.len() > limit).map(opaque_token::encode_token);
+    let describe_entity = |(key, metadata): (EntityKey, EntityMetadata)| {
+        json!({
+            "class": key.class(),
+            "name": key.name(),
+            "sequence": metadata.sequence,
+            "commit_time_ms": metadata.commit_time_ms,
+            "alarm_time_ms": metadata.alarm_time_ms,
+        })
+    };
+    let entities: Vec<_> = entities.into_iter().take(limit).map(describe_entity).collect();
+    Ok(Json(json!({ "entities": entities, "next_cursor": next_cursor })))
+}
+
+/// Adds the entities up to the key through which every host's list is complete. Returns that key, or `None` if
+/// no host has more.
+async fn collect_round(
+    node: &Node,
+    query: &ListQuery,
+    entities: &mut BTreeMap<EntityKey, EntityMetadata>,
+) -> ApiResult<Option<EntityKey>> {
+    let listings = node.query_all_nodes(query).await.replies;
+    let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
+    let hosts = node.cluster.list_nodes().into_iter().filter(|status| status.roles.contains(&Role::Host));
+    let site_groups: BTreeSet<_> = hosts.map(|host| PlacementGroup::for_site(host.site.as_str())).collect();
+    if !site_groups.into_iter().chain([PlacementGroup::DEFAULT]).all(|group| covers_group(&partitions, group))
+    {
+        return Err(ApiError::new(
+            ErrorCode::NoOwner,
+            "the list would be incomplete, because a partition has no reachable owner",
+        ));
+    }
+    let end_key =
+        listings.values().filter_map(|listing| Some(listing.entities.get(query.limit - 1)?.0.clone())).min();
+    let found = listings.into_values().flat_map(|listing| listing.entities);
+    entities.extend(found.filter(|(key, _)| end_key.as_ref().is_none_or(|end_key| key <= end_key)));
+    Ok(end_key)
+}
+
+fn covers_group(partitions: &BTreeSet<PartitionId>, group: PlacementGroup) -> bool {
+    let mut next_hash = 0;
+    for partition in partitions.range(PartitionId { group, first_hash: 0, last_hash: 0 }..) {
+        if partition.group != group || partition.first_hash > next_hash {
+            break;
+        }
+        let Some(end_hash) = partition.last_hash.checked_add(1) else { return true };
+        next_hash = next_hash.max(end_hash);
+    }
+    false
+}

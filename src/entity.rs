@@ -1,0 +1,264 @@
+//! `pindb entity list`, `inspect`, `export`, `import`, `restore`, `fork` and `delete`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use pindb_client::{Client, Method, format_entity_path};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio_util::io::ReaderStream;
+
+use crate::connection::ConnectionOptions;
+use crate::output::{escape_control_characters, format_time};
+
+const UPLOAD_CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List entities in order: class, name, sequence and the time of the last commit
+    List {
+        /// Only the entities of this class
+        class: Option<String>,
+        /// Only the names that start with this text
+        #[arg(long)]
+        prefix: Option<String>,
+        /// Stop after this many entities
+        #[arg(long)]
+        limit: Option<usize>,
+        /// Print one JSON object per line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show an entity's size, schema, alarm and location
+    Inspect(EntityArguments),
+    /// Write an entity's database to a new SQLite file
+    Export {
+        #[command(flatten)]
+        entity: EntityArguments,
+        file: PathBuf,
+    },
+    /// Make a SQLite file an entity's database
+    Import {
+        #[command(flatten)]
+        entity: EntityArguments,
+        file: PathBuf,
+        /// Replace the entity if it exists
+        #[arg(long)]
+        replace: bool,
+        /// How many of the class's migrations the file already has [default: inferred from its schema]
+        #[arg(long, value_name = "COUNT")]
+        applied_migrations: Option<u32>,
+    },
+    /// Return an entity to an earlier commit. The restore is a new commit, so it can be undone
+    #[command(mut_group("PointInTime", |group| group.required(true)))]
+    Restore {
+        #[command(flatten)]
+        entity: EntityArguments,
+        #[command(flatten)]
+        point: PointInTime,
+    },
+    /// Copy an entity, as it is now or as it was, to a new name
+    Fork {
+        #[command(flatten)]
+        entity: EntityArguments,
+        new_name: String,
+        #[command(flatten)]
+        point: PointInTime,
+    },
+    /// Delete an entity. It can be restored within the retention window
+    Delete(EntityArguments),
+    #[command(flatten)]
+    Placement(crate::placement::EntityCommand),
+}
+
+#[derive(clap::Args)]
+struct EntityArguments {
+    /// The entity's class
+    class: String,
+    /// The entity's name
+    name: String,
+}
+
+impl EntityArguments {
+    fn format_path(&self, suffix: &str) -> anyhow::Result<String> {
+        Ok(format_entity_path(&self.class, &self.name)? + suffix)
+    }
+}
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct PointInTime {
+    /// The state after this commit
+    #[arg(long)]
+    sequence: Option<u64>,
+    /// The state at this time, such as 2027-01-08T09:30:00Z
+    #[arg(long)]
+    time: Option<jiff::Timestamp>,
+}
+
+impl PointInTime {
+    fn encode_body(&self, source_name: Option<&str>) -> Value {
+        json!({ "from": source_name, "sequence": self.sequence, "time_ms": self.time.map(|time| time.as_millisecond()) })
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.connection.connect()?;
+    match arguments.command {
+        Command::Placement(command) => crate::placement::run_entity_command(&client, command).await,
+        Command::List { class, prefix, limit, json } => {
+            print_entities(stream_entities(client, class, prefix).take(limit.unwrap_or(usize::MAX)), json)
+                .await
+        }
+        Command::Inspect(entity) => {
+            let mut response: Value =
+                client.request_json(Method::GET, &entity.format_path("")?, None).await?;
+            response["result"]["location"] =
+                client.request_json(Method::GET, &entity.format_path("/location")?, None).await?;
+            println!("{:#}", response["result"]);
+            Ok(())
+        }
+        Command::Export { entity, file } => {
+            export_database(&client, &entity, &std::path::absolute(file)?).await
+        }
+        Command::Import { entity, file, replace, applied_migrations } => {
+            let request = client.build_request(Method::PUT, &entity.format_path("/database")?);
+            let request = request
+                .query(&[("if_absent", !replace)])
+                .query(&[("applied_migrations", applied_migrations)]);
+            let body = open_upload(&file).with_context(|| format!("cannot import {}", file.display()))?;
+            replace_database(&client, request.body(body)).await
+        }
+        Command::Restore { entity, point } => {
+            let request = client.build_request(Method::POST, &entity.format_path("/restore")?);
+            replace_database(&client, request.json(&point.encode_body(None))).await
+        }
+        Command::Fork { entity, new_name, point } => {
+            let path = format_entity_path(&entity.class, &new_name)? + "/fork";
+            let request = client.build_request(Method::POST, &path);
+            replace_database(&client, request.json(&point.encode_body(Some(&entity.name)))).await
+        }
+        Command::Delete(entity) => {
+            let response: Value = client.request_json(Method::DELETE, &entity.format_path("")?, None).await?;
+            ensure!(response["result"]["deleted"] == true, "the entity does not exist");
+            let sequence = response["sequence"].as_u64().context("the response has no sequence")?;
+            println!("Deleted. To undo it, restore with --sequence {}.", sequence - 1);
+            Ok(())
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedEntity {
+    pub class: String,
+    pub name: String,
+    sequence: u64,
+    commit_time_ms: u64,
+    alarm_time_ms: Option<u64>,
+}
+
+/// Requests one page after another, as the stream is polled.
+pub fn stream_entities(
+    client: Client,
+    class: Option<String>,
+    prefix: Option<String>,
+) -> impl Stream<Item = anyhow::Result<ListedEntity>> {
+    #[derive(Deserialize)]
+    struct Page {
+        entities: Vec<ListedEntity>,
+        next_cursor: Option<String>,
+    }
+    let first_query = [("cursor", None), ("class", class), ("prefix", prefix)];
+    let pages = stream::try_unfold(Some((client, first_query)), async |state| {
+        let Some((client, mut query)) = state else { return Ok(None) };
+        let path = format!("/v1/entities?{}", serde_urlencoded::to_string(&query)?);
+        let page: Page = client.request_json(Method::GET, &path, None).await?;
+        query[0].1 = page.next_cursor;
+        let next_state = query[0].1.is_some().then_some((client, query));
+        anyhow::Ok(Some((stream::iter(page.entities.into_iter().map(Ok)), next_state)))
+    });
+    pages.try_flatten()
+}
+
+async fn print_entities(
+    entities: impl Stream<Item = anyhow::Result<ListedEntity>>,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let mut entities = pin!(entities);
+    while let Some(entity) = entities.try_next().await? {
+        let line = if is_json {
+            serde_json::to_string(&entity)?
+        } else {
+            let (name, time) = (escape_control_characters(&entity.name), format_time(entity.commit_time_ms));
+            format!("{}\t{name}\t{}\t{time}", entity.class, entity.sequence)
+        };
+        match writeln!(std::io::stdout(), "{line}") {
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => break,
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+fn create_progress_bar(byte_count: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes} {bytes_per_sec}");
+    ProgressBar::new(byte_count).with_style(style.expect("the template is valid"))
+}
+
+async fn export_database(client: &Client, entity: &EntityArguments, path: &Path) -> anyhow::Result<()> {
+    ensure!(!path.exists(), "{} already exists", path.display());
+    let file = tempfile::NamedTempFile::new_in(path.parent().context("the file has no parent directory")?);
+    let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    let mut response =
+        client.send_request(client.build_request(Method::GET, &entity.format_path("/database")?)).await?;
+    let progress = create_progress_bar(response.content_length().unwrap_or_default());
+    while let Some(chunk) = response.chunk().await.context("the export was interrupted")? {
+        progress.wrap_write(&mut file).write_all(&chunk)?;
+    }
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    progress.finish_and_clear();
+    let sequence =
+        response.headers().get("pindb-sequence").context("the response has no sequence")?.to_str()?;
+    println!("Exported sequence {sequence} ({}).", HumanBytes(progress.position()));
+    Ok(())
+}
+
+fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {
+    let path = path.canonicalize()?;
+    let has_content =
+        |suffix| std::fs::metadata(format!("{}{suffix}", path.display())).is_ok_and(|file| file.len() > 0);
+    let file = if has_content("-wal") || has_content("-journal") {
+        // The file alone lacks commits or holds uncommitted pages, so SQLite makes a consistent copy.
+        let copy = tempfile::NamedTempFile::new()?;
+        rusqlite::Connection::open(&path)?.backup(rusqlite::MAIN_DB, copy.path(), None::<fn(_)>)?;
+        copy.into_file()
+    } else {
+        std::fs::File::open(&path)?
+    };
+    let progress = create_progress_bar(file.metadata()?.len());
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), UPLOAD_CHUNK_BYTES);
+    Ok(reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| progress.inc(chunk.len() as u64))))
+}
+
+async fn replace_database(client: &Client, request: reqwest::RequestBuilder) -> anyhow::Result<()> {
+    let response: Value = client.send_request(request).await?.json().await?;
+    let size = HumanBytes(response["result"]["size_bytes"].as_u64().unwrap_or_default());
+    println!("The database ({size}) is now at sequence {}.", response["sequence"]);
+    if let Some(previous_sequence @ 1..) = response["result"]["previous_sequence"].as_u64() {
+        println!("To undo it, restore with --sequence {previous_sequence}.");
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! `pindb migrate`.
+
+use std::num::NonZeroU32;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::TryStreamExt;
+use indicatif::{ProgressBar, ProgressStyle};
+use pindb_client::{Client, Error, Method, format_entity_path};
+use serde_json::Value;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use crate::connection::ConnectionOptions;
+use crate::entity::{ListedEntity, stream_entities};
+
+const MAX_CONCURRENT_MIGRATIONS: usize = 64;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The class whose entities are migrated
+    class: String,
+    /// Only the names that start with this text
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Entities per second
+    #[arg(long, default_value = "100")]
+    rate: NonZeroU32,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = &arguments.connection.connect()?;
+    let mut interval =
+        tokio::time::interval((Duration::from_secs(1) / arguments.rate.get()).max(Duration::from_micros(1)));
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let interval = &tokio::sync::Mutex::new(interval);
+    let results = stream_entities(client.clone(), Some(arguments.class.clone()), arguments.prefix)
+        .map_ok(|entity| async move {
+            interval.lock().await.tick().await;
+            Ok((migrate_entity(client, &entity).await, entity.name))
+        })
+        .try_buffer_unordered(MAX_CONCURRENT_MIGRATIONS);
+    let mut results = pin!(results);
+
+    let progress =
+        ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {msg} ({per_sec})")?);
+    let (mut migrated_count, mut current_count, mut failed_count) = (0, 0, 0);
+    while let Some((result, name)) = results.try_next().await? {
+        match result {
+            Ok(true) => migrated_count += 1,
+            Ok(false) => current_count += 1,
+            Err(error) => {
+                progress.suspend(|| eprintln!("error: {name:?}: {error}"));
+                failed_count += 1;
+            }
+        }
+        progress.set_message(format!(
+            "{migrated_count} migrated, {current_count} already current, {failed_count} failed"
+        ));
+        progress.inc(1);
+    }
+    progress.finish_and_clear();
+    ensure!(progress.position() > 0, "no entity of class {} matches", arguments.class);
+    println!("{}", progress.message());
+    ensure!(failed_count == 0, "{failed_count} entities keep their old schema");
+    Ok(())
+}
+
+/// Returns whether the entity had pending migrations. Migrating twice is harmless, so any outcome is retried.
+async fn migrate_entity(client: &Client, entity: &ListedEntity) -> Result<bool, Error> {
+    let path = format!("{}/migrate", format_entity_path(&entity.class, &entity.name)?);
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        match client.request_json::<Value>(Method::POST, &path, None).await {
+            Err(error) if error.kind.is_transient() && Instant::now() < deadline => {
+                tokio::time::sleep(RETRY_INTERVAL).await
+            }
+            result => return result.map(|response| response["result"]["migrated"] == true),
+        }
+    }
+}

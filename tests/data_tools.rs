@@ -1,0 +1,192 @@
+//! `pindb entity`, `pindb migrate` and `pindb logs`, and their routes.
+
+use std::path::Path;
+use std::time::Duration;
+
+use pindb_client::Method;
+use pindb_test_support::{TestCluster, send_request, write_application};
+use rusqlite::Connection;
+use serde_json::{Value, json};
+
+const APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+
+export class Notebook extends Entity {
+  static migrations = ["CREATE TABLE notes (text TEXT, padding BLOB)"];
+
+  addNote(text, paddingBytes = 0) {
+    console.log(`added ${text}`);
+    this.ctx.storage.sql.exec("INSERT INTO notes (text, padding) VALUES (?, randomblob(?))", text, paddingBytes);
+  }
+
+  listNotes() {
+    return this.ctx.storage.sql.exec("SELECT text FROM notes ORDER BY rowid").toArray().map((row) => row.text);
+  }
+}
+
+export class Diary extends Entity {}
+"#;
+const CLUSTER_ARGUMENTS: [&str; 4] = ["--nodes", "5", "--sites", "5"];
+
+/// Returns the commit's sequence.
+async fn add_note(cluster: &TestCluster, name: &str, text: &str, padding_bytes: usize) -> u64 {
+    let notebook = cluster.get_entity("Notebook", name);
+    notebook
+        .call_with_options::<Value>("addNote", (text, padding_bytes), &Default::default())
+        .await
+        .unwrap()
+        .sequence
+}
+
+async fn list_notes(cluster: &TestCluster, name: &str) -> Vec<String> {
+    cluster.get_entity("Notebook", name).read("listNotes", json!([])).await.unwrap()
+}
+
+fn read_notes(path: &Path) -> String {
+    let connection = Connection::open(path).unwrap();
+    assert_eq!(
+        connection.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0)).unwrap(),
+        "ok"
+    );
+    connection.query_row("SELECT group_concat(text) FROM notes", [], |row| row.get(0)).unwrap()
+}
+
+/// Extracts N from the message "restore with --sequence N.".
+fn parse_undo_sequence(output: &str) -> &str {
+    output.split_once("--sequence ").unwrap().1.trim().trim_end_matches('.')
+}
+
+#[tokio::test]
+async fn files_are_exported_and_imported_through_any_node() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name).to_str().unwrap().to_owned();
+    for text in ["a", "b", "c"] {
+        add_note(&cluster, "source", text, 7 << 20).await;
+    }
+    for node in &cluster.file.nodes {
+        let export = cluster.build_request(&node.id, Method::GET, "/v1/entities/Notebook/source/database");
+        let file = export.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+        let build_import =
+            || cluster.build_request(&node.id, Method::PUT, "/v1/entities/Notebook/copy/database");
+        let (status, body) = send_request(build_import().body(file.clone())).await;
+        assert_eq!(status, 200, "{body}");
+        add_note(&cluster, "copy", &node.id, 0).await;
+        for invalid_file in [file.slice(..file.len() / 2), "not a database".into(), "".into()] {
+            let (status, body) = send_request(build_import().body(invalid_file)).await;
+            assert_eq!((status, &body["error"]["outcome"]), (400, &json!("not_applied")), "{body}");
+        }
+        assert_eq!(list_notes(&cluster, "copy").await, ["a", "b", "c", &node.id]);
+    }
+
+    // The connection stays open, so that the commits are only in the write-ahead log.
+    let connection = Connection::open(get_path("foreign.db")).unwrap();
+    let script = "PRAGMA page_size = 512; PRAGMA journal_mode = WAL; \
+        CREATE TABLE notes (text TEXT, padding BLOB); INSERT INTO notes VALUES ('foreign', NULL)";
+    connection.execute_batch(script).unwrap();
+    let import = ["entity", "import", "Notebook", "copy", &get_path("foreign.db"), "--replace"];
+    cluster.run_command(&import[..5]).await.expect_failure("already exists");
+    cluster.run_command(&import).await.expect_success();
+    let owner = cluster.get_entity("Notebook", "copy").get_location().await.unwrap().owner;
+    cluster.destroy_nodes(&[&owner]).await;
+    add_note(&cluster, "copy", "native", 0).await;
+    let export = ["entity", "export", "Notebook", "copy", &get_path("export.db")];
+    cluster.run_command(&export).await.expect_success();
+    assert_eq!(read_notes(get_path("export.db").as_ref()), "foreign,native");
+    cluster.run_command(&export).await.expect_failure("already exists");
+    cluster
+        .run_command(&["entity", "export", "Notebook", "none", &get_path("none.db")])
+        .await
+        .expect_failure("does not exist");
+}
+
+#[tokio::test]
+async fn restores_and_deletions_can_be_undone() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let run_tool = async |tool, options: &[&str]| {
+        cluster.run_command(&[&["entity", tool, "Notebook", "n"], options].concat()).await
+    };
+    let first_sequence = add_note(&cluster, "n", "a", 9 << 20).await.to_string();
+    add_note(&cluster, "n", "b", 0).await;
+    let time = jiff::Timestamp::now().to_string();
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    let owner = cluster.get_entity("Notebook", "n").get_location().await.unwrap().owner;
+    cluster.destroy_nodes(&[&owner]).await;
+    add_note(&cluster, "n", "c", 0).await;
+
+    run_tool("fork", &["now"]).await.expect_success();
+    run_tool("fork", &["earlier", "--time", &time]).await.expect_success();
+    run_tool("fork", &["earlier"]).await.expect_failure("already exists");
+    add_note(&cluster, "now", "forked", 0).await;
+    assert_eq!(list_notes(&cluster, "now").await, ["a", "b", "c", "forked"]);
+    assert_eq!(list_notes(&cluster, "earlier").await, ["a", "b"]);
+
+    for (tool, options, expected) in [
+        ("restore", &["--sequence", &first_sequence][..], &["a"][..]),
+        ("restore", &["--time", &time], &["a", "b"]),
+        ("delete", &[], &[]),
+    ] {
+        let output = run_tool(tool, options).await.expect_success();
+        assert_eq!(list_notes(&cluster, "n").await, expected);
+        run_tool("restore", &["--sequence", parse_undo_sequence(&output)]).await.expect_success();
+        assert_eq!(list_notes(&cluster, "n").await, ["a", "b", "c"]);
+    }
+    run_tool("restore", &["--sequence", "9999"]).await.expect_failure("9999");
+    assert!(!run_tool("restore", &["--time", "2001-01-01T00:00:00Z"]).await.is_success);
+    run_tool("restore", &[]).await.expect_failure("--sequence");
+    let description: Value = serde_json::from_str(&run_tool("inspect", &[]).await.expect_success()).unwrap();
+    assert_eq!((&description["exists"], &description["schema"][0]["name"]), (&json!(true), &json!("notes")));
+    assert_eq!(list_notes(&cluster, "n").await, ["a", "b", "c"]);
+}
+
+#[tokio::test]
+async fn a_class_is_listed_and_migrated_and_its_logs_are_collected() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let mut names: Vec<_> = (0..50).map(|index| format!("n{index:02}")).collect();
+    names.push(format!("site:{}:local", cluster.file.nodes[0].site));
+    futures::future::join_all(names.iter().map(|name| add_note(&cluster, name, "same", 0))).await;
+    add_note(&cluster, "n07", "same", 0).await;
+    assert!(list_notes(&cluster, "never written").await.is_empty());
+    cluster.run_command(&["sql", "Diary", "n00", "CREATE TABLE days (day)"]).await.expect_success();
+
+    let (mut listed_names, mut cursor_parameter) = (Vec::new(), String::new());
+    loop {
+        let path = format!("/v1/entities?class=Notebook&limit=17{cursor_parameter}");
+        let page: Value = cluster.client.request_json(Method::GET, &path, None).await.unwrap();
+        let entities = page["entities"].as_array().unwrap();
+        assert_eq!(entities.len(), 17);
+        listed_names.extend(entities.iter().map(|entity| entity["name"].as_str().unwrap().to_owned()));
+        let Some(cursor) = page["next_cursor"].as_str() else { break };
+        cursor_parameter = format!("&cursor={cursor}");
+    }
+    assert_eq!(listed_names, names);
+    assert_eq!(
+        cluster.run_command(&["entity", "list", "--prefix", "n0"]).await.expect_success().lines().count(),
+        11
+    );
+
+    let create_token =
+        ["token", "create", "t", "--scope", "sql", "--class", "Notebook", "--name-prefix", "n0"];
+    let token = cluster.run_command(&create_token).await.expect_success();
+    let run_restricted = async |words: &[&str]| {
+        cluster.run_command(&[&["entity", "--token", token.trim()], words].concat()).await
+    };
+    assert_eq!(run_restricted(&["list"]).await.expect_success().lines().count(), 10);
+    run_restricted(&["list", "--prefix", "n"]).await.expect_failure("does not cover");
+    run_restricted(&["fork", "Notebook", "n10", "n0-copy"]).await.expect_failure("does not cover");
+
+    let logs = cluster.run_command(&["logs", "Notebook"]).await.expect_success();
+    assert_eq!(logs.matches(": added same").count(), 52, "{logs}");
+    assert_eq!(cluster.run_command(&["logs", "Notebook", "n07"]).await.expect_success().lines().count(), 2);
+
+    let source =
+        APPLICATION.replace("BLOB)\"]", "BLOB)\", \"CREATE UNIQUE INDEX unique_text ON notes (text)\"]");
+    cluster
+        .run_command(&["deploy", write_application(&source).path().to_str().unwrap()])
+        .await
+        .expect_success();
+    add_note(&cluster, "n01", "other", 0).await;
+    let output = cluster.run_command(&["migrate", "Notebook", "--rate", "500"]).await;
+    assert_eq!(output.stdout, "49 migrated, 1 already current, 1 failed\n");
+    output.expect_failure("n07");
+}
