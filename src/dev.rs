@@ -78,7 +78,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut source = ApplicationSource::new(arguments.app_directory.clone());
     let application = source.load_application()?;
     let cluster = tokio::select! {
-        cluster = LocalCluster::start(options, &application) => cluster?,
+        cluster = LocalCluster::start(options, Some(&application)) => cluster?,
         () = stop_signals.wait_for_signal() => return Ok(()),
     };
     print_instructions(&cluster, arguments.app_directory.is_none());

@@ -4,7 +4,7 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use pindb_runtime::EntityError;
-use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, qjs};
+use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, Value, qjs};
 
 use crate::allocator::{HeapUsage, LimitedAllocator};
 use crate::dispatch::call_export;
@@ -24,14 +24,7 @@ impl Engine {
         let runtime = Runtime::new_with_alloc(LimitedAllocator { usage: usage.clone() })?;
         runtime.set_max_stack_size(MAX_STACK_BYTES);
         runtime.set_loader(modules.clone(), modules.clone());
-        runtime.set_host_promise_rejection_tracker(Some(Box::new(|ctx, promise, reason, is_handled| {
-            if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled))
-                .is_err()
-            {
-                // The stack or the heap is exhausted, which costs only a log message here.
-                ctx.catch();
-            }
-        })));
+        runtime.set_host_promise_rejection_tracker(Some(Box::new(track_rejection)));
         let context = Context::full(&runtime)?;
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
@@ -49,8 +42,19 @@ impl Engine {
         body: impl for<'js> FnOnce(&Ctx<'js>) -> rquickjs::Result<T>,
     ) -> Result<T, EntityError> {
         host::run_in_scope(activity, &self.usage, || {
-            self.context.with(|ctx| body(&ctx).map_err(|error| describe_error(&ctx, error)))
+            self.context.with(|ctx| {
+                // SAFETY: the runtime is alive. It may have run on another thread's stack before.
+                unsafe { qjs::JS_UpdateStackTop(self.context.get_runtime_ptr()) };
+                body(&ctx).map_err(|error| describe_error(&ctx, error))
+            })
         })
+    }
+}
+
+fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: Value<'js>, is_handled: bool) {
+    if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled)).is_err() {
+        // The stack or the heap is exhausted, which costs only a log message here.
+        ctx.catch();
     }
 }
 
@@ -58,9 +62,6 @@ struct InterruptHandler {
     context: NonNull<qjs::JSContext>,
     usage: Arc<HeapUsage>,
 }
-
-// SAFETY: the runtime owns the handler, so the pointer moves between threads together with its context.
-unsafe impl Send for InterruptHandler {}
 
 impl InterruptHandler {
     /// Returning true makes QuickJS throw an error that `catch` ignores. That alone does not stop a loop: the
@@ -88,7 +89,7 @@ impl InterruptHandler {
 }
 
 fn describe_error(ctx: &Ctx<'_>, error: rquickjs::Error) -> EntityError {
-    let convert_to_text = |value: &rquickjs::Value<'_>| {
+    let convert_to_text = |value: &Value<'_>| {
         value
             .get::<Coerced<String>>()
             .map_or_else(|_| format!("uncaught {}", ctx.catch().type_name()), |text| text.0)

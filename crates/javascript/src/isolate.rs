@@ -52,8 +52,8 @@ pub(crate) struct Isolate {
     is_idle: bool,
 }
 
-// SAFETY: `dispatch` is the only field that is not `Send`. It points into the runtime that `engine` owns and that
-// nothing else refers to, so the two always move together.
+// SAFETY: the isolate holds every reference to its QuickJS runtime, so they all move together, and the runtime
+// depends on its thread only through the stack limit, which `Engine::enter` updates.
 unsafe impl Send for Isolate {}
 
 impl Isolate {

@@ -50,10 +50,12 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts the processes, deploys `application`, waits until every partition is served and writes `cluster.json`.
+    /// An executable with native entities needs no `application`.
+    ///
     /// The processes are killed when the thread that started them ends.
     pub async fn start(
         options: LocalClusterOptions,
-        application: &LocalApplication,
+        application: Option<&LocalApplication>,
     ) -> Result<Self, LocalClusterError> {
         let directory = ClusterDirectory::open(&options.data_directory)?;
         let (state, ports) = resolve_state(&directory, &options)?;
@@ -107,7 +109,9 @@ impl LocalCluster {
             _ports: ports,
         };
         cluster.wait_for_nodes("healthz", |_| true).await?;
-        cluster.deploy(application).await?;
+        if let Some(application) = application {
+            cluster.deploy(application).await?;
+        }
         cluster.wait_for_nodes("readyz", |node| node.has_role("host")).await?;
         write_private_json(&cluster.get_cluster_file_path(), &cluster.cluster_file)?;
         Ok(cluster)

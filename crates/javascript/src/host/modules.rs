@@ -41,7 +41,7 @@ pub(crate) fn run_job(ctx: Ctx<'_>) -> Result<bool> {
         return Err(Exception::throw_message(&ctx, "the instance has ended"));
     }
     let mut job_context = std::ptr::null_mut();
-    // SAFETY: `ctx` proves that this thread holds the runtime's lock.
+    // SAFETY: `ctx` proves that this thread has exclusive use of the runtime.
     match unsafe {
         qjs::JS_ExecutePendingJob(qjs::JS_GetRuntime(ctx.as_raw().as_ptr()), &raw mut job_context)
     } {

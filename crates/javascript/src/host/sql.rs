@@ -1,6 +1,7 @@
 //! `sql.exec`: values go directly between QuickJS and SQLite, and none is changed silently.
 
 use pindb_runtime::{EntityError, Session};
+use pindb_storage::split_first_statement;
 use rquickjs::{Array, ArrayBuffer, BigInt, Coerced, Ctx, Object, Type, Value};
 use rusqlite::Statement;
 use rusqlite::types::{Null, ValueRef};
@@ -39,7 +40,7 @@ impl<'js> Query<'_, 'js> {
         }
         let mut result = Value::new_int(self.ctx.clone(), 0);
         while let Some((mut statement, remainder)) = session.prepare_first(sql)? {
-            if !has_statement(remainder) {
+            if split_first_statement(remainder).is_none() {
                 return self.run_statement(session, &mut statement, self.values.len());
             }
             if statement.parameter_count() > 0 {
@@ -161,20 +162,6 @@ impl<'js> Query<'_, 'js> {
             }
             ValueRef::Blob(bytes) => ArrayBuffer::new_copy(ctx, bytes)?.into_value(),
         })
-    }
-}
-
-/// Whether `sql` has anything but white space, semicolons and comments. SQLite cannot be asked, because the next
-/// statement may prepare only after the current one has run.
-fn has_statement(mut sql: &str) -> bool {
-    loop {
-        sql = sql.trim_start_matches(|character: char| character == ';' || character.is_ascii_whitespace());
-        let comment_end = match sql.get(..2) {
-            Some("--") => "\n",
-            Some("/*") => "*/",
-            _ => return !sql.is_empty(),
-        };
-        sql = sql[2..].split_once(comment_end).map_or("", |(_, remainder)| remainder);
     }
 }
 

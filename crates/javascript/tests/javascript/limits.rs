@@ -59,6 +59,7 @@ async fn endless_recursion_hits_the_stack_limit() {
     for body in [
         "const recurse = () => recurse() + 1; recurse();",
         "const recurse = () => this.sql.exec('SELECT 1') + recurse(); recurse();",
+        "const recurse = () => (Promise.reject().catch(() => {}), recurse() + 1); recurse();",
         "JSON.parse('['.repeat(1e6));",
     ] {
         check_runaway(body, HostConfig::default(), ErrorCode::ApplicationError, "call stack").await;

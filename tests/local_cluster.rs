@@ -1,0 +1,134 @@
+//! `pindb dev`: its processes, files, fault endpoint and reloading.
+
+use std::os::unix::fs::PermissionsExt;
+
+use pindb_test_support::{
+    Signal, TestCluster, create_command, run_command, send_request, wait_until, write_application,
+};
+use serde_json::json;
+
+fn format_source(expression: &str) -> String {
+    format!(
+        "import {{ Entity }} from 'pindb:runtime'; export class Test extends Entity {{ read() {{ return {expression}; }} }}"
+    )
+}
+
+async fn wait_until_children_exit(cluster: &TestCluster) {
+    for name in cluster.file.nodes.iter().map(|node| node.id.as_str()).chain([TestCluster::OBJECT_STORE]) {
+        cluster.wait_until_exited(name).await;
+    }
+}
+
+#[tokio::test]
+async fn restart_keeps_data_credentials_and_topology_and_no_child_outlives_its_parent() {
+    let cluster = TestCluster::start(&["--nodes", "4", "--sites", "2"]).await;
+    let cluster_file_path = cluster.get_data_directory().join("cluster.json");
+    assert_eq!(cluster_file_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    cluster.run_command(&["call", "Flight", "a", "addSeats", "7"]).await.expect_success();
+    let directory = cluster.get_data_directory();
+    cluster
+        .run_command(&["dev", "--data-directory", directory.to_str().unwrap()])
+        .await
+        .expect_failure("another `pindb dev`");
+
+    let token = cluster.file.token.clone();
+    let cluster = cluster.restart(Signal::INT, &[]).await;
+    assert_eq!(cluster.file.token, token);
+    assert_eq!(
+        cluster.file.nodes.iter().map(|node| &node.site).collect::<Vec<_>>(),
+        ["site-1", "site-2", "site-1", "site-2"]
+    );
+    let availability =
+        cluster.run_command(&["call", "Flight", "a", "getAvailability"]).await.expect_success();
+    assert!(availability.contains(r#""seatCount":7"#), "{availability}");
+
+    cluster.send_signal("node-1", Signal::STOP);
+    cluster.stop_process("dev", Signal::KILL).await;
+    wait_until_children_exit(&cluster).await;
+}
+
+#[tokio::test]
+async fn topology_file_sets_roles_and_the_fault_endpoint_rejects_bad_requests() {
+    let topology = tempfile::NamedTempFile::new().unwrap();
+    let relays = "[[node]]\nsite = 'b'\nroles = ['relay']\n".repeat(3);
+    let text = format!(
+        "sites = ['a', 'b']\nround_trip_ms = [[0, 2], [2, 0]]\n{relays}[[node]]\nsite = 'a'\nroles = ['host']"
+    );
+    std::fs::write(&topology, text).unwrap();
+    let cluster = TestCluster::start(&["--topology", topology.path().to_str().unwrap()]).await;
+    assert_eq!(cluster.get_entity("Flight", "a").get_location().await.unwrap().owner, "node-4");
+
+    let token = cluster.file.token.as_str();
+    for (path, token, faults, expected_status) in [
+        ("nodes/node-1", token, json!({"delay_ms": 1}), 200),
+        ("nodes/node-1", "wrong", json!({}), 401),
+        ("nodes/node-9", token, json!({}), 404),
+        ("nodes/node-1", token, json!({"delay": 1}), 400),
+        ("nodes/node-1", token, json!({"blocked_nodes": ["node-9"]}), 400),
+        ("object-store", token, json!({"error_fraction": 2}), 400),
+    ] {
+        let request =
+            cluster.http.put(format!("{}/{path}", cluster.file.fault_url)).bearer_auth(token).json(&faults);
+        let (status, body) = send_request(request).await;
+        assert_eq!(status, expected_status, "{path} {faults}: {body}");
+    }
+    let request = cluster.http.get(format!("{}/object-store", cluster.file.fault_url)).bearer_auth(token);
+    assert!(send_request(request).await.1["put_count"].as_u64().unwrap() > 0);
+
+    cluster.send_signal("node-1", Signal::STOP);
+    cluster.stop_process("dev", Signal::TERM).await;
+    wait_until_children_exit(&cluster).await;
+    assert!(!cluster.get_data_directory().join("cluster.json").exists());
+}
+
+#[tokio::test]
+async fn saved_files_are_deployed_unless_they_are_broken() {
+    let application = write_application(&format_source("this.env.API_KEY"));
+    let save_file =
+        |name: &str, contents: &str| std::fs::write(application.path().join(name), contents).unwrap();
+    save_file("secrets.toml", "API_KEY = 'first'");
+    let cluster = TestCluster::start(&[application.path().to_str().unwrap(), "--nodes", "4"]).await;
+    let read_value = async || cluster.run_command(&["call", "Test", "a", "read"]).await.expect_success();
+    let wait_for_value = async |expected: &str| {
+        wait_until(expected, async || read_value().await.contains(expected).then_some(())).await
+    };
+    assert_eq!(read_value().await, "\"first\"\n");
+
+    save_file("secrets.toml", "API_KEY = 'second'");
+    wait_for_value("second").await;
+    let log_path = cluster.get_data_directory().join("../dev.log");
+    for (source, expected_message) in
+        [("let x = ;", "index.js:1:9"), ("throw new Error('top-level failure')", "top-level failure")]
+    {
+        save_file("index.js", source);
+        wait_until(expected_message, async || {
+            std::fs::read_to_string(&log_path).unwrap().find(expected_message)
+        })
+        .await;
+        assert_eq!(read_value().await, "\"second\"\n");
+    }
+    save_file("index.js", &format!("import value from './value.js'; {}", format_source("value")));
+    wait_until("the import fails", async || std::fs::read_to_string(&log_path).unwrap().find("./value.js"))
+        .await;
+    save_file("value.js", "export default 'third';");
+    wait_for_value("third").await;
+}
+
+#[tokio::test]
+async fn bad_arguments_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let busy_port = listener.local_addr().unwrap().port().to_string();
+    for (arguments, expected_message) in [
+        (["--nodes", "3"], "at least 4 nodes"),
+        (["--set", "host.cache_mb=1"], "cache_mb"),
+        (["--topology", "absent.toml"], "absent.toml"),
+        (["--port", &busy_port], "--port 0"),
+        ([".", "--port=0"], "pindb.toml"),
+    ] {
+        let mut command = create_command(&["dev"]);
+        run_command(command.args(arguments).current_dir(&directory), "")
+            .await
+            .expect_failure(expected_message);
+    }
+}
