@@ -20,7 +20,17 @@ pub(crate) enum WriterLiveness {
     Unknown { unreachable_nodes: Vec<NodeId> },
 }
 
+/// Asks twice, because just after a partition heals, a probe can overtake the writer's next heartbeat.
 pub(crate) async fn probe_writer_liveness(context: &NodeContext, manifest: &LogManifest) -> WriterLiveness {
+    let liveness = probe_members(context, manifest).await;
+    if liveness != WriterLiveness::Silent {
+        return liveness;
+    }
+    tokio::time::sleep(Duration::from_millis(manifest.lease_period_ms / 3)).await;
+    probe_members(context, manifest).await
+}
+
+async fn probe_members(context: &NodeContext, manifest: &LogManifest) -> WriterLiveness {
     let mut remaining_nodes: Vec<_> =
         manifest.ensemble.members.iter().map(|member| member.node_id.clone()).collect();
     let request = ProbeRequest::Silence { log_id: manifest.log_id };
