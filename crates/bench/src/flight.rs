@@ -120,8 +120,9 @@ impl Flight {
         hold_count: u32,
     ) -> anyhow::Result<Self> {
         let describe = || format!("cannot prepare Flight/{}", address.name);
+        let initial_count = hold_count.saturating_add(1).clamp(MIN_SEAT_COUNT, MAX_NEW_SEATS_PER_CALL);
         let Availability { mut seat_count, free_count } =
-            session.add_seats(&address, MIN_SEAT_COUNT).await.with_context(describe)?;
+            session.add_seats(&address, initial_count).await.with_context(describe)?;
         let first_seat = if free_count == seat_count { 1 } else { seat_count + 1 };
         let last_seat = seat_count.max(first_seat.saturating_add(hold_count));
         while seat_count < last_seat {

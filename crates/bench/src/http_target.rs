@@ -41,14 +41,17 @@ pub struct CallPolicy {
     pub attempt_timeout: Duration,
     /// The first backoff, which doubles four times.
     initial_backoff: Duration,
+    /// Whether a retry goes through another host, which forwards it.
+    tries_other_hosts: bool,
 }
 
 impl CallPolicy {
     pub const SINGLE_ATTEMPT: Self = Self::from_millis(0, 10_000, 0);
     /// For runs with a failover.
     pub const RETRY: Self = Self::from_millis(60_000, 1_000, 10);
-    pub const RETRY_WITHOUT_BACKOFF: Self = Self::from_millis(1_000, 1_000, 0);
-    pub const SETUP: Self = Self::from_millis(300_000, 60_000, 50);
+    pub const RETRY_WITHOUT_BACKOFF: Self =
+        Self { tries_other_hosts: false, ..Self::from_millis(1_000, 1_000, 0) };
+    pub const SETUP: Self = Self::from_millis(120_000, 10_000, 50);
     pub const SINGLE_LONG_ATTEMPT: Self = Self::from_millis(0, 60_000, 0);
 
     const fn from_millis(retry_period_ms: u64, attempt_timeout_ms: u64, initial_backoff_ms: u64) -> Self {
@@ -56,6 +59,7 @@ impl CallPolicy {
             retry_period: Duration::from_millis(retry_period_ms),
             attempt_timeout: Duration::from_millis(attempt_timeout_ms),
             initial_backoff: Duration::from_millis(initial_backoff_ms),
+            tries_other_hosts: true,
         }
     }
 }
@@ -180,7 +184,7 @@ impl HttpSession {
         idempotency_key: Option<u128>,
     ) -> Result<T, Error> {
         let (start, mut outcome) = (Instant::now(), Outcome::NotApplied);
-        let CallPolicy { retry_period, mut attempt_timeout, initial_backoff: mut backoff } = self.policy;
+        let CallPolicy { retry_period, mut attempt_timeout, initial_backoff: mut backoff, .. } = self.policy;
         loop {
             let url = route.url.read().clone();
             let mut request = Request::post([&*url, path].concat())
@@ -210,7 +214,8 @@ impl HttpSession {
             if error.kind == ErrorKind::Timeout {
                 attempt_timeout *= 2;
             }
-            if matches!(error.code.as_str(), "connection_failed" | "timeout")
+            if error.kind != ErrorKind::Overloaded
+                && self.policy.tries_other_hosts
                 && let Some(other_url) =
                     self.target.host_urls.iter().filter(|other| ***other != *url).choose(&mut rand::rng())
             {

@@ -51,7 +51,7 @@ pub async fn run_matrix(runner: &Runner<'_>, report: &mut Report) -> anyhow::Res
     matrix.measure_large_data().await?;
     let session = runner.target.connect(CallPolicy::SETUP);
     for verification in
-        run_per_entity("verifying", matrix.tables.iter().map(|table| table.verify(&session))).await?
+        run_per_entity("verifying", 1, matrix.tables.iter().map(|table| table.verify(&session))).await?
     {
         matrix.report.verification.merge(verification);
     }
@@ -127,7 +127,7 @@ impl Matrix<'_> {
             max_size_kb: options.max_size_kb.min(50),
             has_surrounding_traffic: false,
             duration: options.get_duration() + WARMUP,
-            ..options.build_workload_config()
+            ..options.build_workload_config(1)
         };
         let workload = Workload::prepare(target.clone(), config, async |_, label, count| {
             placement.find_entities("Flight", label, count).await

@@ -31,6 +31,7 @@ pub async fn sample_memory(
             .await?;
         run_per_entity(
             "creating",
+            1,
             flights.iter().map(async |flight| Ok(session.add_seats(flight, MIN_SEAT_COUNT).await?)),
         )
         .await?;

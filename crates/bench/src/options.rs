@@ -1,6 +1,7 @@
 //! The options of a run.
 
 use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
 
 use serde::Serialize;
 
@@ -46,6 +47,9 @@ pub struct Options {
     /// Begin the warm-up at this Unix time, so that several generators run together
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u64>,
+    /// Prepare flights until this file exists, wait for it if necessary, and read --start-at from it
+    #[arg(long, value_name = "FILE", conflicts_with = "start_at")]
+    pub start_file: Option<PathBuf>,
     /// Send only holds: no reads, declined holds, retries, expiry or new flights
     #[arg(long)]
     pub holds_only: bool,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
-use pindb_client::{Client, Method};
+use pindb_client::{Client, ClientConfig, Method};
 use pindb_protocol::EntityKey;
 use serde::Deserialize;
 
@@ -74,6 +74,9 @@ impl Placement {
             options.host,
             options.site
         );
+        // A fault can take every host that the caller named.
+        let urls = nodes.iter().filter(|node| node.is_host()).map(|node| node.url.clone()).collect();
+        let client = Client::new(ClientConfig { urls, ..client.get_config().clone() })?;
         let site_prefix = options.site.as_ref().map(|site| format!("site:{site}:")).unwrap_or_default();
         Ok(Self {
             client,

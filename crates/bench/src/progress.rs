@@ -7,7 +7,8 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
-const SETUP_CONCURRENCY: usize = 256;
+const SETUP_CONCURRENCY_PER_HOST: usize = 256;
+const MAX_SETUP_CONCURRENCY: usize = 8192;
 
 pub struct Progress {
     bar: ProgressBar,
@@ -37,11 +38,12 @@ impl Progress {
 /// Runs one task per entity with bounded concurrency. The results are in the order of completion.
 pub async fn run_per_entity<T>(
     label: &'static str,
-    tasks: impl ExactSizeIterator<Item = impl Future<Output = anyhow::Result<T>>>,
+    host_count: usize,
+    tasks: impl Iterator<Item = impl Future<Output = anyhow::Result<T>>>,
 ) -> anyhow::Result<Vec<T>> {
-    let progress = Progress::start(label, tasks.len() as u64);
+    let progress = Progress::start(label, tasks.size_hint().1.unwrap_or_default() as u64);
     futures::stream::iter(tasks)
-        .buffer_unordered(SETUP_CONCURRENCY)
+        .buffer_unordered(MAX_SETUP_CONCURRENCY.min(host_count * SETUP_CONCURRENCY_PER_HOST))
         .inspect(|_| progress.update(progress.bar.position() + 1, "entities".to_owned()))
         .try_collect()
         .await

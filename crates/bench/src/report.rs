@@ -21,6 +21,8 @@ pub fn create_wrong_answer(message: String) -> Error {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verification {
     pub entity_count: u64,
+    /// Entities whose databases could not be read.
+    pub unverified_entity_count: u64,
     /// Acknowledged writes that were found in their databases.
     pub verified_write_count: u64,
     /// Writes with the outcome `not_applied` that are absent from their databases.
@@ -31,6 +33,17 @@ pub struct Verification {
 }
 
 impl Verification {
+    /// Fails unless every entity was checked and found correct.
+    pub fn ensure_passed(&self) -> anyhow::Result<()> {
+        ensure!(self.violation_count == 0, "verification found {} violations", self.violation_count);
+        ensure!(
+            self.unverified_entity_count == 0,
+            "{} entities could not be verified",
+            self.unverified_entity_count
+        );
+        Ok(())
+    }
+
     pub fn add_violation(&mut self, description: String) {
         self.merge(Self { violation_count: 1, violation_examples: vec![description], ..Self::default() });
     }
@@ -44,6 +57,7 @@ impl Verification {
 
     pub fn merge(&mut self, other: Self) {
         self.entity_count += other.entity_count;
+        self.unverified_entity_count += other.unverified_entity_count;
         self.verified_write_count += other.verified_write_count;
         self.verified_refusal_count += other.verified_refusal_count;
         self.violation_count += other.violation_count;
@@ -86,6 +100,7 @@ pub struct Report {
     /// The options of the first generator.
     pub options: serde_json::Value,
     pub generator_count: usize,
+    pub cold_flight_count: usize,
     pub duration_seconds: f64,
     pub timeline_interval_ms: u64,
     /// The goodput of the streams of committed holds.
@@ -128,6 +143,7 @@ impl Report {
         }
         ensure!(!self.options["start_at"].is_null(), "only runs with the same --start-at can be merged");
         self.generator_count += other.generator_count;
+        self.cold_flight_count += other.cold_flight_count;
         self.usage = self.usage.take().or(other.usage);
         self.has_owner_changed |= other.has_owner_changed;
         self.fault_offset_ms = self.fault_offset_ms.or(other.fault_offset_ms);

@@ -94,7 +94,11 @@ impl Report {
     }
 
     fn write_usage(&self, output: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(output, "Writes: {:.0}/s for {:.0} s", self.writes_per_second, self.duration_seconds)?;
+        let Self { writes_per_second, duration_seconds, cold_flight_count, .. } = self;
+        writeln!(
+            output,
+            "Writes: {writes_per_second:.0}/s for {duration_seconds} s, with {cold_flight_count} cold flights"
+        )?;
         let Some((usage, cpu_us)) = self.usage.as_ref().zip(self.server_cpu_us_per_write) else {
             return Ok(());
         };

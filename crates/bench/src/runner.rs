@@ -1,5 +1,6 @@
 //! Runs one scenario against a pindb cluster.
 
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -46,8 +47,8 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
         "this scenario stops nodes or needs its own classes, so it runs only with --local"
     );
     let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
-    let urls = placement.nodes.iter().filter(|node| node.is_host()).map(|node| node.url.clone()).collect();
-    let target = HttpTarget::new(&ClientConfig { urls, ..access.client_config.clone() }, options.http1)?;
+
+    let target = HttpTarget::new(placement.client.get_config(), options.http1)?;
     let runner = Runner { options, access, placement, target };
     if let Some(cluster) = runner.get_temporary_cluster() {
         FaultEndpoint::new(cluster)?.simulate_cloud_object_store().await?;
@@ -73,6 +74,14 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
     Ok(report)
 }
 
+async fn wait_for_start_file(path: &Path) -> anyhow::Result<u64> {
+    eprintln!("prepared; waiting for {}", path.display());
+    while !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    std::fs::read_to_string(path)?.trim().parse().context("--start-file must contain a Unix time in seconds")
+}
+
 impl Runner<'_> {
     fn get_temporary_cluster(&self) -> Option<&ClusterFile> {
         self.access.cluster_file.as_ref().filter(|_| self.access.is_temporary)
@@ -92,8 +101,9 @@ impl Runner<'_> {
             FlightGroup::Survivor => placement.find_entities_where("Flight", label, count, is_survivor).await,
             _ => placement.find_entities("Flight", label, count).await,
         };
-        let workload =
-            Workload::prepare(target.clone(), options.build_workload_config(), locate_flights).await?;
+        let config = options.build_workload_config(placement.loaded_hosts.len());
+        let workload = Workload::prepare(target.clone(), config.clone(), locate_flights).await?;
+        report.cold_flight_count = workload.cold_flights.len();
         let first_flight = &workload
             .hot_flights
             .first()
@@ -105,12 +115,20 @@ impl Runner<'_> {
 
         let mut streams = workload.build_streams();
         streams.extend(build_neighbor_stream(options.scenario, placement, target.clone()).await?);
-        streams
-            .extend(options.has_floor_probe().then(|| self.build_floor_stream(first_flight.route.clone())));
+        streams.extend(
+            options
+                .has_floor_probe()
+                .then(|| self.build_floor_stream(first_flight.route.clone(), config.policy)),
+        );
         let monitor = (!options.no_server_metrics)
             .then(|| UsageMonitor::new(placement, self.access.cluster_file.as_ref()))
             .transpose()?;
-        let schedule = self.build_schedule()?;
+        let start_at = match &options.start_file {
+            Some(path) => Some(wait_for_start_file(path).await?),
+            None => options.start_at,
+        };
+        report.options["start_at"] = start_at.into();
+        let schedule = self.build_schedule(start_at)?;
         let measure_usage = async {
             OptionFuture::from(monitor.as_ref().map(|monitor| monitor.measure_usage(schedule)))
                 .await
@@ -124,13 +142,14 @@ impl Runner<'_> {
         )?;
 
         report.fault_offset_ms = fault_time.map(|time| (time - schedule.start).as_millis() as u64);
-        report.has_owner_changed = entity.get_location().await?.epoch != initial_epoch;
+        report.has_owner_changed =
+            !entity.get_location().await.is_ok_and(|location| location.epoch == initial_epoch);
         report.verification = workload.verify().await?;
         Ok(())
     }
 
-    fn build_schedule(&self) -> anyhow::Result<Schedule> {
-        let delay = match self.options.start_at {
+    fn build_schedule(&self, start_at: Option<u64>) -> anyhow::Result<Schedule> {
+        let delay = match start_at {
             Some(seconds) => Duration::from_secs(seconds)
                 .checked_sub(SystemTime::UNIX_EPOCH.elapsed()?)
                 .context("--start-at passed before the flights were prepared")?,
@@ -146,12 +165,12 @@ impl Runner<'_> {
     }
 
     /// The floor is timed by the host: a bare message to its relays, their fdatasync, and the third reply.
-    fn build_floor_stream(&self, route: Arc<Route>) -> Stream {
+    fn build_floor_stream(&self, route: Arc<Route>, policy: CallPolicy) -> Stream {
         #[derive(Deserialize)]
         struct Probe {
             elapsed_us: u64,
         }
-        let (target, policy) = (self.target.clone(), self.options.build_workload_config().policy);
+        let target = self.target.clone();
         let send_probe = move |session: Rc<HttpSession>| {
             let route = route.clone();
             async move {

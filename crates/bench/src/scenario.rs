@@ -83,7 +83,7 @@ impl Options {
         Duration::from_secs(self.duration.map_or(default_seconds, Into::into))
     }
 
-    pub(crate) fn build_workload_config(&self) -> WorkloadConfig {
+    pub(crate) fn build_workload_config(&self, host_count: usize) -> WorkloadConfig {
         use Scenario::*;
         let open =
             |rate: Option<u32>, default: u32| Pace::Open { rate_per_second: rate.unwrap_or(default).into() };
@@ -115,7 +115,10 @@ impl Options {
             } else {
                 0
             },
+            host_count,
+            start_file: self.start_file.clone(),
             max_size_kb: self.max_size_kb,
+            max_closed_loop_rate: 200_000.0,
             has_surrounding_traffic: !self.holds_only && self.has_floor_probe(),
             duration: self.get_duration() + Duration::from_secs(self.warmup),
         }

@@ -1,10 +1,13 @@
 //! The seat hold workload: its flights, its streams of calls and its verification.
 
+use std::cell::Cell;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pindb_client::Error;
 
@@ -16,8 +19,6 @@ use crate::report::Verification;
 
 /// Sizes in kilobytes, and how many of 30,000 cold flights have at least that size.
 const SIZE_MIX: [(u64, usize); 4] = [(1_000_000, 1), (5_000, 100), (250, 1_000), (50, 30_000)];
-/// Closed-loop streams get seats for this rate.
-const MAX_CLOSED_LOOP_RATE: f64 = 200_000.0;
 const SHORT_TTL_MS: u64 = 20;
 /// The surrounding traffic, in calls per second.
 const READ_RATE: f64 = 300.0;
@@ -49,10 +50,16 @@ pub struct WorkloadConfig {
     pub survivor_flight_count: usize,
     /// Caps the size mix. With 0 no flight is padded.
     pub max_size_kb: u64,
+    /// Closed-loop streams get seats for this many holds per second.
+    pub max_closed_loop_rate: f64,
     /// Whether reads, declined holds, retries, expiry and new flights run beside the holds.
     pub has_surrounding_traffic: bool,
     /// The duration of the warm-up and the measurement together.
     pub duration: Duration,
+    /// The number of hosts that own the flights.
+    pub host_count: usize,
+    /// Once this file exists, no more cold flights are prepared.
+    pub start_file: Option<PathBuf>,
 }
 
 /// Returns an identifier that is unique to a run and rises with time.
@@ -66,7 +73,7 @@ impl WorkloadConfig {
     fn estimate_max_calls(&self, pace: Pace, flight_count: usize) -> u32 {
         let rate = match pace {
             Pace::Open { rate_per_second } => rate_per_second,
-            Pace::Closed { .. } => MAX_CLOSED_LOOP_RATE,
+            Pace::Closed { .. } => self.max_closed_loop_rate,
         };
         let mean = rate * self.duration.as_secs_f64() / flight_count.max(1) as f64;
         (mean + 8.0 * mean.sqrt() + 16.0) as u32
@@ -105,18 +112,23 @@ impl Workload {
     ) -> anyhow::Result<Arc<Self>> {
         let (session, run_id) = (target.clone().open_session(CallPolicy::SETUP), generate_run_id());
         let prepare_group = async |group: FlightGroup, label: &str, count: usize, pace: Pace| {
-            let flights =
-                locate_flights(group, label, count).await?.into_iter().enumerate().map(|(index, address)| {
-                    let size_kb = if group == FlightGroup::Cold { config.get_cold_size_kb(index) } else { 0 };
-                    Flight::prepare(
-                        &*session,
-                        address,
-                        run_id.clone(),
-                        size_kb,
-                        config.estimate_max_calls(pace, count),
-                    )
-                });
-            run_per_entity("preparing", flights).await
+            let is_cut_short = |index: usize| {
+                group == FlightGroup::Cold
+                    && index > 0
+                    && config.start_file.as_ref().is_some_and(|path| path.exists())
+            };
+            let addresses = locate_flights(group, label, count).await?.into_iter().enumerate();
+            let flights = addresses.take_while(|(index, _)| !is_cut_short(*index)).map(|(index, address)| {
+                let size_kb = if group == FlightGroup::Cold { config.get_cold_size_kb(index) } else { 0 };
+                Flight::prepare(
+                    &*session,
+                    address,
+                    run_id.clone(),
+                    size_kb,
+                    config.estimate_max_calls(pace, count),
+                )
+            });
+            run_per_entity("preparing", config.host_count, flights).await
         };
         let (expiring_count, new_count) = match config.has_surrounding_traffic {
             true => {
@@ -294,25 +306,37 @@ impl Workload {
         let groups = [&self.hot_flights, &self.cold_flights, &self.survivor_flights, &self.expiring_flights];
         let flights: Vec<&Flight> =
             groups.into_iter().flatten().filter(|flight| flight.has_holds()).collect();
-        let mut verification = self.wrong_answers.lock().clone();
-        for flight_verification in
-            run_per_entity("verifying", flights.iter().map(|flight| flight.verify(&*session))).await?
-        {
-            verification.merge(flight_verification);
-        }
         let created_addresses = self.created_addresses.lock().clone();
-        let checks = created_addresses.iter().map(async |address| {
-            Ok(check_answer(
-                "the seats of a created flight",
-                address,
-                session.add_seats(address, 1).await?.seat_count,
-                MIN_SEAT_COUNT,
-            ))
+        let flight_checks = flights.iter().map(|flight| flight.verify(&*session).left_future());
+        let creation_checks =
+            created_addresses.iter().map(|address| verify_creation(&*session, address).right_future());
+        // An unreachable entity takes minutes to fail, so after the first the others are not tried.
+        let has_failed = Cell::new(false);
+        let checks = flight_checks.chain(creation_checks).map(async |check| {
+            if !has_failed.get() {
+                match check.await {
+                    Ok(verification) => return Ok(verification),
+                    Err(error) if !has_failed.replace(true) => eprintln!("{error:#}"),
+                    Err(_) => {}
+                }
+            }
+            Ok(Verification { unverified_entity_count: 1, ..Verification::default() })
         });
-        for result in run_per_entity("verifying", checks).await? {
-            verification.entity_count += 1;
-            result.unwrap_or_else(|error| verification.inspect_error(&error));
+        let mut verification = self.wrong_answers.lock().clone();
+        for entity_verification in run_per_entity("verifying", self.config.host_count, checks).await? {
+            verification.merge(entity_verification);
         }
         Ok(verification)
     }
+}
+
+async fn verify_creation(
+    session: &dyn FlightSession,
+    address: &EntityAddress,
+) -> anyhow::Result<Verification> {
+    let mut verification = Verification { entity_count: 1, ..Verification::default() };
+    if session.add_seats(address, 1).await?.seat_count != MIN_SEAT_COUNT {
+        verification.add_violation(format!("{}: the acknowledged creation is lost", address.name));
+    }
+    Ok(verification)
 }
