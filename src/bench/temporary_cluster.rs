@@ -64,7 +64,7 @@ pub async fn run_on_temporary_cluster(
         overrides: overrides.clone(),
     };
     let cluster =
-        LocalCluster::start(cluster_options, &LocalApplication { bundle, secrets: [].into() }).await?;
+        LocalCluster::start(cluster_options, Some(&LocalApplication { bundle, secrets: [].into() })).await?;
     let cluster_file = cluster.get_cluster_file().clone();
     let client_config = ClientConfig::new(cluster_file.list_host_urls(), &cluster_file.token);
     let access = ClusterAccess { client_config, cluster_file: Some(cluster_file), is_temporary: true };
