@@ -3,11 +3,12 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-use pindb_client::{Client, Method, format_entity_path};
+use pindb_client::{Client, Method, Outcome, format_entity_path};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
@@ -16,6 +17,7 @@ use crate::connection::ConnectionOptions;
 use crate::output::{escape_control_characters, format_time};
 
 const UPLOAD_CHUNK_BYTES: usize = 256 << 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -109,8 +111,16 @@ struct PointInTime {
 }
 
 impl PointInTime {
-    fn encode_body(&self, source_name: Option<&str>) -> Value {
-        json!({ "from": source_name, "sequence": self.sequence, "time_ms": self.time.map(|time| time.as_millisecond()) })
+    async fn restore_database(
+        &self,
+        client: &Client,
+        path: &str,
+        source_name: Option<&str>,
+    ) -> anyhow::Result<()> {
+        let time_ms = self.time.map(|time| time.as_millisecond());
+        let body = json!({ "from": source_name, "sequence": self.sequence, "time_ms": time_ms });
+        let build_request = || Ok(client.build_request(Method::POST, path).json(&body));
+        report_replacement(send_with_retries(client, build_request).await?).await
     }
 }
 
@@ -134,21 +144,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             export_database(&client, &entity, &std::path::absolute(file)?).await
         }
         Command::Import { entity, file, replace, applied_migrations } => {
-            let request = client.build_request(Method::PUT, &entity.format_path("/database")?);
-            let request = request
-                .query(&[("if_absent", !replace)])
-                .query(&[("applied_migrations", applied_migrations)]);
-            let body = open_upload(&file).with_context(|| format!("cannot import {}", file.display()))?;
-            replace_database(&client, request.body(body)).await
+            let path = entity.format_path(&format!("/database?if_absent={}", !replace))?;
+            let build_request = || {
+                let body = open_upload(&file).with_context(|| format!("cannot import {}", file.display()))?;
+                let request = client.build_request(Method::PUT, &path);
+                Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
+            };
+            report_replacement(send_with_retries(&client, build_request).await?).await
         }
         Command::Restore { entity, point } => {
-            let request = client.build_request(Method::POST, &entity.format_path("/restore")?);
-            replace_database(&client, request.json(&point.encode_body(None))).await
+            point.restore_database(&client, &entity.format_path("/restore")?, None).await
         }
         Command::Fork { entity, new_name, point } => {
             let path = format_entity_path(&entity.class, &new_name)? + "/fork";
-            let request = client.build_request(Method::POST, &path);
-            replace_database(&client, request.json(&point.encode_body(Some(&entity.name)))).await
+            point.restore_database(&client, &path, Some(&entity.name)).await
         }
         Command::Delete(entity) => {
             let response: Value = client.request_json(Method::DELETE, &entity.format_path("")?, None).await?;
@@ -221,8 +230,8 @@ async fn export_database(client: &Client, entity: &EntityArguments, path: &Path)
     ensure!(!path.exists(), "{} already exists", path.display());
     let file = tempfile::NamedTempFile::new_in(path.parent().context("the file has no parent directory")?);
     let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    let mut response =
-        client.send_request(client.build_request(Method::GET, &entity.format_path("/database")?)).await?;
+    let build_request = || Ok(client.build_request(Method::GET, &entity.format_path("/database")?));
+    let mut response = send_with_retries(client, build_request).await?;
     let progress = create_progress_bar(response.content_length().unwrap_or_default());
     while let Some(chunk) = response.chunk().await.context("the export was interrupted")? {
         progress.wrap_write(&mut file).write_all(&chunk)?;
@@ -253,8 +262,28 @@ fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {
     Ok(reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| progress.inc(chunk.len() as u64))))
 }
 
-async fn replace_database(client: &Client, request: reqwest::RequestBuilder) -> anyhow::Result<()> {
-    let response: Value = client.send_request(request).await?.json().await?;
+/// Sends a request that may take any time, and repeats it after a transient failure that had no effect.
+async fn send_with_retries(
+    client: &Client,
+    build_request: impl Fn() -> anyhow::Result<reqwest::RequestBuilder>,
+) -> anyhow::Result<reqwest::Response> {
+    let deadline = Instant::now() + client.get_config().timeout;
+    loop {
+        match client.send_request(build_request()?).await {
+            Err(error)
+                if error.kind.is_transient()
+                    && error.outcome == Outcome::NotApplied
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+async fn report_replacement(response: reqwest::Response) -> anyhow::Result<()> {
+    let response: Value = response.json().await?;
     let size = HumanBytes(response["result"]["size_bytes"].as_u64().unwrap_or_default());
     println!("The database ({size}) is now at sequence {}.", response["sequence"]);
     if let Some(previous_sequence @ 1..) = response["result"]["previous_sequence"].as_u64() {
