@@ -1,0 +1,50 @@
+//! After the loss of an owner and three of its relays, recovery stops until an operator decides (R7).
+
+use pindb_client::{Method, Statement};
+use pindb_test_support::{TestCluster, wait_until};
+use serde_json::Value;
+
+const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Flight extends Entity {}"#;
+
+/// Returns the log id once the report about `writer` contains `advice`.
+async fn wait_for_report(cluster: &TestCluster, writer: &str, advice: &str) -> String {
+    wait_until(&format!("a blocked recovery advises {advice}"), async || {
+        let response: Value = cluster.client.request_json(Method::GET, "/v1/recoveries", None).await.ok()?;
+        let report = response["recoveries"].as_array()?.iter().find(|report| report["writer"] == writer)?;
+        report["message"].as_str()?.contains(advice).then(|| report["log_id"].as_str().unwrap().to_owned())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_removes_lost_relays_and_accepts_the_possible_loss() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    let flight = cluster.get_entity("Flight", "MF100");
+    let location = cluster.wait_for_full_ensemble(&flight).await;
+    // Slow syncs on two of the three put the write on both survivors.
+    let lost_relays = [0, 1, 2].map(|index| location.relays[index].as_str());
+    for relay in &lost_relays[..2] {
+        cluster.set_node_faults(relay, serde_json::json!({ "fsync_delay_ms": 1000 })).await;
+    }
+    flight.execute_sql(&[Statement::new("CREATE TABLE holds AS SELECT '1A' AS seat")]).await.unwrap();
+    cluster.destroy_nodes(&[&[location.owner.as_str()], &lost_relays[..]].concat()).await;
+
+    let log_id = wait_for_report(&cluster, &location.owner, "pindb node remove").await;
+    let listing = cluster.run_command(&["recovery", "list"]).await.expect_success();
+    assert!(
+        listing.contains(&log_id) && lost_relays.iter().all(|relay| listing.contains(relay)),
+        "{listing}"
+    );
+    cluster.run_command(&["recovery", "accept-loss", &log_id]).await.expect_failure("waits for the relays");
+    cluster.run_command(&["recovery", "accept-loss", "0"]).await.expect_failure("does not exist");
+    cluster.run_command(&["recovery", "accept-loss", "xyz"]).await.expect_failure("not a hexadecimal log id");
+
+    for relay in lost_relays {
+        cluster.run_command(&["node", "remove", relay]).await.expect_success();
+    }
+    wait_for_report(&cluster, &location.owner, &format!("pindb recovery accept-loss {log_id}")).await;
+    cluster.run_command(&["recovery", "accept-loss", &log_id]).await.expect_success();
+    let results = flight.query_sql(&[Statement::new("SELECT seat FROM holds")]).await.unwrap();
+    assert_eq!(results[0].rows, [["1A".into()]]);
+    assert!(!cluster.run_command(&["recovery", "list"]).await.expect_success().contains(&log_id));
+}
