@@ -342,7 +342,12 @@ impl EntityConnection {
         compiled: &CompiledStatement,
         saved_counters: Option<ChangeCounters>,
     ) {
-        let traits = compiled.traits;
+        let mut traits = compiled.traits;
+        if !compiled.is_read_only {
+            // A `DROP TABLE IF EXISTS` that was compiled to do nothing may have been recompiled as it ran.
+            traits.invalidates_statements |=
+                std::mem::take(&mut self.guard.traits.lock().invalidates_statements);
+        }
         match saved_counters {
             _ if compiled.is_read_only => {}
             Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),

@@ -116,6 +116,13 @@ fn cached_statements_have_the_columns_of_the_current_schema() {
     assert_eq!(get_column_count(&session), 3);
     session.rollback_savepoint().unwrap();
     assert_eq!(get_column_count(&session), 2);
+    session.execute_batch("DROP TABLE items").unwrap();
+    for (columns, column_count) in [("a", 1), ("a, b, c", 3)] {
+        session
+            .execute_batch(&format!("DROP TABLE IF EXISTS items; CREATE TABLE items ({columns})"))
+            .unwrap();
+        assert_eq!(get_column_count(&session), column_count);
+    }
 }
 
 #[test]
