@@ -52,7 +52,6 @@ impl CallPolicy {
     pub const RETRY_WITHOUT_BACKOFF: Self =
         Self { tries_other_hosts: false, ..Self::from_millis(1_000, 1_000, 0) };
     pub const SETUP: Self = Self::from_millis(120_000, 10_000, 50);
-    pub const SINGLE_LONG_ATTEMPT: Self = Self::from_millis(0, 60_000, 0);
 
     const fn from_millis(retry_period_ms: u64, attempt_timeout_ms: u64, initial_backoff_ms: u64) -> Self {
         Self {

@@ -63,6 +63,6 @@ pub async fn build_neighbor_stream(
             result
         }
     };
-    let open_session = move || target.connect(CallPolicy::SINGLE_LONG_ATTEMPT);
+    let open_session = move || target.connect(CallPolicy::SINGLE_ATTEMPT);
     Ok(Some(Stream::new("neighbor", Pace::Closed { concurrency: 1 }, open_session, operation)))
 }

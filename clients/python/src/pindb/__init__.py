@@ -1,0 +1,31 @@
+"""The Python client for pindb."""
+
+from ._async_client import AsyncClient, AsyncEntity
+from ._client import Client, Entity
+from ._errors import ErrorKind, Outcome, PindbError
+from ._requests import (
+    CallResponse,
+    Location,
+    RequestOptions,
+    SqlResponse,
+    SqlValue,
+    Statement,
+    StatementResult,
+)
+
+__all__ = [
+    "AsyncClient",
+    "AsyncEntity",
+    "CallResponse",
+    "Client",
+    "Entity",
+    "ErrorKind",
+    "Location",
+    "Outcome",
+    "PindbError",
+    "RequestOptions",
+    "SqlResponse",
+    "SqlValue",
+    "Statement",
+    "StatementResult",
+]

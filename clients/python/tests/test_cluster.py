@@ -1,0 +1,96 @@
+"""The clients against a local cluster. PINDB_BINARY overrides the path of the pindb binary."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from pindb import AsyncClient, Client, PindbError, SqlValue
+
+BINARY = os.environ.get("PINDB_BINARY", str(Path(__file__).parents[3] / "target/debug/pindb"))
+SEAT_COUNT = 200
+
+
+@dataclass
+class Cluster:
+    urls: list[str]
+    token: str
+    pids_by_node: dict[str, int]
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    command = [BINARY, "dev", "--nodes=7", "--sites=7", "--port=0", "--data-directory"]
+    with tempfile.TemporaryDirectory() as directory, subprocess.Popen([*command, directory]) as process:
+        try:
+            path = Path(directory, "cluster.json")
+            while not path.exists() and process.poll() is None:
+                time.sleep(0.05)
+            description = json.loads(path.read_text())
+            nodes = description["nodes"]
+            yield Cluster(
+                [node["url"] for node in nodes],
+                description["token"],
+                {node["id"]: node["pid"] for node in nodes},
+            )
+        finally:
+            process.terminate()
+
+
+def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cluster) -> None:
+    values: list[SqlValue] = [None, -(2**63), 2**53 + 1, 1.0, 0.1, "text", b"\x00\xff"]
+    with Client(cluster.urls, cluster.token) as client:
+        entity = client.get_entity("Flight", "sql/ü ?")
+        entity.execute_sql(
+            "CREATE TABLE items (value)", *[("INSERT INTO items VALUES (?)", [value]) for value in values]
+        )
+        with pytest.raises(PindbError, match="code: sql_error, outcome: not_applied"):
+            entity.execute_sql("DELETE FROM items", "SELEC")
+        [result] = entity.query_sql("SELECT value FROM items ORDER BY rowid")
+    assert repr([value for [value] in result.rows]) == repr(values)
+
+
+def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Cluster) -> None:
+    with Client(cluster.urls, cluster.token, timeout_seconds=60) as client, ThreadPoolExecutor(16) as pool:
+        flight = client.get_entity("Flight", "blocking")
+        flight.call("addSeats", SEAT_COUNT)
+        owner = flight.get_location().owner
+
+        def hold_seat(seat: int) -> bool:
+            if seat == SEAT_COUNT // 2:
+                os.kill(cluster.pids_by_node[owner], signal.SIGKILL)
+            return bool(flight.call("holdSeat", seat, f"hold-{seat}", "Ada")["held"])
+
+        assert all(pool.map(hold_seat, range(1, SEAT_COUNT + 1)))
+        assert flight.read("getAvailability")["heldCount"] == SEAT_COUNT
+        assert flight.get_location().owner != owner
+
+
+def test_each_asynchronous_call_is_applied_once_across_the_owners_pause(cluster: Cluster) -> None:
+    async def run_client() -> None:
+        async with AsyncClient(cluster.urls, cluster.token, timeout_seconds=60) as client:
+            flight = client.get_entity("Flight", "asynchronous")
+            await flight.call("addSeats", SEAT_COUNT)
+            owner = (await flight.get_location()).owner
+            seats = iter(range(1, SEAT_COUNT + 1))
+
+            async def hold_seats() -> None:
+                for seat in seats:
+                    if seat == SEAT_COUNT // 2:
+                        os.kill(cluster.pids_by_node[owner], signal.SIGSTOP)
+                    assert (await flight.call("holdSeat", seat, f"hold-{seat}", "Ada"))["held"]
+
+            await asyncio.gather(*[hold_seats() for _ in range(16)])
+            assert (await flight.query_sql("SELECT count(*) FROM holds"))[0].rows == [[SEAT_COUNT]]
+            assert (await flight.get_location()).owner != owner
+
+    asyncio.run(run_client())

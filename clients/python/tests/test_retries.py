@@ -1,0 +1,106 @@
+"""Retries, routing and outcomes, against scripted nodes."""
+
+import json
+import math
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from pindb import Client, Entity, Outcome, PindbError
+
+
+@dataclass
+class Reply:
+    status: int = 200
+    body: str = '{"result": 7, "sequence": 1}'
+    headers: dict[str, str] = field(default_factory=dict)
+    stalls: bool = False
+
+
+@dataclass
+class ScriptedNode:
+    url: str
+    entity: Entity
+    requests: list[BaseHTTPRequestHandler]
+
+
+TRUNCATED = Reply(headers={"content-length": "1000"})
+
+
+def fail_with(status: int, outcome: Outcome) -> Reply:
+    return Reply(status, json.dumps({"error": {"code": "scripted", "message": "", "outcome": outcome}}))
+
+
+@contextmanager
+def start_node(*replies: Reply) -> Iterator[ScriptedNode]:
+    """Start a node that sends ``replies`` in order, and then repeats the last."""
+    requests: list[BaseHTTPRequestHandler] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            requests.append(self)
+            reply = replies[min(len(requests), len(replies)) - 1]
+            if reply.stalls:
+                self.rfile.read()
+                return
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response_only(reply.status)
+            for name, value in reply.headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(reply.body.encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        with Client(url, "token") as client:
+            yield ScriptedNode(url, client.get_entity("Flight", "a/b ü?"), requests)
+        server.shutdown()
+
+
+def test_every_attempt_of_a_call_has_the_same_key() -> None:
+    with start_node(TRUNCATED, Reply(stalls=True), fail_with(429, "not_applied"), Reply()) as node:
+        assert node.entity.call("hold") == 7
+        node.entity.call("hold")
+        node.entity.read("get")
+    keys = [request.headers.get("idempotency-key") for request in node.requests]
+    assert [keys.index(key) for key in keys] == [0, 0, 0, 0, 4, 5]
+    assert keys[5] is None
+    assert node.requests[0].path == "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold"
+
+
+@pytest.mark.parametrize(
+    ("first_reply", "expected"),
+    [
+        (fail_with(503, "not_applied"), "not_applied"),
+        (fail_with(504, "unknown"), "unknown"),
+        (TRUNCATED, "unknown"),
+        (Reply(502, "<html>"), "unknown"),
+    ],
+)
+def test_the_outcome_covers_all_attempts(first_reply: Reply, expected: Outcome) -> None:
+    with start_node(first_reply, fail_with(422, "not_applied")) as node, pytest.raises(PindbError) as raised:
+        node.entity.call("hold")
+    assert (raised.value.kind, raised.value.outcome) == ("application", expected)
+    assert raised.value.idempotency_key == node.requests[0].headers["idempotency-key"]
+
+
+def test_calls_go_to_the_owner_until_it_fails() -> None:
+    with (
+        start_node(Reply(), Reply(), TRUNCATED) as owner,
+        start_node(Reply(headers={"pindb-owner-url": owner.url})) as seed,
+    ):
+        for _ in range(5):
+            seed.entity.call("hold")
+    assert (len(seed.requests), len(owner.requests)) == (3, 3)
+
+
+@pytest.mark.parametrize(("method", "argument"), [("..", 1), ("hold", math.nan), ("hold", {1})])
+def test_values_and_names_that_would_change_are_refused(method: str, argument: object) -> None:
+    with start_node(Reply()) as node, pytest.raises(PindbError, match="not_applied"):
+        node.entity.call(method, argument)
+    assert not node.requests

@@ -1,0 +1,144 @@
+import { createInvalidRequestError } from "./error.ts";
+import { type ClientConfig, type RequestOptions, Transport } from "./transport.ts";
+
+/** An integer outside the safe range of `number` is a `bigint`. */
+export type SqlValue = null | number | bigint | string | Uint8Array;
+
+export type Statement = string | { sql: string; params?: readonly SqlValue[] };
+
+export interface StatementResult {
+  columns: string[];
+  rows: SqlValue[][];
+  rowsAffected: number;
+}
+
+export interface SqlResponse {
+  results: StatementResult[];
+  /** The entity's commit count after the transaction. */
+  sequence: number;
+}
+
+export interface CallResponse<Result> {
+  result: Result;
+  /** The entity's commit count after the call. */
+  sequence: number;
+}
+
+export interface Location {
+  owner: string;
+  url: string;
+  epoch: number;
+  relays: string[];
+}
+
+/** The methods of an entity class whose type is not given. */
+export type Methods = Record<string, (...args: unknown[]) => unknown>;
+
+type Arguments<Method> = Method extends (...args: infer List) => unknown ? List : never;
+type Result<Method> = Method extends (...args: never[]) => infer Value ? Awaited<Value> : never;
+
+/** URL parsers remove the segments `.` and `..`, and UTF-8 has no lone surrogates, so those are refused. */
+function encodePathSegment(text: string): string {
+  if (/^\.{0,2}$|\p{Surrogate}/u.test(text)) {
+    throw createInvalidRequestError(`${JSON.stringify(text)} cannot be a class, entity or method name`);
+  }
+  return encodeURIComponent(text);
+}
+
+/** A route cache for one cluster. Create one and share it. */
+export class Client {
+  readonly #transport: Transport;
+
+  constructor(config: ClientConfig) {
+    this.#transport = new Transport(config);
+  }
+
+  /** Returns a handle without contacting the cluster. `Class` types its methods' arguments and results. */
+  getEntity<Class = Methods>(className: string, name: string): Entity<Class> {
+    return new Entity(
+      this.#transport,
+      `/v1/entities/${encodePathSegment(className)}/${encodePathSegment(name)}`,
+    );
+  }
+}
+
+/** A handle to one entity. Its methods reject with a `PindbError`. */
+export class Entity<Class = Methods> {
+  readonly #transport: Transport;
+  readonly #path: string;
+
+  constructor(transport: Transport, path: string) {
+    this.#transport = transport;
+    this.#path = path;
+  }
+
+  /** Calls `method`, which is applied at most once however many attempts it takes. */
+  async call<Name extends keyof Class & string>(
+    method: Name,
+    ...args: Arguments<Class[Name]>
+  ): Promise<Result<Class[Name]>> {
+    return (await this.callWithOptions(method, args, {})).result;
+  }
+
+  /** Calls a `method` that does not write. The owner answers without a commit, and a retry runs it again. */
+  async read<Name extends keyof Class & string>(
+    method: Name,
+    ...args: Arguments<Class[Name]>
+  ): Promise<Result<Class[Name]>> {
+    return (await this.callWithOptions(method, args, { isReadOnly: true })).result;
+  }
+
+  async callWithOptions<Name extends keyof Class & string>(
+    method: Name,
+    args: Arguments<Class[Name]>,
+    options: RequestOptions,
+  ): Promise<CallResponse<Result<Class[Name]>>> {
+    const values: unknown[] = [...args];
+    // JSON would turn a trailing `undefined` into `null`, which does not select a parameter's default.
+    while (values.length > 0 && values.at(-1) === undefined) values.pop();
+    const response = await this.#transport.send(
+      this.#path,
+      `call/${encodePathSegment(method)}`,
+      values,
+      options,
+    );
+    return response as CallResponse<Result<Class[Name]>>;
+  }
+
+  /** Runs `statements` as one transaction, at most once. */
+  async executeSql(...statements: Statement[]): Promise<StatementResult[]> {
+    return (await this.executeSqlWithOptions(statements, {})).results;
+  }
+
+  /** Runs `statements` that do not write, as `read` does for a method. */
+  async querySql(...statements: Statement[]): Promise<StatementResult[]> {
+    return (await this.executeSqlWithOptions(statements, { isReadOnly: true })).results;
+  }
+
+  async executeSqlWithOptions(
+    statements: readonly Statement[],
+    options: RequestOptions,
+  ): Promise<SqlResponse> {
+    const body = {
+      statements: statements.map((statement) =>
+        typeof statement === "string" ? { sql: statement } : statement,
+      ),
+    };
+    const { results, sequence } = (await this.#transport.send(this.#path, "sql", body, options)) as {
+      results: { columns: string[]; rows: SqlValue[][]; rows_affected: number }[];
+      sequence: number;
+    };
+    return {
+      results: results.map(({ columns, rows, rows_affected }) => ({
+        columns,
+        rows,
+        rowsAffected: rows_affected,
+      })),
+      sequence,
+    };
+  }
+
+  async getLocation(): Promise<Location> {
+    return (await this.#transport.send(this.#path, "location", undefined, { isReadOnly: true })) as Location;
+  }
+}

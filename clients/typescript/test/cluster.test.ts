@@ -1,0 +1,80 @@
+// The client against a local cluster. PINDB_BINARY overrides the path of the pindb binary.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type * as clientModule from "../src/index.ts";
+
+// PINDB_CLIENT_MODULE selects an installed package instead of the source.
+const { Client }: typeof clientModule = await import(process.env.PINDB_CLIENT_MODULE ?? "../src/index.ts");
+
+interface Flight {
+  addSeats(seatCount: number): unknown;
+  holdSeat(seat: number, holdId: string, passenger: string): { held: boolean };
+  getAvailability(): { heldCount: number };
+}
+
+const directory = mkdtempSync(join(tmpdir(), "pindb-"));
+const binary = process.env.PINDB_BINARY ?? join(import.meta.dirname, "../../../target/debug/pindb");
+const child = spawn(binary, ["dev", "--nodes=6", "--sites=6", "--port=0", "--data-directory", directory], {
+  stdio: ["ignore", "ignore", "inherit"],
+});
+const exit = once(child, "exit");
+after(async () => {
+  child.kill();
+  await exit;
+  rmSync(directory, { recursive: true });
+});
+
+const clusterFilePath = join(directory, "cluster.json");
+while (!existsSync(clusterFilePath) && (child.exitCode ?? child.signalCode) === null) await sleep(50);
+const { token, nodes } = JSON.parse(readFileSync(clusterFilePath, "utf8")) as {
+  token: string;
+  nodes: { id: string; url: string; pid: number }[];
+};
+const client = new Client({ urls: nodes.map((node) => node.url), token, timeoutMs: 60_000 });
+
+test("SQL values are exact, and a failed transaction has no effect", async () => {
+  const entity = client.getEntity("Flight", "sql/ü ?");
+  const values = [null, -(2n ** 63n), 2n ** 53n + 1n, 7, 0.1, "text", new Uint8Array([0, 255])];
+  await entity.executeSql(
+    "CREATE TABLE items (value)",
+    ...values.map((value) => ({ sql: "INSERT INTO items VALUES (?)", params: [value] })),
+  );
+  await assert.rejects(entity.executeSql("DELETE FROM items", "SELEC"), {
+    code: "sql_error",
+    outcome: "not_applied",
+  });
+  const [{ rows }] = await entity.querySql("SELECT value FROM items ORDER BY rowid");
+  assert.deepEqual(rows.flat(), values);
+  await assert.rejects(entity.call("missing"), { kind: "not_found", outcome: "not_applied" });
+});
+
+test("each call is applied once across the owner's death", async () => {
+  const flight = client.getEntity<Flight>("Flight", "failover");
+  await flight.call("addSeats", 400);
+  const { owner } = await flight.getLocation();
+  const ownerNode = nodes.find((node) => node.id === owner);
+  assert.ok(ownerNode);
+  let nextSeat = 1;
+  const holdSeats = async (): Promise<void> => {
+    for (let seat = nextSeat++; seat <= 400; seat = nextSeat++) {
+      if (seat === 200) process.kill(ownerNode.pid, "SIGKILL");
+      assert.equal((await flight.call("holdSeat", seat, `hold-${seat}`, "Ada")).held, true);
+    }
+  };
+  await Promise.all(Array.from({ length: 16 }, holdSeats));
+  assert.equal((await flight.read("getAvailability")).heldCount, 400);
+  assert.notEqual((await flight.getLocation()).owner, owner);
+
+  const deadNodeClient = new Client({ urls: ownerNode.url, token, timeoutMs: 3_000 });
+  await assert.rejects(deadNodeClient.getEntity("Flight", "failover").call("addSeats", 401), {
+    kind: "connection",
+    outcome: "not_applied",
+  });
+});

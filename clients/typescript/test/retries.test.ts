@@ -1,0 +1,101 @@
+// Retries, routing and outcomes, against scripted nodes.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+
+import { Client, type Entity } from "../src/index.ts";
+import { decodeJson, encodeJson } from "../src/json.ts";
+
+type Reply = (response: ServerResponse) => void;
+
+interface ScriptedNode {
+  url: string;
+  requests: IncomingMessage[];
+  entity: Entity;
+}
+
+const succeed: Reply = (response) => response.end('{"result": 7, "sequence": 1}');
+const disconnect: Reply = (response) => response.destroy();
+const stall: Reply = (response) => response.write("{");
+
+function failWith(status: number, outcome: string): Reply {
+  return (response) =>
+    response.writeHead(status).end(JSON.stringify({ error: { code: "scripted", message: "", outcome } }));
+}
+
+/** Starts a node that sends `replies` in order, and then repeats the last. */
+async function startNode(context: TestContext, ...replies: Reply[]): Promise<ScriptedNode> {
+  const requests: IncomingMessage[] = [];
+  const server = createServer((request, response) =>
+    replies[Math.min(requests.push(request), replies.length) - 1](response),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { url, requests, entity: new Client({ urls: url, token: "token" }).getEntity("Flight", "a/b ü?") };
+}
+
+test("every attempt of a call has the same key", async (context) => {
+  const { entity, requests } = await startNode(
+    context,
+    disconnect,
+    stall,
+    failWith(429, "not_applied"),
+    succeed,
+  );
+  assert.equal(await entity.call("hold"), 7);
+  await entity.call("hold");
+  await entity.read("get");
+  const keys = requests.map((request) => request.headers["idempotency-key"]);
+  assert.deepEqual(
+    keys.map((key) => keys.indexOf(key)),
+    [0, 0, 0, 0, 4, 5],
+  );
+  assert.equal(keys[5], undefined);
+  assert.equal(requests[0].url, "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
+});
+
+test("the outcome covers all attempts", async (context) => {
+  const cases: [Reply, string][] = [
+    [failWith(503, "not_applied"), "not_applied"],
+    [failWith(504, "unknown"), "unknown"],
+    [disconnect, "unknown"],
+    [(response) => response.writeHead(502).end("<html>"), "unknown"],
+  ];
+  for (const [firstReply, outcome] of cases) {
+    const { entity } = await startNode(context, firstReply, failWith(422, "not_applied"));
+    await assert.rejects(entity.call("hold"), { kind: "application", outcome, idempotencyKey: /-/ });
+  }
+});
+
+test("calls go to the owner until it fails", async (context) => {
+  const owner = await startNode(context, succeed, succeed, disconnect);
+  const seed = await startNode(context, (response) =>
+    succeed(response.setHeader("pindb-owner-url", owner.url)),
+  );
+  for (let index = 0; index < 5; index++) await seed.entity.call("hold");
+  assert.deepEqual([seed.requests.length, owner.requests.length], [3, 3]);
+});
+
+test("values and names that would change are refused before they are sent", async (context) => {
+  const { entity, requests } = await startNode(context, succeed);
+  const expected = { kind: "invalid_request", outcome: "not_applied" };
+  await assert.rejects(entity.call("hold", NaN), expected);
+  for (const method of ["", "..", "\ud800"]) await assert.rejects(entity.call(method), expected);
+  assert.equal(requests.length, 0);
+});
+
+test("JSON keeps blobs, large integers and every key", () => {
+  const text = '[{"$base64":"AP8="},9007199254740993,1.5,{"__proto__":{"isAdmin":true}}]';
+  const values = [
+    new Uint8Array([0, 255]),
+    9007199254740993n,
+    1.5,
+    JSON.parse('{"__proto__":{"isAdmin":true}}'),
+  ];
+  assert.deepEqual(decodeJson(text), values);
+  assert.equal(encodeJson(values), text);
+  assert.equal(encodeJson([{ data: Buffer.from([0, 255]) }]), '[{"data":{"$base64":"AP8="}}]');
+});
