@@ -25,6 +25,7 @@ pub struct Session {
     staged_commit: RefCell<Option<StagedCommit>>,
     replacement: RefCell<Option<Box<Replacement>>>,
     permissions: Cell<SqlPermissions>,
+    write_statement_count: Cell<u64>,
     /// The connection holds the check during a transaction.
     interrupt_check: Cell<Option<InterruptCheck>>,
 }
@@ -46,6 +47,7 @@ impl Session {
             staged_commit: RefCell::default(),
             replacement: RefCell::default(),
             permissions: Cell::default(),
+            write_statement_count: Cell::new(0),
             interrupt_check: Cell::default(),
         })
     }
@@ -187,9 +189,17 @@ impl Session {
         if sql.is_empty() {
             return Ok(None);
         }
-        self.get_usable_connection()
-            .map_err(convert_to_sql_error)?
-            .prepare_application(sql, self.permissions.get())
+        let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
+        let prepared = connection.prepare_application(sql, self.permissions.get())?;
+        if prepared.as_ref().is_some_and(|(statement, _)| !statement.readonly()) {
+            self.write_statement_count.update(|count| count + 1);
+        }
+        Ok(prepared)
+    }
+
+    /// How many application statements that can write this session has prepared, cached ones included.
+    pub fn get_write_statement_count(&self) -> u64 {
+        self.write_statement_count.get()
     }
 
     /// Runs each statement of application SQL, and ignores any rows.

@@ -163,3 +163,52 @@ fn random_functions_behave_like_those_of_sqlite() {
         assert_eq!(query_session(&entity.begin(), &sql).map_err(StorageError::from), expected, "{sql}");
     }
 }
+
+#[test]
+fn write_statements_are_counted() {
+    let entity = TestEntity::with_items(&create_storage(1 << 20), 1);
+    let session = entity.begin();
+    session.execute_batch("DELETE FROM items; SELECT * FROM items; DELETE FROM items;").unwrap();
+    assert_eq!(session.get_write_statement_count(), 2);
+}
+
+#[test]
+fn deferred_foreign_keys_do_not_reach_another_entity() {
+    let storage = create_storage(1 << 20);
+    let schema = "CREATE TABLE t (id PRIMARY KEY, parent REFERENCES t ON DELETE RESTRICT);
+                  INSERT INTO t VALUES (1, NULL), (2, 1)";
+    let [first, second] = [(); 2].map(|()| TestEntity::with_sql(&storage, schema));
+    first.execute("PRAGMA defer_foreign_keys = ON; DELETE FROM t").unwrap();
+    assert_eq!(
+        second.execute("DELETE FROM t"),
+        Err(StorageError::Sql("FOREIGN KEY constraint failed".into()))
+    );
+}
+
+#[test]
+fn statistics_do_not_reach_another_entity() {
+    let storage = create_storage(8 << 20);
+    for (values, selective_index) in [("n, 1", "by_a"), ("1, n", "by_b")] {
+        let sql = format!(
+            "CREATE TABLE t (a, b); CREATE INDEX by_a ON t (a); CREATE INDEX by_b ON t (b);
+             WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 100)
+             INSERT INTO t SELECT {values} FROM s; ANALYZE"
+        );
+        let plan = TestEntity::with_sql(&storage, &sql)
+            .query("EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 1 AND b = 1");
+        assert!(format!("{plan:?}").contains(selective_index), "{plan:?}");
+    }
+}
+
+#[test]
+fn virtual_table_settings_do_not_reach_another_entity() {
+    let storage = create_storage(8 << 20);
+    for (weights, best_rowid) in [("9, 1", 1), ("1, 9", 2)] {
+        let sql = format!(
+            "CREATE VIRTUAL TABLE f USING fts5 (a, b); INSERT INTO f VALUES ('x', 'y'), ('y', 'x');
+             INSERT INTO f (f, rank) VALUES ('rank', 'bm25({weights})')"
+        );
+        let entity = TestEntity::with_sql(&storage, &sql);
+        assert_eq!(entity.query_integer("SELECT rowid FROM f ('x') ORDER BY rank"), best_rowid);
+    }
+}
