@@ -1,0 +1,84 @@
+//! One row of measurements.csv.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum SystemName {
+    Pindb,
+    Postgres,
+    /// PostgreSQL with early lock release
+    PostgresEarly,
+    /// One workerd process, which replicates nothing
+    Workerd,
+    WorkerdCluster,
+}
+
+impl SystemName {
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Pindb => "pindb",
+            Self::Postgres => "PostgreSQL",
+            Self::PostgresEarly => "PostgreSQL, early lock release",
+            Self::Workerd => "workerd, unreplicated",
+            Self::WorkerdCluster => "workerd, cluster",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Traffic {
+    /// Open-loop holds on the hot flight and the cold ones. The load is their rate.
+    Open,
+    /// Closed-loop holds on the hot flight. The load is the number of clients.
+    Hot,
+    /// Closed-loop holds on the cold flights. The load is the number of clients.
+    Cold,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measurement {
+    pub system: SystemName,
+    pub traffic: Traffic,
+    pub load: u32,
+    pub writes_per_second: f64,
+    /// The percentiles are those of the hot or the cold flights, whichever are higher.
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub cpu_us_per_write: f64,
+    pub floor_p99_ms: Option<f64>,
+}
+
+/// The lowest, median and highest of a figure over the repetitions.
+#[derive(Clone, Copy)]
+pub struct Spread {
+    pub minimum: f64,
+    pub median: f64,
+    pub maximum: f64,
+}
+
+/// Returns the spread of `get_figure` at each load that `system` was measured at, in rising order.
+pub fn summarize_by_load(
+    measurements: &[Measurement],
+    system: SystemName,
+    traffic: Traffic,
+    get_figure: impl Fn(&Measurement) -> f64,
+) -> Vec<(u32, Spread)> {
+    let rows = measurements.iter().filter(|row| (row.system, row.traffic) == (system, traffic));
+    let mut figures: Vec<(u32, f64)> = rows.map(|row| (row.load, get_figure(row))).collect();
+    figures.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    figures
+        .chunk_by(|left, right| left.0 == right.0)
+        .map(|runs| {
+            (
+                runs[0].0,
+                Spread {
+                    minimum: runs[0].1,
+                    median: runs[runs.len() / 2].1,
+                    maximum: runs[runs.len() - 1].1,
+                },
+            )
+        })
+        .collect()
+}

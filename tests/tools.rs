@@ -1,0 +1,52 @@
+//! `pindb call`, `pindb sql` and `pindb bench` against a local cluster.
+
+use pindb_bench::Report;
+use pindb_test_support::{TestCluster, create_command, run_command};
+
+#[tokio::test]
+async fn call_and_sql_reach_the_local_cluster() {
+    let cluster = TestCluster::start(&["--nodes=4", "--sites=4"]).await;
+    cluster.run_command(&["call", "Flight", "a/b ü", "addSeats", "3"]).await.expect_success();
+    let hold = ["call", "Flight", "a/b ü", "holdSeat", "2", "hold-1", "Ada, L.", "--idempotency-key=k"];
+    let first_output = cluster.run_command(&hold).await.expect_success();
+    assert!(first_output.contains(r#""held":true"#), "{first_output}");
+    assert_eq!(cluster.run_command(&hold).await.expect_success(), first_output);
+    cluster.run_command(&["call", "Flight", "a/b ü", "missing"]).await.expect_failure("unknown_method");
+
+    let run_script = async |script: &str| run_command(&mut cluster.create_command(&["sql", "Flight", "a/b ü", "--format=csv"]), script).await;
+    run_script("DELETE FROM holds; SELEC 1").await.expect_failure("outcome: not_applied");
+    let output = run_script("\u{feff}BEGIN;\r\n-- a comment;\r\nSELECT seat, passenger FROM holds;\r\nCOMMIT;\r\n").await;
+    assert_eq!(output.expect_success(), "seat,passenger\n2,\"Ada, L.\"\n");
+    let query = ["sql", "Flight", "a/b ü", "SELECT ? AS number, ? AS blob", "-9223372036854775807", r#"{"$base64":"AP8="}"#, "--format=csv"];
+    assert_eq!(cluster.run_command(&query).await.expect_success(), "number,blob\n-9223372036854775807,x'00ff'\n");
+}
+
+#[tokio::test]
+async fn bench_verifies_holds_and_detects_lost_ones() {
+    let cluster = TestCluster::start(&["--nodes=4", "--sites=4"]).await;
+    let arguments = ["bench", "--host=all", "--entities=1", "--hot-rate=100", "--cold-rate=50", "--warmup=0", "--duration=2", "--json"];
+    let report: Report = serde_json::from_str(&cluster.run_command(&arguments).await.expect_success()).unwrap();
+    let count_successes = |name: &str| report.find_stream(name).unwrap().latency.count_successes();
+    assert_eq!(report.verification.verified_write_count, count_successes("hot_hold") + count_successes("cold_hold"));
+    for name in ["hot_hold", "cold_hold", "hot_read", "cold_read", "declined", "retry", "expiry", "creation", "floor"] {
+        assert!(count_successes(name) > 0, "{name}");
+    }
+
+    let trigger = "CREATE TRIGGER lose_holds AFTER UPDATE ON seats BEGIN DELETE FROM holds; END";
+    cluster.run_command(&["sql", "Flight", "bench-cold-0", trigger]).await.expect_success();
+    let output = cluster.run_command(&arguments).await;
+    assert!(output.stdout.contains("is lost"), "{}", output.stderr);
+    output.expect_failure("verification found");
+    cluster.run_command(&["bench", "host-death"]).await.expect_failure("only with --local");
+}
+
+#[tokio::test]
+async fn bench_writes_to_every_entity_after_a_failover() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "bench host-death --local --nodes=5 --entities=300 --hot-rate=100 --cold-rate=20 --holds-only --warmup=0 --duration=3 --json";
+    let mut command = create_command(&arguments.split(' ').collect::<Vec<_>>());
+    let output = run_command(command.current_dir(&directory), "").await.expect_success();
+    let report: Report = serde_json::from_str(&output).unwrap();
+    assert!(report.has_owner_changed);
+    assert_eq!(report.failover.unwrap().all.count_successes(), 301);
+}
