@@ -11,7 +11,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     pindb_javascript::create_application(&arguments.directory)?;
-    println!("Created an application in {}. In that directory, run\n", arguments.directory.display());
+    println!("Created an application. In its directory, run\n");
     println!("  pindb dev .\n");
     println!("and in a second terminal\n");
     println!("  pindb call Counter visits increment");

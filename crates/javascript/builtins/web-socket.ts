@@ -16,6 +16,10 @@ const MAX_TAG_LENGTH = 256;
 const MAX_ATTACHMENT_LENGTH = 16_384;
 const MAX_CLOSE_REASON_BYTES = 123;
 const ABNORMAL_CLOSURE = 1006;
+const SERVICE_RESTART = 1012;
+
+/** The attachment of a socket that delivers to listeners, which a later instance does not have. */
+const LISTENERS_MARKER = "listeners";
 
 interface Connection {
   session: Session;
@@ -66,7 +70,7 @@ export class WebSocket extends EventTarget {
       session: getSession(),
       pendingActions: [],
       tags: [],
-      attachment: "",
+      attachment: serializeValue(null),
       isAccepted: false,
       isClosed: false,
     });
@@ -79,6 +83,7 @@ export class WebSocket extends EventTarget {
   accept(): void {
     getRegistry().accept(this, []);
     const connection = getConnection(this);
+    connection.attachment = LISTENERS_MARKER;
     runWhenBound(connection, () => (connection.keepAliveTimerId = setInterval(() => undefined, Infinity)));
   }
 
@@ -109,13 +114,15 @@ export class WebSocket extends EventTarget {
       );
     }
     const connection = getConnection(this);
+    if (connection.attachment === LISTENERS_MARKER)
+      throw new TypeError("attachments need ctx.acceptWebSocket()");
     connection.attachment = attachment;
     runWhenBound(connection, (socketId) => host.setWebSocketState(socketId, connection.tags, attachment));
   }
 
   deserializeAttachment(): unknown {
     const { attachment } = getConnection(this);
-    return attachment === "" ? null : deserializeValue(attachment);
+    return attachment === LISTENERS_MARKER ? null : deserializeValue(attachment);
   }
 }
 
@@ -161,11 +168,19 @@ export class WebSocketRegistry {
   }
 
   list(tag: string | undefined): WebSocket[] {
-    const boundSockets = host.listWebSockets(tag).map((socketId) => this.getSocket(socketId));
-    return [
-      ...boundSockets,
-      ...[...this.unboundSockets].filter((socket) => tag === undefined || this.getTags(socket).includes(tag)),
-    ];
+    // The runtime also lists connections that still await their `fetch` handler. Those have no attachment.
+    const isBound = (socketId: number): boolean =>
+      this.boundSockets.has(socketId) || Boolean(host.getWebSocketState(socketId)?.[1]);
+    const boundSockets = host
+      .listWebSockets(tag)
+      .filter(isBound)
+      .map((socketId) => this.getSocket(socketId));
+    const unboundSockets = [...this.unboundSockets].filter(
+      (socket) => tag === undefined || this.getTags(socket).includes(tag),
+    );
+    return [...boundSockets, ...unboundSockets].filter(
+      (socket) => getConnection(socket).attachment !== LISTENERS_MARKER,
+    );
   }
 
   getTags(socket: WebSocket): string[] {
@@ -176,7 +191,7 @@ export class WebSocketRegistry {
     let socket = this.boundSockets.get(socketId);
     if (socket === undefined) {
       socket = new WebSocket();
-      const [tags, attachment] = host.getWebSocketState(socketId) ?? [[], ""];
+      const [tags, attachment] = host.getWebSocketState(socketId) ?? [[], serializeValue(null)];
       Object.assign(getConnection(socket), { socketId, tags, attachment, isAccepted: true });
       this.boundSockets.set(socketId, socket);
     }
@@ -216,6 +231,8 @@ export function deliverMessage(instance: Instance, socketId: number, data: strin
   const socket = registry.getSocket(socketId);
   if (getConnection(socket).keepAliveTimerId !== undefined)
     return socket.dispatchEvent(Object.assign(new Event("message"), { data }));
+  if (getConnection(socket).attachment === LISTENERS_MARKER)
+    return socket.close(SERVICE_RESTART, "the instance was replaced");
   if (data === registry.autoResponse?.request) return socket.send(registry.autoResponse.response);
   return instance.webSocketMessage?.(socket, data);
 }

@@ -46,7 +46,8 @@ pub(crate) struct Isolate {
     /// The exports of `builtins/dispatch.ts`. Declared first, because it must be dropped before the context.
     dispatch: Persistent<Object<'static>>,
     engine: Engine,
-    startup_bytes: usize,
+    /// The size of the heap before the first event.
+    pub startup_bytes: usize,
     is_attached: bool,
     /// Whether the last turn ended normally, with no unanswered call and no unfinished operation.
     is_idle: bool,

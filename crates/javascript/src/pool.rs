@@ -22,6 +22,7 @@ pub(crate) struct IsolatePool {
 
 impl IsolatePool {
     pub fn new(program: Program, first_isolate: Isolate) -> Arc<Self> {
+        metrics::gauge!("pindb_javascript_isolate_startup_bytes").set(first_isolate.startup_bytes as f64);
         Arc::new(Self {
             program,
             spare_isolates: Mutex::new(vec![first_isolate]),

@@ -1,0 +1,85 @@
+//! Measures the example's JavaScript methods in the runtime alone, with no HTTP and no relays.
+//!
+//! `cargo run --release -p pindb-javascript --example call_cost`
+
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use pindb_javascript::{JavaScriptConfig, bundle_example, load_application};
+use pindb_protocol::EntityKey;
+use pindb_runtime::testing::{TestHost, create_call_request};
+use pindb_runtime::{HostConfig, Request};
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::{Value, json};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const CALL_COUNT: u32 = 100_000;
+const COLD_FLIGHT_COUNT: u32 = 10_000;
+const ISOLATE_COUNT: u32 = 200;
+
+/// The CPU time of all threads but this one, which generates the load.
+fn get_worker_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime) - clock_gettime(ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
+fn create_request(flight: u32, method: &str, arguments: Value) -> Request {
+    create_call_request("Flight", &flight.to_string(), method, &arguments)
+}
+
+fn create_hold(flight: u32, seat: u32) -> Request {
+    let hold_id = format!("hold-{seat:08}");
+    let mut request = create_request(flight, "holdSeat", json!([seat, hold_id, "Ada Lovelace"]));
+    request.idempotency_key = Some(hold_id);
+    request
+}
+
+async fn measure_calls(
+    host: &TestHost,
+    label: &str,
+    call_count: u32,
+    create_request: impl Fn(u32) -> Request,
+) {
+    let initial_cpu_time = get_worker_cpu_time();
+    let mut results = stream::iter(0..call_count)
+        .map(|index| host.execute_json(create_request(index)))
+        .buffer_unordered(64);
+    while let Some(result) = results.next().await {
+        assert_ne!(result.expect("every call must succeed")["held"], false);
+        host.log.take_confirmed_records();
+    }
+    println!(
+        "{label:16}{:>8.1?} of worker CPU per call",
+        (get_worker_cpu_time() - initial_cpu_time) / call_count
+    );
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let application = load_application(&bundle_example()?, &JavaScriptConfig::default())?;
+    let (key, start_time) = (EntityKey::new("Flight", "any")?, Instant::now());
+    let instances: Vec<_> = (0..ISOLATE_COUNT).map(|_| application.create_entity(&key)).collect();
+    println!("{:16}{:>8.1?}", "new isolate", start_time.elapsed() / ISOLATE_COUNT);
+    assert!(instances.into_iter().all(|instance| instance.is_ok()));
+
+    let host =
+        TestHost::start_with_config(application, HostConfig { worker_threads: 1, ..HostConfig::default() });
+    let hot_flight = COLD_FLIGHT_COUNT;
+    host.execute_json(create_request(hot_flight, "addSeats", json!([CALL_COUNT]))).await?;
+    measure_calls(&host, "hot hold", CALL_COUNT, |index| create_hold(hot_flight, index + 1)).await;
+    measure_calls(&host, "hot read", CALL_COUNT, |_| {
+        create_request(hot_flight, "getAvailability", json!([]))
+    })
+    .await;
+    measure_calls(&host, "new flight", COLD_FLIGHT_COUNT, |flight| {
+        create_request(flight, "addSeats", json!([180]))
+    })
+    .await;
+    measure_calls(&host, "cold hold", CALL_COUNT, |index| {
+        create_hold(index % COLD_FLIGHT_COUNT, index / COLD_FLIGHT_COUNT + 1)
+    })
+    .await;
+    Ok(())
+}

@@ -1,0 +1,54 @@
+// The same Durable Objects program must give the same results on pindb and on workerd.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Cluster, waitUntil } from "./cluster.ts";
+import { type Platform, startWorkerd } from "./workerd.ts";
+
+const PROGRAM_DIRECTORY = join(import.meta.dirname, "programs/compatibility");
+
+const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Scenario", "Peer", "Room"]);
+const pindb = await Cluster.start(PROGRAM_DIRECTORY);
+const scenarioNames = await workerd.callMethod<string[]>("Scenario/list", "listScenarios");
+after(() => Promise.all([workerd.stop(), pindb.stop()]));
+
+function compareOnBothPlatforms(name: string, observe: (platform: Platform) => Promise<unknown[]>): void {
+  test(name, async () => {
+    const expected = await observe(workerd);
+    assert.ok(expected.length > 0);
+    assert.deepEqual(await observe(pindb), expected);
+  });
+}
+
+for (const name of scenarioNames) {
+  compareOnBothPlatforms(name, (platform) => platform.callMethod(`Scenario/${name}`, "runScenario", name));
+}
+
+compareOnBothPlatforms("a failed alarm is retried", async (platform) => {
+  await platform.callMethod("Peer/alarm", "scheduleAlarm");
+  return waitUntil("the alarm succeeds", () =>
+    platform.callMethod<unknown[] | null>("Peer/alarm", "readValue", "alarm"),
+  );
+});
+
+for (const mode of ["hibernation", "listeners"]) {
+  compareOnBothPlatforms(`WebSockets with ${mode}`, async (platform) => {
+    const entity = `Room/${mode}`;
+    const watcher = await platform.openWebSocket(entity, "?user=watcher&mode=hibernation");
+    const observations: unknown[] = [await watcher.receiveMessage()];
+    const client = await platform.openWebSocket(entity, `?user=ada&mode=${mode}`);
+    observations.push(await client.receiveMessage());
+    for (const message of ["héllo", Uint8Array.of(0, 255), "ping"]) {
+      client.socket.send(message);
+      observations.push(await client.receiveMessage());
+    }
+    client.socket.close(4001, "leaving");
+    observations.push(await watcher.receiveMessage());
+    watcher.socket.send("close");
+    observations.push(await watcher.closure);
+    await assert.rejects(platform.openWebSocket(entity), /Unexpected server response: 4/);
+    return observations;
+  });
+}

@@ -1,0 +1,116 @@
+// The official libSQL client against an entity's Hrana endpoint.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { type Client, createClient } from "@libsql/client";
+
+import { Cluster } from "./cluster.ts";
+
+const cluster = await Cluster.start("tests/applications/programs/platform");
+after(() => cluster.stop());
+
+/** Connects through a node that must forward, and that survives the owner. */
+async function connectClient(entity: string): Promise<Client> {
+  const { owner } = await cluster.locateEntity(entity);
+  const [node] = cluster.listLiveNodes().filter((candidate) => candidate !== owner);
+  return createClient({
+    url: `${node.url}/v1/entities/${entity}/`,
+    authToken: cluster.getToken(),
+    intMode: "bigint",
+  });
+}
+
+async function readItems(client: Pick<Client, "execute">): Promise<unknown[]> {
+  return (await client.execute("SELECT value FROM items ORDER BY rowid")).rows.map((row) => row.value);
+}
+
+test("values are exact, with positional and named arguments", async () => {
+  const client = await connectClient("Account/values");
+  const values = [
+    2n ** 63n - 1n,
+    -(2n ** 63n),
+    0.1,
+    "é😀",
+    null,
+    Uint8Array.of(0, 255).buffer,
+    new ArrayBuffer(0),
+  ];
+  for (const [index, value] of values.entries()) {
+    const result = await client.execute("INSERT INTO items VALUES (?)", [value]);
+    assert.deepEqual([result.rowsAffected, result.lastInsertRowid], [1, BigInt(index + 1)]);
+  }
+  assert.deepEqual(await readItems(client), values);
+  const result = await client.execute("SELECT :a AS a, @b AS b, $c AS c", { a: 1n, b: "two", c: null });
+  assert.deepEqual(
+    [result.columns, Array.from(result.rows[0])],
+    [
+      ["a", "b", "c"],
+      [1n, "two", null],
+    ],
+  );
+  assert.deepEqual((await client.execute("SELECT body FROM notes")).columnTypes, ["TEXT"]);
+});
+
+test("a batch is atomic, and scripts and migrations run", async () => {
+  const client = await connectClient("Account/batch");
+  await client.executeMultiple(
+    "CREATE UNIQUE INDEX unique_items ON items (value); INSERT INTO items VALUES (1);",
+  );
+  await client.batch(["INSERT INTO items VALUES (2)", "INSERT INTO items VALUES (3)"], "write");
+  await assert.rejects(
+    client.batch(["INSERT INTO items VALUES (4)", "INSERT INTO items VALUES (1)"], "write"),
+    { code: /^SQLITE_CONSTRAINT/ },
+  );
+  await assert.rejects(client.batch(["DELETE FROM items"], "read"));
+  await client.migrate(["ALTER TABLE items ADD extra"]);
+  assert.deepEqual((await client.batch(["SELECT * FROM items"], "read"))[0].columns, ["value", "extra"]);
+  assert.deepEqual(await readItems(client), [1n, 2n, 3n]);
+});
+
+test("an interactive transaction commits or rolls back", async () => {
+  const client = await connectClient("Account/transactions");
+  for (const ending of ["rollback", "commit"] as const) {
+    const transaction = await client.transaction("write");
+    await transaction.execute({ sql: "INSERT INTO items VALUES (?)", args: [ending] });
+    await assert.rejects(transaction.execute("SELECT * FROM absent"), /no such table/);
+    assert.deepEqual(await readItems(transaction), [ending]);
+    await transaction[ending]();
+  }
+  assert.deepEqual(await readItems(client), ["commit"]);
+});
+
+test("concurrent transactions lose no update", async () => {
+  const client = await connectClient("Account/concurrent");
+  await client.execute("INSERT INTO items VALUES (0)");
+  const increment = async (): Promise<void> => {
+    const transaction = await client.transaction("write");
+    const [value] = await readItems(transaction);
+    await transaction.execute({ sql: "UPDATE items SET value = ?", args: [(value as bigint) + 1n] });
+    await transaction.commit();
+  };
+  await Promise.all(Array.from({ length: 10 }, increment));
+  assert.deepEqual(await readItems(client), [10n]);
+});
+
+test("an idle transaction times out and cannot commit", async () => {
+  const client = await connectClient("Account/idle");
+  const transaction = await client.transaction("write");
+  await transaction.execute("INSERT INTO items VALUES (1)");
+  // This read waits until the timeout has ended the transaction.
+  assert.deepEqual(await readItems(client), []);
+  await assert.rejects(transaction.execute("INSERT INTO items VALUES (2)"));
+  await assert.rejects(transaction.commit());
+  assert.deepEqual(await readItems(client), []);
+});
+
+test("a failover keeps committed data and ends an open transaction", async () => {
+  const client = await connectClient("Account/failover");
+  await client.execute("INSERT INTO items VALUES (1)");
+  const transaction = await client.transaction("write");
+  await transaction.execute("INSERT INTO items VALUES (2)");
+  await cluster.failOver("Account/failover");
+  await assert.rejects(transaction.execute("INSERT INTO items VALUES (3)"));
+  await assert.rejects(transaction.commit());
+  assert.deepEqual(await readItems(client), [1n]);
+});

@@ -1,0 +1,30 @@
+// A program for both pindb and workerd. Each scenario returns a list of observations.
+
+import { DurableObject } from "cloudflare:workers";
+
+import * as libraryScenarios from "./libraries.ts";
+import { describeValue } from "./observation.ts";
+import * as storageScenarios from "./storage.ts";
+import * as stubScenarios from "./stubs.ts";
+import * as webScenarios from "./web.ts";
+import type { Env } from "./peer.ts";
+
+export { Peer } from "./peer.ts";
+export { Room } from "./room.ts";
+
+const scenarios: Record<string, (ctx: DurableObjectState, env: Env) => unknown[] | Promise<unknown[]>> = {
+  ...storageScenarios,
+  ...stubScenarios,
+  ...webScenarios,
+  ...libraryScenarios,
+};
+
+export class Scenario extends DurableObject<Env> {
+  listScenarios(): string[] {
+    return Object.keys(scenarios);
+  }
+
+  async runScenario(name: string): Promise<unknown> {
+    return describeValue(await scenarios[name](this.ctx, this.env));
+  }
+}

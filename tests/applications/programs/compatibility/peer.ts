@@ -1,0 +1,98 @@
+import { DurableObject } from "cloudflare:workers";
+
+export interface Env {
+  PEER: DurableObjectNamespace<Peer>;
+}
+
+function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+class Base extends DurableObject<Env> {
+  echoValue<T>(value: T): T {
+    return value;
+  }
+}
+
+/** The callee of the scenarios. */
+export class Peer extends Base {
+  readonly #events: string[] = [];
+  readonly #signal = Promise.withResolvers<string>();
+
+  constructor(ctx: DurableObjectState, env: Env) {
+    super(ctx, env);
+    void ctx.blockConcurrencyWhile(async () => {
+      this.#events.push("callback started");
+      await sleep(20);
+      this.#events.push("callback finished");
+    });
+    this.#events.push("constructor finished");
+  }
+
+  listEvents(): string[] {
+    return this.#events;
+  }
+
+  readValue(key: string): Promise<unknown> {
+    return this.ctx.storage.get(key);
+  }
+
+  writeAndThrow(key: string): never {
+    this.ctx.storage.kv.put(key, 1);
+    throw new RangeError("failure");
+  }
+
+  /** Loses no update, although it awaits between its read and its write. */
+  async increment(delayMs = 0): Promise<number> {
+    const count = ((await this.ctx.storage.get<number>("count")) ?? 0) + 1;
+    if (delayMs > 0) await sleep(delayMs);
+    await this.ctx.storage.put("count", count);
+    return count;
+  }
+
+  incrementExclusively(): Promise<number> {
+    return this.ctx.blockConcurrencyWhile(() => this.increment(3));
+  }
+
+  async failWhileBlocked(): Promise<void> {
+    this.#events.push("lost with the instance");
+    await this.ctx.blockConcurrencyWhile(() => Promise.reject(new Error("failure")));
+  }
+
+  /** Finishes only if a call can enter while this one waits. */
+  async callSelf(name: string): Promise<string> {
+    await this.env.PEER.getByName(name).sendSignal();
+    return this.#signal.promise;
+  }
+
+  sendSignal(): void {
+    this.#signal.resolve("signalled");
+  }
+
+  async changeAlarm(): Promise<unknown[]> {
+    const { storage } = this.ctx;
+    return [
+      await storage.setAlarm(new Date("2099-01-01")),
+      await storage.getAlarm(),
+      await storage.deleteAlarm(),
+      await storage.getAlarm(),
+      await storage.setAlarm(4e12),
+      await storage.deleteAll(),
+      await storage.getAlarm(),
+    ];
+  }
+
+  scheduleAlarm(): Promise<void> {
+    return this.ctx.storage.setAlarm(1);
+  }
+
+  async alarm(info: { retryCount: number; isRetry: boolean }): Promise<void> {
+    if (!info.isRetry) throw new Error("the first attempt fails on purpose");
+    await this.ctx.storage.put("alarm", [info.retryCount, await this.ctx.storage.getAlarm()]);
+  }
+
+  async fetch(request: Request): Promise<Response> {
+    const body = [request.method, request.url, request.headers.get("x-name"), await request.text()];
+    return Response.json(body, { status: 201, headers: { "X-Reply": "yes" } });
+  }
+}
