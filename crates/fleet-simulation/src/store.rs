@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -30,7 +30,7 @@ pub(crate) struct Bucket {
     puts: RateLimit,
 }
 
-/// Queues requests beyond the rate, after a burst of one second's worth.
+/// Refuses requests beyond the rate, after a burst of one second's worth.
 struct RateLimit {
     interval: Duration,
     next_time: Mutex<Duration>,
@@ -39,6 +39,15 @@ struct RateLimit {
 impl RateLimit {
     fn new(requests_per_second: u32) -> Self {
         Self { interval: Duration::from_secs(1) / requests_per_second, next_time: Mutex::default() }
+    }
+
+    fn try_admit(&self, now: Duration) -> bool {
+        let mut next_time = self.next_time.lock();
+        let is_admitted = *next_time < now + Duration::from_secs(1);
+        if is_admitted {
+            *next_time = now.max(*next_time) + self.interval;
+        }
+        is_admitted
     }
 }
 
@@ -64,16 +73,13 @@ pub(crate) struct NodeStore {
 
 impl NodeStore {
     /// The request takes effect halfway through its latency.
-    async fn run_request<T>(&self, limit: &RateLimit, request: impl Future<Output = T>) -> T {
+    async fn run_request<T>(&self, limit: &RateLimit, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        let now = self.bucket.environment.get_monotonic_time();
-        let queue_time = {
-            let mut next_time = limit.next_time.lock();
-            *next_time = now.max(*next_time) + limit.interval;
-            next_time.saturating_sub(now + Duration::from_secs(1))
-        };
         let half_latency = self.bucket.sample_latency() / 2;
-        tokio::time::sleep(queue_time + half_latency).await;
+        tokio::time::sleep(half_latency).await;
+        if !limit.try_admit(self.bucket.environment.get_monotonic_time()) {
+            return Err(object_store::Error::Generic { store: "simulated", source: "503 SlowDown".into() });
+        }
         let response = request.await;
         tokio::time::sleep(half_latency).await;
         response
@@ -84,8 +90,8 @@ impl NodeStore {
         listing: BoxStream<'static, Result<ObjectMeta>>,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
         let store = self.clone();
-        let request = async move { store.run_request(&store.bucket.gets, async { listing }).await };
-        futures::stream::once(request).flatten().boxed()
+        let request = async move { store.run_request(&store.bucket.gets, async { Ok(listing) }).await };
+        futures::stream::once(request).try_flatten().boxed()
     }
 }
 

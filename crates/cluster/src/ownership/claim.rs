@@ -65,7 +65,7 @@ pub(crate) fn start_claims(
         is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
     });
     for partition in partitions {
-        if owned.lock_for_claim(partition) {
+        if owned.lock_for_claim(partition, cluster.membership.get_time()) {
             let batch = batch.clone();
             owned.tasks.spawn(async move { batch.claim_partition(partition).await });
         } else if let Some(epoch) = owned.get_served_epoch(partition) {
@@ -82,7 +82,9 @@ pub(crate) async fn claim_children(
     children: Vec<PartitionManifest>,
 ) {
     let partitions = children.iter().map(|child| child.partition);
-    let partitions: Vec<_> = partitions.filter(|&partition| owned.lock_for_claim(partition)).collect();
+    let partitions: Vec<_> = partitions
+        .filter(|&partition| owned.lock_for_claim(partition, cluster.membership.get_time()))
+        .collect();
     publish_children(cluster, &children);
     let batch = ClaimBatch {
         cluster: cluster.clone(),

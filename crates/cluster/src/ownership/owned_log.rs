@@ -12,7 +12,7 @@ use pindb_transport::TaskScope;
 
 /// A partition that is not `Serving` is locked: only one task acts on its manifest.
 enum PartitionState {
-    Claiming,
+    Claiming { start_time: Duration },
     Serving(ServedPartition),
     Releasing(ServedPartition),
 }
@@ -52,10 +52,10 @@ impl OwnedLog {
     }
 
     /// Returns `false` if the partition is already served or locked.
-    pub fn lock_for_claim(&self, partition: PartitionId) -> bool {
+    pub fn lock_for_claim(&self, partition: PartitionId, start_time: Duration) -> bool {
         let mut partitions = self.partitions.lock();
         !partitions.contains_key(&partition)
-            && partitions.insert(partition, PartitionState::Claiming).is_none()
+            && partitions.insert(partition, PartitionState::Claiming { start_time }).is_none()
     }
 
     /// Returns `None` unless the partition was being served.
@@ -95,6 +95,12 @@ impl OwnedLog {
     pub fn get_last_claim_time(&self) -> Duration {
         let partitions = self.partitions.lock();
         partitions.values().filter_map(|state| Some(state.as_served()?.claim_time)).max().unwrap_or_default()
+    }
+
+    /// The number of claims in progress that started at or after `time`.
+    pub fn count_claims_since(&self, time: Duration) -> usize {
+        let is_recent = |state: &&PartitionState| matches!(state, PartitionState::Claiming { start_time } if *start_time >= time);
+        self.partitions.lock().values().filter(is_recent).count()
     }
 
     pub fn count_locked_partitions(&self) -> usize {

@@ -3,7 +3,7 @@
 //! Entry `i` of a group is assigned to available host `i % host_count`, so hosts with equal directories divide
 //! the work without a message. The assignment rotates while no partition gains an owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,9 @@ use crate::routing_table::{Ownership, RouteEntry};
 const GRACE_PERIOD: Duration = Duration::from_millis(1_500);
 /// The interval between two attempts at one partition, and between rotations.
 const RETRY_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_CONCURRENT_CLAIMS: usize = 64;
+/// The hosts share this limit, so that a starting fleet does not overwhelm the object store.
+const MAX_CLUSTER_CLAIMS: usize = 2_048;
+const MAX_HOST_CLAIMS: usize = 64;
 
 pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
@@ -42,14 +44,20 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
             }
         };
         let previous_due_times = std::mem::take(&mut due_times);
-        let capacity = MAX_CONCURRENT_CLAIMS.saturating_sub(owned.count_locked_partitions());
+        let host_count = membership.read_directory().count_open_logs().max(1);
+        let claim_limit = MAX_CLUSTER_CLAIMS.div_ceil(host_count).min(MAX_HOST_CLAIMS);
+        // A claim that is stuck does not hold up the others.
+        let capacity =
+            claim_limit.saturating_sub(owned.count_claims_since(now.saturating_sub(RETRY_INTERVAL)));
         let mut partitions = Vec::new();
-        for entry in entries {
+        let schedule_entry = |entry: RouteEntry| {
             let key = (entry.partition, entry.epoch);
             let delay = if entry.ownership == Ownership::Unknown { Duration::ZERO } else { GRACE_PERIOD };
-            let mut due_time = previous_due_times.get(&key).copied().unwrap_or(now + delay);
+            (previous_due_times.get(&key).copied().unwrap_or(now + delay), key)
+        };
+        for (mut due_time, key) in entries.into_iter().map(schedule_entry).collect::<BTreeSet<_>>() {
             if due_time <= now && partitions.len() < capacity {
-                partitions.push(entry.partition);
+                partitions.push(key.0);
                 due_time = now + RETRY_INTERVAL / 2;
             }
             due_times.insert(key, due_time);
