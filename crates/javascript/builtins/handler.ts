@@ -45,6 +45,7 @@ function awaitResult(
   promise: Promise<unknown>,
   formatResult?: (result: unknown) => string,
 ): void {
+  if (host.isRejected(promise)) rollBackCurrentJob();
   handlerPromises.add(promise);
   promise.then(
     (result) => {

@@ -4,12 +4,11 @@ import { host, loadModule } from "./host.ts";
 import type { KeyValueStorage, ListOptions } from "./key-value.ts";
 import type { Session } from "./session.ts";
 import { SqlStorage } from "./sql.ts";
-import { beginSavepoint, endSavepoint, enterTransaction } from "./transaction.ts";
+import { beginSavepoint, endSavepoint, enterTransaction, waitForEmptyJobQueue } from "./transaction.ts";
 
 export class EntityStorage {
   readonly #session: Session;
   #keyValueStorage: KeyValueStorage | undefined;
-  #isInAsyncTransaction = false;
   readonly sql: SqlStorage;
 
   constructor(session: Session) {
@@ -39,19 +38,16 @@ export class EntityStorage {
   async transaction<T>(
     callback: (transaction: EntityStorage & { rollback(): void }) => Promise<T>,
   ): Promise<T> {
-    // Savepoints form a stack, so overlapping transactions could end each other's.
-    if (this.#isInAsyncTransaction) throw new Error("another storage.transaction() is still running");
+    await waitForEmptyJobQueue();
     let isRolledBack = false;
     const rollback = (): void => void (isRolledBack = true);
     beginSavepoint(this.#session);
-    this.#isInAsyncTransaction = true;
     try {
       return await callback(Object.assign(new EntityStorage(this.#session), { rollback }));
     } catch (error) {
       rollback();
       throw error;
     } finally {
-      this.#isInAsyncTransaction = false;
       endSavepoint(!isRolledBack);
     }
   }

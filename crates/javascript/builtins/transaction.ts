@@ -108,6 +108,20 @@ export function recordAsyncThrow(error: unknown): unknown {
   return error;
 }
 
+const emptyQueueWaiters: (() => void)[] = [];
+
+/** Resolves when no other job can run, so that a savepoint that spans jobs holds only its own code's writes. */
+export function waitForEmptyJobQueue(): Promise<void> {
+  if (savepointCount > 0) throw new Error("storage.transaction() cannot start inside another transaction");
+  return new Promise((resolve) => emptyQueueWaiters.push(resolve));
+}
+
+function resumeEmptyQueueWaiter(): boolean {
+  if (emptyQueueWaiters.length === 0 || savepointCount > 0) return false;
+  emptyQueueWaiters.shift()?.();
+  return true;
+}
+
 /** Ends the current job, and runs promise jobs until there are none. */
 export function runJobs(): void {
   do {
@@ -116,5 +130,5 @@ export function runJobs(): void {
       rejectedCountBeforeThrow = undefined;
     }
     jobIndex++;
-  } while (host.runJob());
+  } while (host.runJob() || resumeEmptyQueueWaiter());
 }

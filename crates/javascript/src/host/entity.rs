@@ -8,7 +8,7 @@ use pindb_runtime::{CallId, EntityError, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::scope::{with_scope, with_turn};
+use super::scope::{fail_scope, with_scope, with_turn};
 
 /// Longer `console` messages are truncated.
 const MAX_LOG_MESSAGE_BYTES: usize = 16 << 10;
@@ -20,11 +20,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("fail", |ctx: Ctx<'js>, call_id: u64, message: String| {
         use_turn(&ctx, |turn| turn.respond(CallId(call_id), Err(EntityError::new(message))))
     })?;
-    host.define("abort", |message: String| {
-        with_scope(|scope| {
-            scope.failure.get_or_insert(EntityError::new(message));
-        });
-    })?;
+    host.define("abort", fail_scope)?;
 
     host.define("commit", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.commit()))?;
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;

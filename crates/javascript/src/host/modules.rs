@@ -4,10 +4,19 @@ use rquickjs::promise::PromiseState;
 use rquickjs::{Ctx, Error, Exception, Module, Object, Promise, Result, qjs};
 
 use super::HostObject;
+use super::scope::{fail_scope, with_scope};
+use crate::builtins::BUILTIN_PREFIX;
 use crate::module_table::{EXACT_NAME_PREFIX, ModuleTable};
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTable) -> Result<()> {
-    host.define("importModule", |ctx: Ctx<'js>, name: String| import_module(&ctx, &name))?;
+    host.define("importModule", |ctx: Ctx<'js>, name: String| {
+        let namespace = import_module(&ctx, &name);
+        // QuickJS remembers a failed evaluation, which would break the API for the isolate's later entities.
+        if namespace.is_err() && name.starts_with(BUILTIN_PREFIX) {
+            fail_scope(format!("RangeError: the call stack is too deep to load {name}"));
+        }
+        namespace
+    })?;
     host.define("isRejected", |promise: Promise<'js>| promise.state() == PromiseState::Rejected)?;
     host.define("runJob", run_job)?;
     let table = modules.clone();
@@ -37,7 +46,7 @@ pub(crate) fn import_module<'js>(ctx: &Ctx<'js>, name: &str) -> Result<Object<'j
 /// Runs one promise job, and returns whether there was one.
 pub(crate) fn run_job(ctx: Ctx<'_>) -> Result<bool> {
     // An endless chain of jobs may swallow the interrupt's exception as a rejection.
-    if super::scope::with_scope(|scope| scope.has_failed()) == Some(true) {
+    if with_scope(|scope| scope.has_failed()) == Some(true) {
         return Err(Exception::throw_message(&ctx, "the instance has ended"));
     }
     let mut job_context = std::ptr::null_mut();

@@ -73,6 +73,13 @@ pub(super) fn with_scope<T>(body: impl FnOnce(&mut Scope<'_>) -> T) -> Option<T>
     Some(body(unsafe { pointer.as_mut() }))
 }
 
+/// Ends the instance with `message`, unless it has already failed.
+pub(super) fn fail_scope(message: String) {
+    with_scope(|scope| {
+        scope.failure.get_or_insert(EntityError::new(message));
+    });
+}
+
 /// Runs `body` with the current turn, and throws its error or the absence of a turn.
 ///
 /// The exception is created after the turn is released, because creating one runs JavaScript.

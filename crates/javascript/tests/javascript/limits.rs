@@ -67,6 +67,16 @@ async fn endless_recursion_hits_the_stack_limit() {
 }
 
 #[tokio::test]
+async fn first_use_of_a_web_api_on_a_full_stack_does_not_break_later_calls() {
+    let host = start_class(
+        "run() { const recurse = () => { try { recurse(); } catch { this.parseUrl(); } }; recurse(); }
+         parseUrl() { return new URL('http://a.test/b').pathname; }",
+    );
+    assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "call stack");
+    assert_eq!(call_method(&host, "a", "parseUrl").await.unwrap(), "/b");
+}
+
+#[tokio::test]
 async fn instance_limit_refuses_new_entities() {
     let host = TestHost::start(load_class(
         "run() { setTimeout(() => {}, 1e6); }",

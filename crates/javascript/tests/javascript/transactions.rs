@@ -22,6 +22,7 @@ async fn exception_before_any_await_rolls_back_everything() {
     for members in [
         "run() { this.append(1); throw new Error('failure'); }",
         "run() { this.append(1); throw 'failure'; }",
+        "run() { this.append(1); return Promise.reject('failure'); }",
         "run() { this.append(1); return { toJSON() { throw new Error('failure'); } }; }",
         "async run() { this.append(1); throw new Error('failure'); }",
         "async run() { this.append(1); throw { reason: 'failure' }; }",
@@ -108,6 +109,22 @@ async fn async_transaction_that_awaits_a_timer_fails_without_committing() {
     );
     assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "only storage operations");
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+}
+
+#[tokio::test]
+async fn async_transaction_rolls_back_only_its_own_writes() {
+    let host = start_class(
+        "async run() {
+           const appendTwice = async (value) => { await null; this.append(value); await null; this.append(value); };
+           await Promise.allSettled([
+             this.ctx.storage.transaction(async () => { await appendTwice(1); throw new Error('failure'); }),
+             this.ctx.storage.transaction(() => appendTwice(2)),
+             appendTwice(3),
+           ]);
+         }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([3, 3, 2, 2]));
 }
 
 #[tokio::test]
