@@ -10,6 +10,7 @@ use crate::Runtime;
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::state::EntityState;
+use crate::store::StoredEntity;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without cache pressure, each partition's table is scanned once in this many rounds.
@@ -73,9 +74,14 @@ fn drop_unused_entities(partition: &Partition) {
         let Some(mut state) = slot.state.try_lock() else { continue };
         let is_empty =
             state.instance.is_none() && state.stored.as_ref().is_some_and(|stored| !stored.exists());
-        if (is_empty || (has_excess && !std::mem::take(&mut state.is_recently_used)))
-            && state.try_drop_database(&slot)
-        {
+        // An entity that fills the cache by itself can write again only after it has been dropped.
+        let is_oversized = |stored: &StoredEntity| {
+            stored.database.get_cached_bytes() > (partition.host.config.spill_mib << 20) / 4
+        };
+        let is_victim = has_excess
+            && (!std::mem::take(&mut state.is_recently_used)
+                || state.stored.as_ref().is_some_and(is_oversized));
+        if (is_empty || is_victim) && state.try_drop_database(&slot) {
             has_excess = partition.host.storage.get_excess_bytes() > 0;
         }
         if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
@@ -94,7 +100,8 @@ impl EntityState {
         let Some(stored) = &self.stored else { return false };
         let archived_sequence =
             slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
-        if archived_sequence != stored.metadata.sequence || !self.is_idle() {
+        if archived_sequence != stored.metadata.sequence || stored.database.has_snapshots() || !self.is_idle()
+        {
             return false;
         }
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));

@@ -38,6 +38,12 @@ impl StoredEntity {
         commit: PreparedCommit,
         alarm_time_ms: Option<u64>,
     ) -> Result<(), CallError> {
+        if self.database.is_damaged() {
+            // Without further commits the archive catches up, and the entity is then restored from it.
+            let message =
+                "the entity's cached database is damaged, and takes no writes until it has been restored";
+            return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+        }
         let (host, owned) = (slot.get_host(), &slot.partition.owned);
         let metadata = EntityMetadata {
             sequence: self.metadata.sequence.next(),

@@ -110,6 +110,11 @@ impl Session {
         self.get_active_connection().is_ok_and(|connection| connection.has_writes())
     }
 
+    /// Whether a foreign key is violated, or `defer_foreign_keys` has moved later checks to the commit.
+    pub fn has_deferred_checks(&self) -> bool {
+        self.get_active_connection().is_ok_and(|connection| connection.has_deferred_checks())
+    }
+
     /// Why the transaction can no longer commit, whether or not the application handled the SQL error.
     pub fn get_failure(&self) -> Option<StorageError> {
         self.get_active_connection().ok()?.get_failure()

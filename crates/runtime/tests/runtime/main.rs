@@ -3,6 +3,7 @@
 mod administration;
 mod alarms;
 mod asynchronous_calls;
+mod commit_groups;
 mod fixtures;
 mod idempotency;
 mod isolation;
