@@ -1,10 +1,11 @@
 //! A set of entity classes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pindb_protocol::EntityKey;
 
+use crate::initial_database::InitialImage;
 use crate::{CallError, Entity, EntityError, ErrorCode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub trait Application: Send + Sync + 'static {
 pub(crate) struct Class {
     pub definition: ClassDefinition,
     pub application: Arc<dyn Application>,
+    /// Set once the migrations are known to give every entity the same database.
+    pub initial_image: OnceLock<Arc<InitialImage>>,
 }
 
 impl Class {
@@ -46,7 +49,11 @@ pub(crate) struct Deployment(BTreeMap<String, Arc<Class>>);
 impl Deployment {
     pub fn new(application: &Arc<dyn Application>) -> Self {
         let classes = application.list_classes().iter().map(|definition| {
-            let class = Class { definition: definition.clone(), application: application.clone() };
+            let class = Class {
+                definition: definition.clone(),
+                application: application.clone(),
+                initial_image: OnceLock::new(),
+            };
             (definition.name.clone(), Arc::new(class))
         });
         Self(classes.collect())

@@ -111,7 +111,7 @@ impl Fingerprint {
             Progress::Succeeded(body) => (SUCCEEDED, body),
             Progress::Failed(message) => (FAILED, message.as_bytes()),
         };
-        let session = store.begin_internal_write()?;
+        let session = store.begin()?;
         if key_check % INSERTS_PER_EXPIRY == 0 {
             session.prepare_internal(EXPIRE)?.execute([
                 time_seconds.saturating_sub_unsigned(host.config.idempotency_lifetime_seconds),

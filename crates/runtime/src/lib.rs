@@ -19,6 +19,7 @@ mod grouped_turn;
 mod host;
 mod host_metrics;
 mod idempotency;
+mod initial_database;
 mod instance;
 mod instance_cache;
 mod interrupt;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pindb_storage::{Session, Storage, StorageConfig};
+use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig};
 
 use crate::application::Class;
 use crate::slot::Slot;
@@ -35,9 +35,17 @@ pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
 }
 
 /// Builds the whole schema in an empty database.
-pub(crate) fn initialize(session: &Session, migrations: &[String]) -> Result<(), CallError> {
-    create_internal_tables(session, migrations.len() as u32)?;
-    run_migrations(session, migrations, 0)
+pub(crate) fn build_initial_commit(
+    storage: &Storage,
+    migrations: &[String],
+    should_stop: impl FnMut() -> bool + Send + 'static,
+) -> Result<PreparedCommit, CallError> {
+    let session = storage.open(&storage.create_empty())?;
+    session.set_interrupt_check(Some(Box::new(should_stop)));
+    session.begin()?;
+    create_internal_tables(&session, migrations.len() as u32)?;
+    run_migrations(&session, migrations, 0)?;
+    Ok(session.prepare_commit()?.expect("the transaction created tables"))
 }
 
 pub(crate) fn run_migrations(
@@ -65,11 +73,8 @@ pub fn validate_migrations(application: &dyn Application, scratch_directory: &Pa
     })?;
     let deadline = Instant::now() + VALIDATION_TIMEOUT;
     application.list_classes().iter().try_for_each(|class| {
-        let session = storage.open(&storage.create_empty())?;
-        session.set_interrupt_check(Some(Box::new(move || Instant::now() > deadline)));
-        session.begin()?;
-        initialize(&session, &class.migrations)
-            .and_then(|()| Ok(session.prepare_commit().map(drop)?))
+        build_initial_commit(&storage, &class.migrations, move || Instant::now() > deadline)
+            .map(drop)
             .map_err(|error| CallError { message: format!("class {}: {error}", class.name), ..error })
     })
 }

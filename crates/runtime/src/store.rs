@@ -8,9 +8,10 @@ use pindb_storage::{Database, PreparedCommit, Session};
 
 use crate::application::Class;
 use crate::gate::Output;
+use crate::initial_database::InitialDatabase;
 use crate::panic_guard::abort_on_panic;
 use crate::slot::Slot;
-use crate::{CallError, ErrorCode, Interrupt, migrations};
+use crate::{CallError, ErrorCode, Interrupt};
 
 pub(crate) struct StoredEntity {
     pub database: Database,
@@ -77,32 +78,31 @@ impl StoredEntity {
     }
 }
 
-/// Values of which at least one changes with every write to a database.
-#[derive(PartialEq, Eq)]
-struct ChangeCounters {
-    row_changes: u64,
-    header_fields: [i64; 3],
-}
-
-impl ChangeCounters {
-    fn read(session: &Session) -> rusqlite::Result<Self> {
-        let read_field = |sql| session.prepare_internal(sql)?.query_row([], |row| row.get(0));
-        let header_fields = [
-            read_field("PRAGMA schema_version")?,
-            read_field("PRAGMA user_version")?,
-            read_field("PRAGMA application_id")?,
-        ];
-        Ok(Self { row_changes: session.get_total_changes(), header_fields })
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Transaction {
     is_open: bool,
-    /// For an entity that does not exist, the counters after its migrations. The migrations are stored only
-    /// together with a later change.
-    baseline: Option<ChangeCounters>,
+
     pub alarm_change: Option<Option<u64>>,
+}
+
+/// The part of a [`Store`] that can outlast a job.
+pub(crate) struct DetachedStore {
+    session: Session,
+    initial_database: Option<InitialDatabase>,
+    transaction: Transaction,
+}
+
+impl DetachedStore {
+    pub fn open(slot: &Slot, stored: &StoredEntity, class: &Class) -> Result<Self, CallError> {
+        let initial_database =
+            (!stored.exists()).then(|| InitialDatabase::create(slot, class)).transpose()?;
+        let database = initial_database.as_ref().map_or(&stored.database, |initial| &initial.database);
+        Ok(Self {
+            session: slot.get_host().storage.open(database)?,
+            initial_database,
+            transaction: Transaction::default(),
+        })
+    }
 }
 
 /// One job's access to its entity's database. Dropping it rolls back the open transaction.
@@ -111,6 +111,8 @@ pub(crate) struct Store<'a> {
     pub stored: &'a mut StoredEntity,
     pub class: &'a Class,
     pub session: Session,
+    /// The session's database, until the entity's first commit.
+    initial_database: Option<InitialDatabase>,
     pub transaction: Transaction,
     pub interrupt: Interrupt,
     /// Whether the latest transaction appended a record.
@@ -125,21 +127,29 @@ impl<'a> Store<'a> {
         cpu_time: Duration,
         deadline: Option<Instant>,
     ) -> Result<Self, CallError> {
-        let session = slot.get_host().storage.open(&stored.database)?;
+        let detached = DetachedStore::open(slot, stored, class)?;
         let interrupt = Interrupt::new(slot.partition.clone(), cpu_time, deadline);
-        Ok(Self::resume(slot, stored, class, (session, Transaction::default()), interrupt))
+        Ok(Self::resume(slot, stored, class, detached, interrupt))
     }
 
     pub fn resume(
         slot: &'a Arc<Slot>,
         stored: &'a mut StoredEntity,
         class: &'a Class,
-        (session, transaction): (Session, Transaction),
+        DetachedStore { session, initial_database, transaction }: DetachedStore,
         interrupt: Interrupt,
     ) -> Self {
         let checked_interrupt = interrupt.clone();
         session.set_interrupt_check(Some(Box::new(move || checked_interrupt.should_stop())));
-        Self { slot, stored, class, session, transaction, interrupt, has_committed: false }
+        Self { slot, stored, class, session, initial_database, transaction, interrupt, has_committed: false }
+    }
+
+    pub fn detach(self) -> DetachedStore {
+        DetachedStore {
+            session: self.session,
+            initial_database: self.initial_database,
+            transaction: self.transaction,
+        }
     }
 
     pub fn get_sequence(&self) -> Sequence {
@@ -151,29 +161,13 @@ impl<'a> Store<'a> {
         if !self.transaction.is_open {
             self.session.begin()?;
             (self.transaction.is_open, self.has_committed) = (true, false);
-            if !self.stored.exists() {
-                let baseline = migrations::initialize(&self.session, &self.class.definition.migrations)
-                    .and_then(|()| Ok(ChangeCounters::read(&self.session)?));
-                self.transaction.baseline = Some(baseline.map_err(|error| self.abort(error))?);
-            }
         }
         Ok(&self.session)
     }
 
-    /// Begins a write to the runtime's own tables, which the change counters do not show.
-    pub fn begin_internal_write(&mut self) -> Result<&Session, CallError> {
-        self.begin()?;
-        self.transaction.baseline = None;
-        Ok(&self.session)
-    }
-
     /// Whether a commit might append a record.
-    pub fn has_changes(&self) -> Result<bool, CallError> {
-        Ok(self.has_alarm_change()
-            || match &self.transaction.baseline {
-                Some(baseline) => *baseline != ChangeCounters::read(&self.session)?,
-                None => self.transaction.is_open && self.session.has_writes(),
-            })
+    pub fn has_changes(&self) -> bool {
+        self.has_alarm_change() || self.session.has_writes()
     }
 
     fn has_alarm_change(&self) -> bool {
@@ -215,7 +209,7 @@ impl<'a> Store<'a> {
         if let Some(failure) = self.get_failure() {
             return Err(failure);
         }
-        if !self.has_changes()? {
+        if !self.has_changes() {
             self.roll_back();
             return Ok(());
         }
@@ -228,7 +222,10 @@ impl<'a> Store<'a> {
             return Ok(());
         }
         let EntityMetadata { page_count, checksum, .. } = self.stored.metadata;
-        let commit = prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum });
+        let commit = match &self.initial_database {
+            Some(initial) => initial.build_first_commit(prepared),
+            None => prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum }),
+        };
         let result = claim().and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms));
         match result {
             Ok(()) if has_pages => self.session.publish(),
@@ -236,6 +233,10 @@ impl<'a> Store<'a> {
             _ => {}
         }
         self.has_committed = result.is_ok();
+        if let Some(initial) = self.initial_database.take_if(|_| result.is_ok()) {
+            self.stored.database = initial.database;
+            self.stored.migration_count = Some(self.class.definition.migrations.len() as u32);
+        }
         result
     }
 

@@ -121,7 +121,7 @@ impl<'a> ActiveTurn<'a> {
             .filter(|(call_id, _)| Some(**call_id) != answered_call_id)
             .filter_map(|(_, call)| call.fingerprint)
             .peekable();
-        if fingerprints.peek().is_none() || (self.effects.is_empty() && !self.store.has_changes()?) {
+        if fingerprints.peek().is_none() || (self.effects.is_empty() && !self.store.has_changes()) {
             return Ok(false);
         }
         fingerprints
@@ -142,7 +142,7 @@ impl<'a> ActiveTurn<'a> {
         }
         if let Some(fingerprint) = call.fingerprint {
             let has_effect =
-                had_effect || has_unfinished_work || !self.effects.is_empty() || self.store.has_changes()?;
+                had_effect || has_unfinished_work || !self.effects.is_empty() || self.store.has_changes();
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
             }
@@ -281,8 +281,7 @@ impl Turn for ActiveTurn<'_> {
 
     fn roll_back(&mut self) {
         self.run_unless_failed(|turn| {
-            turn.activity.is_stale |=
-                turn.store.get_failure().is_some() || turn.store.has_changes().unwrap_or(true);
+            turn.activity.is_stale |= turn.store.get_failure().is_some() || turn.store.has_changes();
             turn.store.get_failure().filter(|failure| failure.code != ErrorCode::SqlError).map_or(Ok(()), Err)
         });
         self.store.roll_back();

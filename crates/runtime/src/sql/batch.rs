@@ -145,7 +145,7 @@ pub(crate) fn run_batch(
     host.check_response_size(output.len())?;
 
     if let Some(fingerprint) = fingerprint
-        && (store.stored.exists() || store.has_changes()?)
+        && (store.stored.exists() || store.has_changes())
     {
         fingerprint.insert_row(store, Progress::Succeeded(&output))?;
     }

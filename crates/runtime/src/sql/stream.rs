@@ -18,7 +18,7 @@ use crate::job::Job;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
-use crate::store::{Store, Transaction};
+use crate::store::{DetachedStore, Store};
 use crate::{CallError, ErrorCode, Interrupt, Response, migrations};
 
 /// A transaction that waits for its stream's next request.
@@ -26,7 +26,7 @@ pub(crate) struct OpenTransaction {
     pub stream_id: u128,
     pub expiry_time: Instant,
     class: Arc<Class>,
-    suspended: (Session, Transaction),
+    suspended: DetachedStore,
     mode: TransactionMode,
     _expiry_timer: AbortOnDropHandle<Option<()>>,
     _drain_token: TaskTrackerToken,
@@ -241,8 +241,8 @@ impl EntityState {
                 drop(unknown_transaction);
                 let class = self.select_class(slot)?;
                 migrations::migrate_if_possible(slot, self.get_stored(), &class)?;
-                let session = slot.get_host().storage.open(&self.get_stored().database)?;
-                (class, (session, Transaction::default()), None)
+                let detached = DetachedStore::open(slot, self.get_stored(), &class)?;
+                (class, detached, None)
             }
         };
         let interrupt = Interrupt::new(slot.partition.clone(), Duration::MAX, Some(responder.deadline));
@@ -262,7 +262,7 @@ impl EntityState {
         *has_committed = sequence != initial_sequence;
         result?;
 
-        let suspended = (store.session, store.transaction);
+        let suspended = store.detach();
         if let Some(mode) = mode {
             let config = &slot.get_host().config;
             let expiry_time = (Instant::now() + Duration::from_millis(config.transaction_idle_timeout_ms))

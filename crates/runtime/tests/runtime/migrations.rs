@@ -26,6 +26,27 @@ async fn reading_a_name_that_was_never_written_stores_nothing() {
 }
 
 #[tokio::test]
+async fn each_entity_gets_its_own_time_and_random_values_from_migrations() {
+    for expression in ["RANDOM()", "hex(randomblob(8))", "unixepoch('subsec')"] {
+        let sql =
+            format!("CREATE TABLE origin (value DEFAULT ({expression})); INSERT INTO origin DEFAULT VALUES");
+        let host = TestHost::start(create_application(create_counter_class().with_migration(&sql)));
+        let first = host.run_sql("Counter", "a", "SELECT * FROM origin").await.unwrap();
+        sleep_briefly().await;
+        assert_ne!(
+            host.run_sql("Counter", "b", "SELECT * FROM origin").await.unwrap(),
+            first,
+            "{expression}"
+        );
+    }
+    let get_unix_time = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let earlier_time = get_unix_time();
+    let sql_time =
+        start_host().run_sql("Counter", "a", "SELECT unixepoch()").await.unwrap()[0][0].as_u64().unwrap();
+    assert!((earlier_time..=get_unix_time()).contains(&sql_time));
+}
+
+#[tokio::test]
 async fn a_migration_runs_once_and_old_code_refuses_its_schema() {
     let mut host = start_host();
     call_counter(&host, "add", json!([1])).await.unwrap();

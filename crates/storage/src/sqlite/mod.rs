@@ -24,6 +24,7 @@ pub use script::split_first_statement;
 pub use statement::Statement;
 pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;
+pub use vfs::get_clock_read_count;
 pub(crate) use virtual_file::{MainFile, VirtualFile, split_at_pages};
 
 pub(crate) fn create_sql_error(code: std::ffi::c_int, message: impl Into<String>) -> rusqlite::Error {

@@ -3,7 +3,7 @@
 //! Each connection has a VFS object of its own, so every file that SQLite opens belongs to that connection's
 //! `FileSet`. File names are ignored: no SQL can reach the file system or another connection's database.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
@@ -88,6 +88,24 @@ impl VfsConnection {
     }
 }
 
+thread_local! {
+    static CLOCK_READ_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How often SQL on this thread has asked for the current time.
+pub fn get_clock_read_count() -> u64 {
+    CLOCK_READ_COUNT.get()
+}
+
+unsafe extern "C" fn read_clock(_: *mut ffi::sqlite3_vfs, julian_time_ms: *mut ffi::sqlite3_int64) -> c_int {
+    const UNIX_EPOCH_JULIAN_TIME_MS: i64 = 210_866_760_000_000;
+    CLOCK_READ_COUNT.set(CLOCK_READ_COUNT.get() + 1);
+    let unix_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    // SAFETY: SQLite passes a pointer that is valid for a write.
+    unsafe { julian_time_ms.write(UNIX_EPOCH_JULIAN_TIME_MS + unix_time_ms) };
+    ffi::SQLITE_OK
+}
+
 fn create_base_vfs() -> ffi::sqlite3_vfs {
     // SAFETY: The default VFS is static and its function pointers never change. Those copied here ignore their
     // VFS argument. All-zero is a valid `sqlite3_vfs`.
@@ -104,8 +122,7 @@ fn create_base_vfs() -> ffi::sqlite3_vfs {
             xFullPathname: Some(get_full_path),
             xRandomness: (*default).xRandomness,
             xSleep: (*default).xSleep,
-            xCurrentTime: (*default).xCurrentTime,
-            xCurrentTimeInt64: (*default).xCurrentTimeInt64,
+            xCurrentTimeInt64: Some(read_clock),
             ..std::mem::zeroed()
         }
     }
