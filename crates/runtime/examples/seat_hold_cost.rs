@@ -40,7 +40,7 @@ fn hold_seat(turn: &mut dyn Turn, seat: i64, hold_id: &str) -> Result<(), Entity
 }
 
 fn create_hold(name: &str, seat: u64) -> Request {
-    let hold_id = format!("{:016x}", xxh3_64(&seat.to_le_bytes()));
+    let hold_id = format!("hold-{seat:012}");
     let mut request = create_call_request("Flight", name, "holdSeat", &json!([seat, hold_id]));
     request.idempotency_key = Some(hold_id);
     request

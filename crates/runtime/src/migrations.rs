@@ -12,7 +12,7 @@ use crate::store::{Store, StoredEntity};
 use crate::{Application, CallError, ErrorCode, idempotency};
 
 /// The version of the `_pindb_*` tables.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -83,7 +83,7 @@ pub(crate) fn read_migration_count(session: &Session) -> Result<u32, CallError> 
     let (format_version, migration_count): (u32, u32) = session
         .prepare_internal("SELECT format_version, migration_count FROM _pindb_schema")?
         .query_row([], |row| row.try_into())?;
-    if format_version > FORMAT_VERSION {
+    if format_version != FORMAT_VERSION {
         let message =
             format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
         return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));

@@ -1,12 +1,14 @@
 //! Results of requests with idempotency keys, stored in the entity's database in the request's own transaction.
 //!
-//! Rows are ordered by sequence, so inserts append and expiry removes a prefix. Only a narrow index on the key's
-//! hash takes random inserts, which keeps page splits, and with them the log records, small.
+//! Inserts append a row, and expiry removes the first rows.
+
+mod key_index;
 
 use bytes::Bytes;
+use key_index::Bucket;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
-use rusqlite::OptionalExtension;
+
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::responder::CallResult;
@@ -23,18 +25,15 @@ const FAILED: u8 = 2;
 const INSERTS_PER_EXPIRY: i64 = 32;
 
 pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
-    const CREATE_TABLE: &str = "CREATE TABLE _pindb_results (sequence INTEGER, key_hash INTEGER, \
-        key_check INTEGER, request_hash INTEGER, time INTEGER, status INTEGER, body BLOB, \
-        PRIMARY KEY (sequence, key_hash)) WITHOUT ROWID";
+    const CREATE_TABLE: &str = "CREATE TABLE _pindb_results (id INTEGER PRIMARY KEY, sequence INTEGER, key_hash INTEGER, \
+        key_check INTEGER, request_hash INTEGER, time INTEGER, status INTEGER, body BLOB)";
     session.prepare_internal(CREATE_TABLE)?.execute([])?;
-    session
-        .prepare_internal("CREATE INDEX _pindb_results_by_key ON _pindb_results (key_hash)")?
-        .execute([])?;
-    Ok(())
+    key_index::create_table(session)
 }
 
 pub(crate) fn drop_table(session: &Session) -> rusqlite::Result<()> {
-    session.prepare_internal("DROP TABLE IF EXISTS _pindb_results")?.execute([]).map(drop)
+    session.prepare_internal("DROP TABLE IF EXISTS _pindb_results")?.execute([])?;
+    key_index::drop_table(session)
 }
 
 /// What is recorded for a key.
@@ -73,18 +72,27 @@ impl Fingerprint {
         Err(CallError::not_applied(ErrorCode::IdempotencyKeyReused, message))
     }
 
+    fn find_row_id(&self, session: &Session) -> rusqlite::Result<Option<i64>> {
+        const SELECT: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND key_hash = ? AND key_check = ?";
+        let [key_hash, key_check] = self.split_key_hash();
+        for row_id in Bucket::read(session, key_hash as u32)?.list_row_ids()? {
+            if session.prepare_internal(SELECT)?.exists([row_id, key_hash, key_check])? {
+                return Ok(Some(row_id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the answer for a retry, or `None` if the key is new.
     pub fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
-        const SELECT: &str = "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
+        const SELECT: &str = "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE id = ?";
         if !store.stored.exists() {
             return Ok(None);
         }
-        let row: Option<(i64, i64, u8, Vec<u8>)> = store
-            .begin()?
-            .prepare_internal(SELECT)?
-            .query_row(self.split_key_hash(), |row| row.try_into())
-            .optional()?;
-        let Some((sequence, request_hash, status, body)) = row else { return Ok(None) };
+        let session = store.begin()?;
+        let Some(row_id) = self.find_row_id(session)? else { return Ok(None) };
+        let (sequence, request_hash, status, body): (i64, i64, u8, Vec<u8>) =
+            session.prepare_internal(SELECT)?.query_row([row_id], |row| row.try_into())?;
         store.slot.get_host().metrics.replayed_requests.increment(1);
         self.check_same_request(&Self { request_hash, ..*self })?;
         Ok(Some(match status {
@@ -101,7 +109,7 @@ impl Fingerprint {
     /// Adds the key's row to the open transaction.
     pub fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
         const EXPIRE: &str = "DELETE FROM _pindb_results WHERE (time < ?1 OR (time < ?2 AND sequence < ?3)) \
-            AND sequence <= (SELECT max(sequence) FROM (SELECT sequence FROM _pindb_results ORDER BY 1 LIMIT 128))";
+            AND rowid < (SELECT min(rowid) + 128 FROM _pindb_results)";
         let host = store.slot.get_host();
         let sequence = store.get_sequence().next().0 as i64;
         let time_seconds = (host.environment.get_wall_time_ms() / 1000) as i64;
@@ -120,13 +128,16 @@ impl Fingerprint {
             ])?;
         }
         let row = (sequence, key_hash, key_check, self.request_hash, time_seconds, status, body);
-        session.prepare_internal("INSERT INTO _pindb_results VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(row)?;
-        Ok(())
+        let row_id = session
+            .prepare_internal("INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)")?
+            .insert(row)?;
+        Ok(Bucket::read(session, key_hash as u32)?.insert_row_id(row_id)?)
     }
 
     pub fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
-        const DELETE: &str = "DELETE FROM _pindb_results WHERE key_hash = ? AND key_check = ?";
-        store.begin()?.prepare_internal(DELETE)?.execute(self.split_key_hash())?;
+        let session = store.begin()?;
+        let row_id = self.find_row_id(session)?;
+        session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
         Ok(())
     }
 }
