@@ -74,6 +74,7 @@ impl PendingPages {
                 frames.iter().try_for_each(|(index, checksum, frame)| visitor(*index, *checksum, frame))
             }
             Self::Large(table) => table.list_pages().into_iter().try_for_each(|(index, checksum)| {
+                table.cache.yield_during_bulk_work();
                 let frame = table.read_page(index, |page, _| copy_to_frame(page))?;
                 visitor(index, checksum, &frame.expect("local pages are never dropped"))
             }),

@@ -12,10 +12,25 @@ use super::{LONG_SLICE_DURATION, WorkerPool};
 /// The CPU time after which a long slice offers its permit to the others.
 const BACKGROUND_QUANTUM: Duration = Duration::from_millis(2);
 
+const CHECK_INTERVAL: Duration = Duration::from_micros(200);
+
+/// Selects how a long slice gives way to other threads on its core, so that the options can be compared.
+static POLICY: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("PREEMPTION_EXPERIMENT").unwrap_or_default());
+
+fn set_background_policy(is_background: bool) {
+    if POLICY.contains("idle") {
+        let policy = if is_background { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
+        // SAFETY: The parameter is valid for the call, and 0 names the calling thread.
+        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
+    }
+}
+
 struct CurrentWorker {
     pool: Arc<WorkerPool>,
     id: u64,
-    slice_start_time: Instant,
+    /// Until then, the slice runs on without a system call.
+    next_check_time: Instant,
     /// The thread's CPU time when the slice was found to be long.
     initial_cpu_time: Option<Duration>,
     /// The slice's CPU time when it acquired the background permit that it holds.
@@ -39,29 +54,38 @@ fn with_current_worker<T>(action: impl FnOnce(&mut CurrentWorker) -> T) -> Optio
 }
 
 pub(super) fn register_worker(pool: Arc<WorkerPool>, id: u64) {
-    let slice_start_time = Instant::now();
-    let worker = CurrentWorker { pool, id, slice_start_time, initial_cpu_time: None, permit_cpu_time: None };
+    let next_check_time = Instant::now();
+    let worker = CurrentWorker { pool, id, next_check_time, initial_cpu_time: None, permit_cpu_time: None };
     CURRENT_WORKER.set(Some(worker));
 }
 
 pub(super) fn track_slice<T>(start_time: Instant, run_slice: impl FnOnce() -> T) -> T {
-    with_current_worker(|worker| (worker.slice_start_time, worker.initial_cpu_time) = (start_time, None));
+    with_current_worker(|worker| {
+        (worker.next_check_time, worker.initial_cpu_time) = (start_time + LONG_SLICE_DURATION, None)
+    });
     let output = run_slice();
     with_current_worker(CurrentWorker::release_permit);
+    if with_current_worker(|worker| worker.initial_cpu_time.is_some()) == Some(true) {
+        set_background_policy(false);
+    }
+    if POLICY.contains("slice") && start_time.elapsed() > super::SLICE_DURATION {
+        std::thread::yield_now();
+    }
     output
 }
 
 /// Moves a long slice to the background, where it may block. Returns the CPU time used since then, or `None`
-/// while the slice is short.
+/// if no check is due.
 pub(crate) fn yield_if_long() -> Option<Duration> {
     with_current_worker(|worker| {
-        if worker.slice_start_time.elapsed() < LONG_SLICE_DURATION {
+        if Instant::now() < worker.next_check_time {
             return None;
         }
         let time = clock_gettime(ClockId::ThreadCPUTime);
         let thread_cpu_time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
         if worker.initial_cpu_time.is_none() {
             worker.pool.leave_foreground(worker.id);
+            set_background_policy(true);
         }
         let cpu_time = thread_cpu_time - *worker.initial_cpu_time.get_or_insert(thread_cpu_time);
         // A slice that is long only because the kernel preempted it ends before it needs a permit.
@@ -71,6 +95,10 @@ pub(crate) fn yield_if_long() -> Option<Duration> {
             worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
             worker.permit_cpu_time = Some(cpu_time);
         }
+        if POLICY.contains("yield") {
+            std::thread::yield_now();
+        }
+        worker.next_check_time = Instant::now() + CHECK_INTERVAL;
         Some(cpu_time)
     })
     .flatten()
@@ -88,4 +116,8 @@ impl BlockingObserver for PageFaultObserver {
     }
 
     fn end_blocking(&self) {}
+
+    fn yield_during_bulk_work(&self) {
+        yield_if_long();
+    }
 }

@@ -27,6 +27,9 @@ use crate::{StorageConfig, StorageUsage};
 pub trait BlockingObserver: Send + Sync + 'static {
     fn begin_blocking(&self);
     fn end_blocking(&self);
+
+    /// Called between the pages of bulk work, with no lock held. It may block to let other threads run.
+    fn yield_during_bulk_work(&self) {}
 }
 
 pub(crate) struct Cache {
@@ -67,6 +70,12 @@ impl Cache {
         let result = operation();
         observer.end_blocking();
         result
+    }
+
+    pub fn yield_during_bulk_work(&self) {
+        if let Some(observer) = &self.observer {
+            observer.yield_during_bulk_work();
+        }
     }
 
     pub fn get_usage(&self) -> StorageUsage {

@@ -196,6 +196,7 @@ impl PageTable {
     pub fn write_pages(self: &Arc<Self>, first_index: u32, pages: &[Page], origin: Origin) -> Result<u64> {
         let mut combined_checksum = 0;
         for (run_start, run) in (first_index..).step_by(RUN_PAGES).zip(pages.chunks(RUN_PAGES)) {
+            self.cache.yield_during_bulk_work();
             let addresses = &mut [None; RUN_PAGES][..run.len()];
             if !self.cache.has_memory_for_bulk_data() && run.iter().any(|page| *page != ZERO_PAGE) {
                 if origin == Origin::Fetched && !self.cache.can_spill_fetched_pages() {
