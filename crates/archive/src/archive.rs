@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use pindb_transport::{Environment, TaskScope};
 use tokio::sync::{Mutex, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
 use crate::error::{ArchiveError, Result};
@@ -16,6 +17,7 @@ use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
 const DECODE_THREAD_COUNT: usize = 4;
+const PREFETCH_GROUP_COUNT: usize = 16;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub(crate) struct SharedState {
     pub read_cache: ReadCache,
     /// Limits the threads that decode data for restores.
     pub decode_permits: Semaphore,
+    /// Limits the groups of prefetched entities in memory, over all partitions.
+    pub prefetch_permits: Arc<Semaphore>,
     /// A node runs one checkpoint, one compaction and one garbage collection at a time.
     pub checkpoint_lock: Mutex<()>,
     pub compaction_lock: Mutex<()>,
@@ -55,6 +59,7 @@ impl Archive {
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
+            prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             checkpoint_lock: Mutex::default(),
             compaction_lock: Mutex::default(),
             garbage_collection_lock: Mutex::default(),
@@ -87,12 +92,12 @@ impl Archive {
         self.shared.tasks.run_blocking(work).await
     }
 
-    /// Runs `operation` as a task. The returned future can be polled outside of the async runtime.
+    /// Runs `operation` on the archive's runtime until the returned future, which any thread can poll, is dropped.
     pub(crate) fn spawn_operation<T: Send + 'static>(
         &self,
         operation: impl Future<Output = Result<T>> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        let task = self.shared.tasks.spawn(operation);
+        let task = AbortOnDropHandle::new(self.shared.tasks.spawn(operation));
         Box::pin(async move {
             task.await
                 .ok()

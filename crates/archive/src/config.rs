@@ -30,7 +30,7 @@ impl Default for ArchiveConfig {
             checkpoint_segment_count: 24,
             checkpoint_age_seconds: 1800,
             merge_segment_count: 6,
-            read_cache_mib: 128,
+            read_cache_mib: 256,
         }
     }
 }

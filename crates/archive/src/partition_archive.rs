@@ -1,19 +1,22 @@
 //! The archived state of a partition that this node owns.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
-use pindb_protocol::{EntityKey, EntityMetadata, LogManifest, PartitionSource, RestoreError, RestoredEntity};
+use pindb_protocol::{
+    EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError, RestoredEntity,
+};
 use pindb_transport::TaskScope;
 
 use crate::Archive;
 use crate::error::Result;
 use crate::maintenance::maintain_partition;
-use crate::restore::pieces::collect_addresses;
+
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
 use crate::store::read_cache::ReadMode;
@@ -37,8 +40,10 @@ impl Archive {
         manifest: &PartitionManifest,
         known_logs: &[LogManifest],
     ) -> Result<Arc<PartitionArchive>> {
+        let start_time = self.get_monotonic_time();
         let partition =
             PartitionArchive::new(PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?);
+        self.record_phase("open", manifest.partition, start_time);
         if let Ownership::Owned { log_id, .. } = manifest.ownership
             && let Some(log) = self.get_known_log(log_id)
         {
@@ -55,21 +60,14 @@ impl Archive {
         known_logs: &[LogManifest],
     ) -> Result<()> {
         let reader = PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?;
-        self.shared.tasks.spawn(fill_read_cache(reader));
+        self.shared.tasks.spawn(reader.fill_read_cache());
         Ok(())
     }
-}
 
-/// Reads all blocks that restores of the partition need at once, if the cache has room for them.
-async fn fill_read_cache(reader: Arc<PartitionReader>) {
-    let archive = reader.archive.clone();
-    let plan_reads = move || collect_addresses(&reader.plan_restores(&reader.group_keys().concat()).0);
-    let addresses = archive.run_decoder(plan_reads).await;
-    if addresses.iter().map(|address| address.end - address.start).sum::<u64>()
-        <= archive.get_free_cache_bytes()
-        && let Err(error) = archive.fetch_blocks(addresses, ReadMode::Extents).await
-    {
-        tracing::debug!(%error, "cannot read ahead of a partition's restores");
+    fn record_phase(&self, phase: &'static str, partition: PartitionId, start_time: Duration) {
+        let duration = self.get_monotonic_time().saturating_sub(start_time);
+        metrics::histogram!("pindb_archive_restore_phase_seconds", "phase" => phase).record(duration);
+        tracing::debug!(phase, %partition, ?duration, "a phase of a partition's restore has ended");
     }
 }
 
@@ -117,7 +115,12 @@ impl PartitionSource for PartitionArchive {
     }
 
     fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
-        self.maintenance.spawn(fill_read_cache(self.reader.clone()));
-        self.reader.clone().stream_entities().err_into().boxed()
+        self.maintenance.spawn(self.reader.clone().fill_read_cache());
+        let (reader, start_time) = (self.reader.clone(), self.reader.archive.get_monotonic_time());
+        let end = stream::poll_fn(move |_| {
+            reader.archive.record_phase("prefetch", reader.partition, start_time);
+            Poll::Ready(None)
+        });
+        self.reader.clone().stream_entities().chain(end).err_into().boxed()
     }
 }

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 
 use super::page_source::ArchivedPages;
@@ -12,13 +11,12 @@ use super::reader::PartitionReader;
 use super::replay::Replay;
 use crate::error::Result;
 use crate::format::block::CHUNK_PAGES;
-use crate::format::run::get_sort_key;
+
 use crate::store::read_cache::ReadMode;
 
+const READ_AHEAD_CHUNKS: usize = 8;
 /// A larger database is paged in on demand.
 const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
-const CONCURRENT_GROUPS: usize = 2;
-const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 
 pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
     metadata.page_count <= MAX_COMPLETE_PAGES
@@ -42,24 +40,12 @@ impl PartitionReader {
             let reader = self.clone();
             let build_entities = move || {
                 std::iter::zip(queries, expected)
-                    .map(|(query, metadata)| reader.build_entity(&mut blocks, query, metadata))
+                    .map(|(query, metadata)| reader.build_entity(&mut blocks, query, metadata, mode))
                     .collect()
             };
             Ok(self.archive.run_decoder(build_entities).await)
         })
         .await
-    }
-
-    /// Restores all entities, at the pace at which the stream is polled.
-    pub fn stream_entities(self: Arc<Self>) -> impl Stream<Item = Result<RestoredEntity>> {
-        stream::iter(self.group_keys())
-            .map(move |keys| {
-                let reader = self.clone();
-                self.archive
-                    .spawn_operation(async move { reader.restore_entities(&keys, ReadMode::Extents).await })
-            })
-            .buffered(CONCURRENT_GROUPS)
-            .flat_map(|group| stream::iter(group.unwrap_or_else(|error| vec![Err(error)])))
     }
 
     pub fn plan_restores(&self, keys: &[EntityKey]) -> (Vec<PieceQuery>, Vec<EntityMetadata>) {
@@ -71,36 +57,12 @@ impl PartitionReader {
         keys.iter().map(plan_restore).unzip()
     }
 
-    /// All keys in stored order, in groups that are restored together.
-    pub fn group_keys(&self) -> Vec<Vec<EntityKey>> {
-        let mut entities: Vec<_> = self
-            .state
-            .read()
-            .entities
-            .iter()
-            .map(|(key, entity)| (key.clone(), entity.metadata.page_count))
-            .collect();
-        entities.sort_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
-        let mut groups: Vec<Vec<EntityKey>> = Vec::new();
-        let mut group_pages = 0;
-        for (key, page_count) in entities {
-            match groups.last_mut() {
-                Some(group) if group_pages < GROUP_PAGES => group.push(key),
-                _ => {
-                    groups.push(vec![key]);
-                    group_pages = 0;
-                }
-            }
-            group_pages += page_count.clamp(1, GROUP_PAGES);
-        }
-        groups
-    }
-
     fn build_entity(
         self: &Arc<Self>,
         blocks: &mut BlockSet,
         query: PieceQuery,
         metadata: EntityMetadata,
+        mode: ReadMode,
     ) -> Result<RestoredEntity> {
         let mut replay = Replay::new(&query.key, Sequence(0));
         replay.add_pieces(blocks.take_pieces(&query)?)?;
@@ -114,6 +76,9 @@ impl PartitionReader {
                 pages: RestoredPages::Complete(replay.build_image()?),
             });
         }
+        if mode == ReadMode::Extents {
+            self.start_read_ahead(&key, &replay);
+        }
         let overlay = replay.into_chunk_deltas()?;
         let mut state = self.state.write();
         let readable_sequence =
@@ -123,5 +88,18 @@ impl PartitionReader {
         }
         let source = ArchivedPages::follow_partition(self.clone(), key.clone(), metadata.page_count);
         Ok(RestoredEntity { key, metadata, pages: RestoredPages::OnDemand(Arc::new(source)) })
+    }
+
+    /// The next call probably reads what the last commits wrote, and what was appended last.
+    fn start_read_ahead(&self, key: &EntityKey, replay: &Replay) {
+        let mut likely_chunks = replay.find_recent_chunks(READ_AHEAD_CHUNKS);
+        likely_chunks.insert((replay.metadata.page_count - 1) / CHUNK_PAGES);
+        let view = self.get_view();
+        for block in likely_chunks
+            .into_iter()
+            .flat_map(|chunk| PieceQuery::new(key, chunk..=chunk, &view.layers).blocks)
+        {
+            block.find_extents().for_each(|extent| drop(self.archive.start_shared_read(&extent)));
+        }
     }
 }

@@ -4,6 +4,7 @@ pub mod entities;
 pub mod history;
 pub mod page_source;
 pub mod pieces;
+pub mod prefetch;
 pub mod reader;
 pub mod replay;
 pub mod run;

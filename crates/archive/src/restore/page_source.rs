@@ -69,7 +69,7 @@ impl ArchivedPages {
 
     async fn read_chunk(&self, chunk_index: u32) -> Result<Vec<(u32, Bytes)>> {
         let (query, overlay) = self.plan_read(chunk_index);
-        let mut blocks = self.archive.fetch_blocks(collect_addresses([&query]), ReadMode::Cached).await?;
+        let mut blocks = self.archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
         let first_page = chunk_index * CHUNK_PAGES;
         let range = first_page..first_page.saturating_add(CHUNK_PAGES).min(self.page_count);
         let decode_chunk = move || {

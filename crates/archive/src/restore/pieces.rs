@@ -41,7 +41,8 @@ impl PieceQuery {
 
 /// Fetched blocks. Each is decoded at its first use.
 pub(crate) struct BlockSet {
-    frames: BTreeMap<BlockAddress, Bytes>,
+    /// A frame that spans extents has several slices.
+    frames: BTreeMap<BlockAddress, Vec<Bytes>>,
     pieces: BTreeMap<BlockAddress, Result<Vec<Piece>>>,
 }
 
@@ -62,7 +63,8 @@ impl BlockSet {
     /// # Panics
     /// If the block was not fetched.
     pub fn decode_block(&mut self, address: &BlockAddress) -> Result<&mut Vec<Piece>> {
-        if let Some((address, frame)) = self.frames.remove_entry(address) {
+        if let Some((address, slices)) = self.frames.remove_entry(address) {
+            let frame = if let [slice] = &slices[..] { slice.clone() } else { slices.concat().into() };
             let pieces = decode_block(&frame).map_err(|error| {
                 ArchiveError::from_damage(
                     format_args!("{} at offset {}", address.region.path, address.start),
@@ -98,15 +100,19 @@ impl Archive {
         let mut reads = stream::iter(groups)
             .map(|group| async move {
                 let range = group[0].start..group[group.len() - 1].end;
-                let content = self.read_data_range(&group[0].region, range, mode).await?;
-                Ok::<_, ArchiveError>((group, content))
+                let slices = self.read_data_range(&group[0].region, range, mode).await?;
+                Ok::<_, ArchiveError>((group, slices))
             })
             .buffer_unordered(CONCURRENT_READS);
         let mut frames = BTreeMap::new();
-        while let Some((group, content)) = reads.try_next().await? {
-            let offset = group[0].start;
+        while let Some((group, slices)) = reads.try_next().await? {
             for address in group {
-                let frame = content.slice((address.start - offset) as usize..(address.end - offset) as usize);
+                let frame = slices.iter().filter_map(|(offset, slice)| {
+                    let start = address.start.saturating_sub(*offset) as usize;
+                    let end = slice.len().min(address.end.saturating_sub(*offset) as usize);
+                    (start < end).then(|| slice.slice(start..end))
+                });
+                let frame = frame.collect();
                 frames.insert(address, frame);
             }
         }

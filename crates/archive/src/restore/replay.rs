@@ -1,6 +1,6 @@
 //! Turns one entity's pieces into deltas and pages, and checks sequences and checksums. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -105,6 +105,18 @@ impl Replay {
             checksums.fold((0, 0), |(count, sum), checksum| (count + 1, sum ^ checksum));
         check_totals(&self.key, &self.metadata, page_count, checksum)?;
         Ok(pages.content)
+    }
+
+    /// Up to `limit` chunks that the last `limit` commits from segments changed, newest commits first.
+    pub fn find_recent_chunks(&self, limit: usize) -> BTreeSet<u32> {
+        let mut chunks = BTreeSet::new();
+        let mut deltas = self.log_deltas.iter().rev().take(limit).flat_map(|encoded| iterate_deltas(encoded));
+        while chunks.len() < limit
+            && let Some(Ok(delta)) = deltas.next()
+        {
+            chunks.insert(delta.page_index / CHUNK_PAGES);
+        }
+        chunks
     }
 
     /// Replaces the deltas of the commits from segments with their merged form, and returns it.

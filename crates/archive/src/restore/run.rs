@@ -106,6 +106,12 @@ pub(crate) struct BlockAddress {
     pub content_bytes: u32,
 }
 
+impl BlockAddress {
+    pub fn find_extents(&self) -> impl Iterator<Item = Region> + '_ {
+        self.region.find_extents(self.start..self.end)
+    }
+}
+
 impl Run {
     /// The blocks that can hold `key`'s pieces for `chunks`.
     pub fn find_blocks(

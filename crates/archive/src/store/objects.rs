@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
@@ -87,12 +88,29 @@ impl Archive {
         .await
     }
 
-    /// One read. Only the wait for the response's headers is hedged, so no body is transferred twice.
-    pub(super) async fn send_get(
+    /// One read. Requests run on the archive's runtime, since hashing or copying a body takes milliseconds.
+    pub(super) fn send_get(
         &self,
         path: &Path,
         range: Option<Range<u64>>,
-    ) -> Result<(Bytes, UpdateVersion)> {
+    ) -> BoxFuture<'static, Result<(Bytes, UpdateVersion)>> {
+        let (archive, path) = (self.clone(), path.clone());
+        self.spawn_operation(async move { archive.execute_get(&path, range).await })
+    }
+
+    /// One write. After an error its outcome is unknown.
+    pub(super) fn send_put(
+        &self,
+        path: &Path,
+        payload: &PutPayload,
+        mode: PutMode,
+    ) -> BoxFuture<'static, Result<UpdateVersion>> {
+        let (archive, path, payload) = (self.clone(), path.clone(), payload.clone());
+        self.spawn_operation(async move { archive.execute_put(&path, &payload, mode).await })
+    }
+
+    /// Only the wait for the response's headers is hedged, so no body is transferred twice.
+    async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
         let delay = self.shared.get_latency.get_hedge_delay(2);
@@ -106,13 +124,7 @@ impl Archive {
         Ok((apply_timeout(content_bytes, response.bytes()).await?, version))
     }
 
-    /// One write. After an error its outcome is unknown.
-    pub(super) async fn send_put(
-        &self,
-        path: &Path,
-        payload: &PutPayload,
-        mode: PutMode,
-    ) -> Result<UpdateVersion> {
+    async fn execute_put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<UpdateVersion> {
         let content_bytes = payload.content_length() as u64;
         count_request("put", content_bytes);
         let attempt = || self.shared.store.put_opts(path, payload.clone(), mode.clone().into());

@@ -26,11 +26,11 @@ pub(crate) struct ReadCache(Mutex<CacheState>);
 
 #[derive(Default)]
 struct CacheState {
-    reads: BTreeMap<(Arc<str>, u64, u64), SharedRead>,
+    reads: BTreeMap<Region, SharedRead>,
     used_bytes: u64,
 }
 
-/// The bytes of one object that hold one partition's blocks.
+/// A range of one object.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Region {
     pub path: Arc<str>,
@@ -38,80 +38,82 @@ pub(crate) struct Region {
     pub end: u64,
 }
 
+impl Region {
+    /// The extents of this region that overlap `range`, which must lie within it.
+    pub fn find_extents(&self, range: Range<u64>) -> impl Iterator<Item = Self> + '_ {
+        (range.start - (range.start - self.start) % EXTENT_BYTES..range.end)
+            .step_by(EXTENT_BYTES as usize)
+            .map(|start| Self {
+                path: self.path.clone(),
+                start,
+                end: self.end.min(start.saturating_add(EXTENT_BYTES)),
+            })
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.end.saturating_sub(self.start)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadMode {
-    /// Reads exactly the range.
+    /// Reads exactly the range, unless its extents are cached.
     Direct,
-    /// Reads exactly the range, and shares it with reads of the same range.
-    Cached,
-    /// Reads and shares the region's extents around the range, since other entities are about to need them.
+    /// Reads and caches the extents around the range, since other reads are about to need them.
     Extents,
 }
 
 impl Archive {
-    /// Reads an index. Indexes can use the part of the cache that data cannot.
     pub(crate) async fn read_index_range(&self, path: &Arc<str>, range: Range<u64>) -> Result<Bytes> {
-        match self.start_shared_read(path, range.clone(), self.config().read_cache_mib << 20) {
+        match self.start_shared_read(&Region { path: path.clone(), start: range.start, end: range.end }) {
             Some(read) => read.await,
             None => self.get_object_range(path, range).await,
         }
     }
 
-    /// Reads `range`, which must lie within `region`.
+    /// Returns consecutive slices, each with its offset in the object, that together contain `range`.
+    /// `region` holds one partition's blocks, and `range` must lie within it.
     pub(crate) async fn read_data_range(
         &self,
         region: &Region,
         range: Range<u64>,
         mode: ReadMode,
-    ) -> Result<Bytes> {
-        let extents: Vec<Range<u64>> = match mode {
-            ReadMode::Direct => return self.get_object_range(&region.path, range).await,
-            ReadMode::Cached => vec![range.clone()],
-            ReadMode::Extents => (range.start - (range.start - region.start) % EXTENT_BYTES..range.end)
-                .step_by(EXTENT_BYTES as usize)
-                .map(|start| start..region.end.min(start.saturating_add(EXTENT_BYTES)))
-                .collect(),
+    ) -> Result<Vec<(u64, Bytes)>> {
+        let find_read = |extent: Region| {
+            let read = match mode {
+                ReadMode::Direct => self.shared.read_cache.0.lock().reads.get(&extent).cloned(),
+                ReadMode::Extents => self.start_shared_read(&extent),
+            };
+            Some(read?.map(move |content| Ok((extent.start, content?))))
         };
-        let limit_bytes = (self.config().read_cache_mib << 20) / 8 * 7;
-        let slices = try_join_all(extents.into_iter().map(|extent| {
-            let (start, end) = (range.start.max(extent.start), range.end.min(extent.end));
-            let read = self.start_shared_read(&region.path, extent.clone(), limit_bytes);
-            async move {
-                match read {
-                    Some(read) => {
-                        Ok(read.await?.slice((start - extent.start) as usize..(end - extent.start) as usize))
-                    }
-                    None => Box::pin(self.get_object_range(&region.path, start..end)).await,
-                }
-            }
-        }))
-        .await?;
-        Ok(if let [slice] = &slices[..] { slice.clone() } else { slices.concat().into() })
+        let reads: Option<Vec<_>> = region.find_extents(range.clone()).map(find_read).collect();
+        match reads {
+            Some(reads) => try_join_all(reads).await,
+            None => Ok(vec![(range.start, self.get_object_range(&region.path, range).await?)]),
+        }
     }
 
-    pub(crate) fn get_free_cache_bytes(&self) -> u64 {
-        (self.config().read_cache_mib << 20).saturating_sub(self.shared.read_cache.0.lock().used_bytes)
-    }
-
-    fn start_shared_read(&self, path: &Arc<str>, range: Range<u64>, limit_bytes: u64) -> Option<SharedRead> {
-        let key = (path.clone(), range.start, range.end);
-        let range_bytes = range.end.saturating_sub(range.start);
+    /// Returns `None` if the cache is full. Its last eighth is for indexes and other ranges that are smaller than
+    /// an extent, which save the most requests per byte.
+    pub(crate) fn start_shared_read(&self, region: &Region) -> Option<SharedRead> {
         let mut cache = self.shared.read_cache.0.lock();
-        if let Some(read) = cache.reads.get(&key) {
+        if let Some(read) = cache.reads.get(region) {
             return Some(read.clone());
         }
-        if range_bytes > limit_bytes.saturating_sub(cache.used_bytes) {
+        let (size_bytes, capacity_bytes) = (region.get_size_bytes(), self.config().read_cache_mib << 20);
+        let limit_bytes = if size_bytes < EXTENT_BYTES { capacity_bytes } else { capacity_bytes / 8 * 7 };
+        if size_bytes > limit_bytes.saturating_sub(cache.used_bytes) {
             return None;
         }
-        cache.used_bytes += range_bytes;
-        let (archive, task_key) = (self.clone(), key.clone());
+        cache.used_bytes += size_bytes;
+        let (archive, key) = (self.clone(), region.clone());
         let read = self.spawn_operation(async move {
-            let result = archive.get_object_range(&task_key.0, range).await;
+            let result = archive.get_object_range(&key.path, key.start..key.end).await;
             let tasks = archive.shared.tasks.clone();
             let remove_entry = move || {
                 let mut cache = archive.shared.read_cache.0.lock();
-                cache.reads.remove(&task_key);
-                cache.used_bytes -= range_bytes;
+                cache.reads.remove(&key);
+                cache.used_bytes -= size_bytes;
             };
             if result.is_ok() {
                 tasks.spawn(tokio::time::sleep(ENTRY_LIFETIME).map(move |()| remove_entry()));
@@ -120,6 +122,6 @@ impl Archive {
             }
             result
         });
-        Some(cache.reads.entry(key).or_insert(read.shared()).clone())
+        Some(cache.reads.entry(region.clone()).or_insert(read.shared()).clone())
     }
 }
