@@ -17,6 +17,7 @@ use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
 const DECODE_THREAD_COUNT: usize = 4;
+const CONCURRENT_CHECKPOINTS: usize = 3;
 const PREFETCH_GROUP_COUNT: usize = 16;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
@@ -39,8 +40,10 @@ pub(crate) struct SharedState {
     pub decode_permits: Semaphore,
     /// Limits the groups of prefetched entities in memory, over all partitions.
     pub prefetch_permits: Arc<Semaphore>,
-    /// A node runs one checkpoint, one compaction and one garbage collection at a time.
-    pub checkpoint_lock: Mutex<()>,
+    pub checkpoint_permits: Semaphore,
+    /// Each owned partition whose checkpoints are behind holds a clone.
+    pub checkpoint_backlog: Arc<()>,
+    /// A node runs one compaction and one garbage collection at a time.
     pub compaction_lock: Mutex<()>,
     pub garbage_collection_lock: Mutex<()>,
 }
@@ -60,7 +63,8 @@ impl Archive {
             read_cache: ReadCache::default(),
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
-            checkpoint_lock: Mutex::default(),
+            checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS),
+            checkpoint_backlog: Arc::default(),
             compaction_lock: Mutex::default(),
             garbage_collection_lock: Mutex::default(),
             store,

@@ -28,16 +28,27 @@ pub(crate) fn is_checkpoint_due(reader: &PartitionReader, scale: f64) -> bool {
     }
     let Some(oldest) = view.log_runs.first() else { return false };
     let age_seconds = reader.archive.get_wall_time_ms().abs_diff(oldest.run.summary.time_ms) / 1000;
-    let replay_bytes: u64 = view.log_runs.iter().map(|log_run| log_run.run.summary.content_bytes).sum();
+
     let segments = view.ranges.values().flat_map(|range| &range.segments);
     let segment_count = segments.filter(|(_, runs)| !runs.is_empty()).count() as u64;
     [
         (age_seconds, config.checkpoint_age_seconds),
-        (replay_bytes >> 10, config.checkpoint_replay_kib),
+        (compute_replay_bytes(&view) >> 10, config.checkpoint_replay_kib),
         (segment_count, config.checkpoint_segment_count),
     ]
     .iter()
     .any(|&(value, threshold)| value as f64 >= threshold as f64 * scale)
+}
+
+/// Whether more log awaits a checkpoint than one checkpoint takes.
+pub(crate) fn has_checkpoint_backlog(reader: &PartitionReader) -> bool {
+    let view = reader.get_view();
+    let limit_bytes = MAX_INPUT_BYTES.max(reader.archive.config().checkpoint_replay_kib.saturating_mul(2048));
+    compute_replay_bytes(&view) > limit_bytes && plan_checkpoint(&view).is_some()
+}
+
+fn compute_replay_bytes(view: &View) -> u64 {
+    view.log_runs.iter().map(|log_run| log_run.run.summary.content_bytes).sum()
 }
 
 fn get_start_position(run: &LogRun) -> LogPosition {

@@ -88,7 +88,9 @@ impl Archive {
             let start_time = self.get_monotonic_time();
             (writer, transform) = self.shared.tasks.run_blocking(run_step).await?;
             // Pausing for as long as the step ran limits a job to half of one core.
-            tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
+            if !self.are_checkpoints_behind() {
+                tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
+            }
         }
         transform.check_output()?;
         if writer.is_empty() {

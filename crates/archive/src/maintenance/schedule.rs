@@ -6,7 +6,7 @@ use std::time::Duration;
 use pindb_protocol::partition_manifest::PartitionRejection;
 use tokio::time::{sleep, timeout};
 
-use super::checkpoint::{is_checkpoint_due, write_checkpoint};
+use super::checkpoint::{has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
 use super::compaction::{compact_layers, select_layers};
 use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
@@ -17,6 +17,8 @@ use crate::restore::view::LogSource;
 use crate::store::log_manifests::KnownLog;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(5);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
 
 /// Runs until the partition's epoch ends.
@@ -24,6 +26,7 @@ pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<Kn
     tokio::select! {
         biased;
         () = follow_log(&reader, &log) => {}
+        () = track_backlog(&reader) => {}
         () = run_checkpoints(&reader) => {}
         () = run_compactions(&reader) => {}
         () = run_garbage_collections(&reader), if reader.archive.config().garbage_collection_interval_seconds > 0 => {}
@@ -43,6 +46,16 @@ async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
     }
 }
 
+async fn track_backlog(reader: &PartitionReader) {
+    let mut _backlog_handle = None;
+    loop {
+        let changed = reader.changed.notified();
+        _backlog_handle =
+            has_checkpoint_backlog(reader).then(|| reader.archive.shared.checkpoint_backlog.clone());
+        changed.await;
+    }
+}
+
 async fn run_checkpoints(reader: &Arc<PartitionReader>) {
     let archive = &reader.archive;
     // Each partition scales its thresholds differently, so that a host's checkpoints spread over time.
@@ -50,7 +63,7 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
     loop {
         let changed = reader.changed.notified();
         if is_checkpoint_due(reader, scale) {
-            let guard = archive.shared.checkpoint_lock.lock().await;
+            let guard = archive.shared.checkpoint_permits.acquire().await;
             let result = Box::pin(write_checkpoint(reader)).await;
             drop(guard);
             if !handle_result(reader, "checkpoint", result).await {
@@ -121,6 +134,20 @@ impl Archive {
     fn get_poll_interval(&self) -> Duration {
         (Duration::from_secs(self.config().checkpoint_age_seconds) / 4)
             .clamp(RETRY_DELAY, Duration::from_secs(3600))
+    }
+
+    pub(crate) fn are_checkpoints_behind(&self) -> bool {
+        Arc::strong_count(&self.shared.checkpoint_backlog) > 1
+    }
+
+    /// Delays an upload while checkpoints are behind, which keeps the replay of a restore short during a bulk
+    /// load. The log's backlog passes the delay on to the heaviest writers (R12). The delay is bounded, so that a
+    /// partition whose checkpoints fail cannot stop the host's archiving.
+    pub(crate) async fn wait_for_checkpoints(&self) {
+        let deadline = self.get_monotonic_time() + MAX_UPLOAD_DELAY;
+        while self.are_checkpoints_behind() && self.get_monotonic_time() < deadline {
+            sleep(BACKLOG_POLL_INTERVAL).await;
+        }
     }
 
     /// Merges and prunes the log's segments until it is closed. Garbage collection prunes closed logs.

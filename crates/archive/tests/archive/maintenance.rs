@@ -67,3 +67,21 @@ async fn costs_stay_bounded_after_hours_of_segments() {
     println!("failover: {get_count} GETs, {} MiB", get_bytes >> 20);
     assert!(get_count <= 3000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_load_does_not_outrun_checkpoints() {
+    let store = FaultyStore::new(1);
+    store.state.lock().max_latency_ms = 100;
+    let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    // Each checkpoint takes 8 s, in which a segment of 5 MB could be uploaded 50 times.
+    store.state.lock().slow_prefix = Some("partitions");
+    for index in 0..40 {
+        host.append_commit(&mut model, &create_key(index), 30_000);
+        model.entities.clear();
+        host.archive_tail().await;
+    }
+    store.state.lock().slow_prefix = None;
+    let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    assert!(manifest.checkpoint.replay_start.batch.0 > 20, "{:?}", manifest.checkpoint);
+}
