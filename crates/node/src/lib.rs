@@ -1,6 +1,7 @@
 //! A pindb node: wiring, configuration, HTTP API and forwarding.
 
 mod api;
+mod archive_runtime;
 mod application_logs;
 mod call_router;
 mod config;

@@ -91,7 +91,8 @@ impl Node {
             store_builder = store_builder.with_http_connector(faults.create_object_store_connector());
         }
         let store = config.object_store.connect_with(store_builder)?;
-        let archive = Archive::new(store, config.archive.clone(), environment.clone(), tasks.clone());
+        let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
+        let archive = Archive::new(store, config.archive.clone(), environment.clone(), archive_tasks);
         wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
         wait_for_object_store(|| identity::verify_identity(&archive, &config)).await?;
 

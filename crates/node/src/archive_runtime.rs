@@ -1,0 +1,23 @@
+//! The threads on which the archive talks to the object store.
+
+use std::io;
+
+use pindb_transport::TaskScope;
+
+const THREAD_COUNT: usize = 2;
+
+/// Starts a runtime that ends with `parent`. Signing or receiving an object occupies a thread for
+/// milliseconds, which would delay calls and heartbeats on the node's I/O threads.
+pub(crate) fn start_archive_runtime(parent: TaskScope) -> io::Result<TaskScope> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(THREAD_COUNT)
+        .thread_name("archive")
+        .enable_all()
+        .build()?;
+    let tasks = {
+        let _context = runtime.enter();
+        TaskScope::new()
+    };
+    std::thread::Builder::new().spawn(move || runtime.block_on(parent.wait_until_cancelled()))?;
+    Ok(tasks)
+}
