@@ -97,6 +97,8 @@ struct MemberState {
     /// When the last request failed.
     failure_time: Option<Duration>,
     failed_read_count: u64,
+    /// Whether the member has answered that it lacks a batch which the manifest does not show as archived.
+    lacks_batch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -170,6 +172,8 @@ impl Recovery {
         if previous.is_none_or(|previous| previous.archived_index != manifest.archived_index) {
             self.copied_index = manifest.archived_index;
             self.uploads.clear();
+            self.members.iter_mut().for_each(|member| member.lacks_batch = false);
+            self.outcome = None;
         }
         self.manifest = Some(manifest);
         self.phase = Phase::Working;
@@ -197,11 +201,12 @@ impl Recovery {
                     self.uploads.push((id, None));
                     self.actions.push_back(RecoveryAction::UploadSegment { id, batches });
                 }
-                _ => {
+                reply => {
                     // The member has died, or it has trimmed what a later version of the manifest shows as archived.
                     member.reply = None;
                     member.failure_time = Some(now);
                     member.failed_read_count += 1;
+                    member.lacks_batch = reply.is_some();
                     self.outcome = None;
                     self.read_manifest();
                 }
@@ -299,7 +304,13 @@ impl Recovery {
             let replies = self.members.iter().zip(&manifest.ensemble.members).map(|(member, instance)| {
                 let is_removed =
                     member.failure_time.is_some() && self.options.removed_nodes.contains(&instance.node_id);
-                let reply = member.reply.filter(|_| member.failed_read_count <= max_failed_read_count);
+                let mut reply = member.reply.filter(|_| member.failed_read_count <= max_failed_read_count);
+                // A lost member's tail is copied if that is possible, but the recovery does not depend on it.
+                if let Some(lost) =
+                    reply.as_mut().filter(|reply| reply.status == MemberStatus::Lost && member.lacks_batch)
+                {
+                    lost.last_index = BatchIndex(0);
+                }
                 reply.or(is_removed.then_some(removed_reply))
             });
             evaluate_seal(

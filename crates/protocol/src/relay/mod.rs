@@ -361,16 +361,18 @@ impl RelayCore {
             return None;
         }
         let seal = self.insert_seal(now, log_id);
-        let (status, last_index) = if self.has_disk_failed {
-            (MemberStatus::Lost, BatchIndex(0))
-        } else if member.boot_id == self.instance.boot_id {
-            (MemberStatus::Running, seal.last_index)
-        } else if self.earlier_boot_ids.contains(&member.boot_id) {
-            (MemberStatus::Restarted, seal.last_index)
-        } else {
-            (MemberStatus::Lost, seal.last_index)
+        // A failed disk may still be readable, so its last index is reported too.
+        let status = match member.boot_id {
+            _ if self.has_disk_failed => MemberStatus::Lost,
+            boot_id if boot_id == self.instance.boot_id => MemberStatus::Running,
+            boot_id if self.earlier_boot_ids.contains(&boot_id) => MemberStatus::Restarted,
+            _ => MemberStatus::Lost,
         };
-        Some(SealReply { status, last_index, time_since_lease: now.saturating_sub(seal.lease_time) })
+        Some(SealReply {
+            status,
+            last_index: seal.last_index,
+            time_since_lease: now.saturating_sub(seal.lease_time),
+        })
     }
 
     fn insert_seal(&mut self, now: Duration, log_id: LogId) -> Seal {

@@ -128,6 +128,31 @@ fn restarted_members_suffice_only_if_every_member_replies() {
 }
 
 #[test]
+fn only_copy_is_read_from_a_relay_whose_sync_has_failed() {
+    let mut harness = start_with_dead_writer(3);
+    harness.relays[0].core.handle_disk_failure();
+    harness.restart_relay(1, false);
+    // This disk is an old copy, which the recovery cannot detect.
+    harness.relays[2].disk.clear();
+    harness.restart_relay(2, true);
+    harness.run_for(ms(3000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn unreadable_longest_tail_of_a_failed_disk_does_not_block_the_recovery() {
+    let mut harness = Harness::start(3);
+    harness.run_load(ms(50));
+    harness.relays[1..].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
+    harness.run_load(ms(50));
+    harness.is_writer_paused = true;
+    harness.relays[0].core.handle_disk_failure();
+    harness.relays[0].disk.clear();
+    harness.run_for(ms(3000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
 fn three_lost_members_need_an_operator_to_accept_the_loss() {
     let mut harness = start_with_dead_writer(5);
     (0..3).for_each(|index| harness.restart_relay(index, false));
