@@ -61,6 +61,8 @@ struct PoolState {
     consecutive_new_task_count: u32,
     foreground: Vec<ForegroundWorker>,
     idle: Vec<IdleWorker>,
+    /// The workers that the monitor took out of the foreground during their current slice.
+    replaced_ids: Vec<u64>,
     thread_count: usize,
     next_worker_id: u64,
     is_monitor_armed: bool,
@@ -181,6 +183,7 @@ impl WorkerPool {
             let mut state = self.state.lock();
             state.continuing_tasks.extend(unfinished_task.take());
             state.foreground.retain(|worker| worker.id != id);
+            state.replaced_ids.retain(|replaced_id| *replaced_id != id);
             if state.foreground.len() < self.foreground_limit
                 && let Some(task) = state.pop_task()
             {
@@ -220,9 +223,15 @@ impl WorkerPool {
                 }
                 self.monitor_wakeup.wait(&mut state);
             }
-            state.foreground.retain(|worker| {
-                worker.slice_start_time.is_none_or(|start_time| start_time.elapsed() < LONG_SLICE_DURATION)
-            });
+            // A worker may only be waiting for a core. Each replacement makes that more likely, so it lengthens the limit.
+            let limit = LONG_SLICE_DURATION * 2 * (state.replaced_ids.len() as u32 + 1);
+            let is_overdue = |worker: &ForegroundWorker| {
+                worker.slice_start_time.is_some_and(|time| time.elapsed() >= limit)
+            };
+            if let Some(index) = state.foreground.iter().position(is_overdue) {
+                let worker = state.foreground.swap_remove(index);
+                state.replaced_ids.push(worker.id);
+            }
             self.add_worker(state);
             thread::sleep(LONG_SLICE_DURATION);
         }

@@ -83,15 +83,16 @@ pub(crate) fn yield_if_long() -> Option<Duration> {
         }
         let time = clock_gettime(ClockId::ThreadCPUTime);
         let thread_cpu_time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
-        if worker.initial_cpu_time.is_none() {
-            worker.pool.leave_foreground(worker.id);
-            set_background_policy(true);
-        }
+
         let cpu_time = thread_cpu_time - *worker.initial_cpu_time.get_or_insert(thread_cpu_time);
-        // A slice that is long only because the kernel preempted it ends before it needs a permit.
+        // A slice that is long only because the kernel preempted it ends before it has used this much more.
         let due_cpu_time =
-            worker.permit_cpu_time.map_or(LONG_SLICE_DURATION, |time| time + BACKGROUND_QUANTUM);
+            worker.permit_cpu_time.map_or(LONG_SLICE_DURATION / 2, |time| time + BACKGROUND_QUANTUM);
         if cpu_time >= due_cpu_time {
+            if worker.permit_cpu_time.is_none() {
+                worker.pool.leave_foreground(worker.id);
+                set_background_policy(true);
+            }
             worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
             worker.permit_cpu_time = Some(cpu_time);
         }
