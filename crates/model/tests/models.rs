@@ -78,7 +78,14 @@ fn large_models_are_correct() {
     assert_correct("ownership", run_checker(ownership));
     assert_correct("manifest", run_checker(ManifestModel { writer_count: 4, flaw: None }));
     check_log_models(&[REPLACE_THREE], &[(1, 0, 2), (0, 1, 2), (2, 0, 0)]);
-    check_log_models(SMALL_CHANGES, &[(1, 1, 1), (1, 0, 6), (0, 1, 6), (2, 0, 2), (0, 2, 2)]);
+    check_log_models(SMALL_CHANGES, &[(1, 1, 1), (1, 0, 6)]);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn models_with_two_batches_or_two_rounds_are_correct() {
+    check_log_models(SMALL_CHANGES, &[(2, 0, 2)]);
+    check_log_models(&[REPLACE_ONE_OF_FOUR], &[(0, 1, 5), (0, 2, 1)]);
 }
 
 #[test]

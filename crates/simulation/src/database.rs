@@ -27,6 +27,7 @@ impl Database {
         Self { metadata, version: Version { sequence, digest }, image }
     }
 
+    /// Reads every page. The result is meaningless if pages are read on demand and the entity is written meanwhile.
     pub async fn load(restored: RestoredEntity) -> Result<Self, RestoreError> {
         let source = match restored.pages {
             RestoredPages::Complete(image) => return Ok(Self::new(restored.metadata, image.into())),

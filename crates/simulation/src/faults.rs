@@ -146,6 +146,7 @@ pub(crate) async fn inject_random_faults(world: &Arc<World>, duration: Duration)
             .await;
     }
     tasks.cancel();
+    world.simulator.breakpoints.lock().clear();
 }
 
 struct Injection {

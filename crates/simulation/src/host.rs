@@ -206,12 +206,15 @@ async fn install_entity(
     };
     // Pages that are read on demand may come from a later sequence, if the entity is written meanwhile.
     let is_complete = matches!(restored.pages, pindb_protocol::RestoredPages::Complete(_));
-    let database = Database::load(restored).await.map_err(check_error)?;
-    let is_current = is_current(database.metadata.sequence);
-    if is_complete || is_current {
-        simulator.increment_counter("restores");
-        simulator.check_history(&key, |history| history.check_restore(owned.epoch.0, database.version));
+    let sequence = restored.metadata.sequence;
+    let result = Database::load(restored).await;
+    let is_current = is_current(sequence);
+    if !is_complete && !is_current {
+        return Ok(());
     }
+    let database = result.map_err(check_error)?;
+    simulator.increment_counter("restores");
+    simulator.check_history(&key, |history| history.check_restore(owned.epoch.0, database.version));
     if is_current && let Some(entities) = partition.entities.lock().as_mut() {
         entities.insert(key, CachedEntity { database, last_commit: None });
     }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use pindb_simulation::{enable_tracing, run_seed};
+use pindb_simulation::{Report, enable_tracing, run_seed};
+
+const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +34,14 @@ struct Arguments {
     check_replay: bool,
 }
 
+/// A run that deadlocks or loops within one poll is abandoned on its thread.
+fn run_seed_with_timeout(seed: u64) -> Report {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(run_seed(seed)));
+    let report_error = |error| Report { violation: Some(format!("to end: {error}")), ..Report::default() };
+    receiver.recv_timeout(SEED_TIMEOUT).unwrap_or_else(report_error)
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(filter) = &arguments.trace {
@@ -43,8 +53,8 @@ fn main() -> ExitCode {
     let totals = Mutex::new(BTreeMap::from([("seeds", 0), ("failed_seeds", 0)]));
     let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let mut report = run_seed(seed);
-            if arguments.check_replay && run_seed(seed) != report {
+            let mut report = run_seed_with_timeout(seed);
+            if arguments.check_replay && run_seed_with_timeout(seed) != report {
                 report.violation = Some("a second run differs from the first".into());
             }
             if let Some(violation) = &report.violation {

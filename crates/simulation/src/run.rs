@@ -14,7 +14,7 @@ use crate::{Settings, Simulator, World};
 
 const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// The first broken promise or rule, or the first panic.
     pub violation: Option<Violation>,

@@ -45,7 +45,7 @@ pub struct Simulator {
     pub(crate) trace_digest: Mutex<u64>,
     /// Every process that was started, oldest first.
     pub(crate) processes: Mutex<Vec<Weak<Process>>>,
-    breakpoints: Mutex<Vec<(StepPredicate, oneshot::Sender<Arc<Process>>)>>,
+    pub(crate) breakpoints: Mutex<Vec<(StepPredicate, oneshot::Sender<Arc<Process>>)>>,
     poll_count: Mutex<(Duration, u64)>,
 }
 
@@ -109,7 +109,7 @@ impl Simulator {
     ) -> impl Future<Output = Arc<Process>> + use<P> {
         let (sender, receiver) = oneshot::channel();
         self.breakpoints.lock().push((Box::new(predicate), sender));
-        async { receiver.await.expect("a breakpoint is removed only when it is hit") }
+        async { receiver.await.expect("a breakpoint is removed only when it is hit or cancelled") }
     }
 
     pub(crate) fn record_step(&self, node_index: usize, step: Step<'_>, content: &[u8]) {
