@@ -1,0 +1,33 @@
+# Whom the log refuses when its backlog grows
+
+## Problem
+
+While the object store is down, a log's space runs out. The heaviest writers must be refused first, and light writers
+must go on, at a constant cost per append among 30,000 entities.
+
+## Options
+
+Only the last one was built.
+
+- **Rank the entities by bytes, and refuse the top ones.** It needs a heap update per append, and a rule for how many.
+- **A fixed quota per entity.** A quota that admits a 100 MB commit lets three entities take everything.
+- **A fixed reserve for entities below some size.** Two constants that depend on the workload, and a cliff between them.
+- **A share of the free space**, as switches divide a shared packet buffer: an entity may hold twice what is still free.
+  With n heavy writers, 1/(2n + 1) of the space stays free, whatever n is. It costs one hash lookup.
+
+## Result
+
+The relays' credit and the time bound enter as further limits on the free space, so all three bounds refuse in the same
+order. In the virtual-time tests, three heavy writers and 300 light ones share 4 MiB during an outage, bounded once by
+the log and once by the relays' disks. More than 500 of 900 heavy writes are refused and no light write is. One second
+after the outage, nothing is refused.
+
+There is no separate stage that delays heavy writers before refusing them. While the object store is slow and not down,
+each recorded segment admits more of their writes, which limits them to the archive's rate.
+
+## What went wrong first
+
+- Taking the lowest credit of the five relays lets one full disk stop the log. Taking the third highest lets a heavy log
+  fill two disks that other logs need. The writer uses the lowest, but at least an eighth of the third highest.
+- A relay was replaced only when it fell behind. With three full relays every write is refused, so none ever falls
+  behind, and the log would have stayed unwritable beside idle candidates. A member without credit now counts as stalled.
