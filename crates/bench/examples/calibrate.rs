@@ -39,7 +39,10 @@ async fn main() -> anyhow::Result<()> {
     let url = format!("http://{}", listener.local_addr()?);
     tokio::spawn(serve_connections(listener));
     let mut rows = Vec::new();
-    for rate_per_second in [300.0, 3_000.0, 50_000.0, 150_000.0] {
+    let rates = [300.0, 3_000.0, 50_000.0, 100_000.0];
+    for (rate_per_second, is_busy_polling) in
+        rates.map(|rate| (rate, false)).into_iter().chain([(300.0, true), (3_000.0, true)])
+    {
         let target = HttpTarget::new(&ClientConfig::new([&url], "unused"), false)?;
         let entity = EntityAddress::new("Flight", "MF1".to_owned(), Route::to_owner(&url))?;
         let send_call = move |session: Rc<HttpSession>| {
@@ -59,13 +62,16 @@ async fn main() -> anyhow::Result<()> {
         );
         let read_cpu_seconds = || read_process_cpu_seconds(std::process::id()).unwrap_or(f64::NAN);
         let initial_cpu_seconds = read_cpu_seconds();
-        let report =
-            run_streams(vec![stream], Schedule::new(Duration::ZERO, DURATION / 4, DURATION, DURATION))
-                .await?
-                .remove(0);
+        let schedule =
+            Schedule { is_busy_polling, ..Schedule::new(Duration::ZERO, DURATION / 4, DURATION, DURATION) };
+        let report = run_streams(vec![stream], schedule).await?.remove(0);
         let cpu_us = (read_cpu_seconds() - initial_cpu_seconds) * 1e6
             / (1.25 * report.latency.count_successes() as f64);
-        let mut row = vec![format!("{:.0}", report.goodput_per_second), format!("{cpu_us:.0}")];
+        let mut row = vec![
+            format!("{:.0}", report.goodput_per_second),
+            is_busy_polling.to_string(),
+            format!("{cpu_us:.0}"),
+        ];
         for latencies in [&report.generator_lag, &report.latency] {
             row.extend(
                 [0.5, 0.99].map(|quantile| {
@@ -77,7 +83,10 @@ async fn main() -> anyhow::Result<()> {
     }
     println!(
         "{}",
-        format_table(&["calls/s", "CPU µs, both ends", "lag p50", "lag p99", "p50 ms", "p99 ms"], rows)
+        format_table(
+            &["calls/s", "busy poll", "CPU µs, both ends", "lag p50", "lag p99", "p50 ms", "p99 ms"],
+            rows
+        )
     );
     Ok(())
 }

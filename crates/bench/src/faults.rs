@@ -20,7 +20,7 @@ impl FaultEndpoint {
         Ok(Self(Client::new(ClientConfig::new([&cluster.fault_url], &cluster.token))?))
     }
 
-    async fn set_faults(&self, path: &str, faults: &impl Serialize) -> anyhow::Result<()> {
+    pub async fn set_faults(&self, path: &str, faults: &impl Serialize) -> anyhow::Result<()> {
         self.0.send_request(self.0.build_request(Method::PUT, path).json(faults)).await?;
         Ok(())
     }

@@ -20,7 +20,7 @@ use crate::progress::Progress;
 use crate::statistics::StreamReport;
 use crate::timer::PreciseTimer;
 
-const MAX_RATE_PER_THREAD: f64 = 12_000.0;
+const MAX_RATE_PER_THREAD: f64 = 6_000.0;
 const MAX_CONCURRENCY_PER_THREAD: usize = 512;
 /// A thread with this many calls in flight counts further ones as failures instead of sending them.
 const MAX_IN_FLIGHT_PER_THREAD: usize = 32_768;
@@ -101,6 +101,8 @@ pub struct Schedule {
     pub start: Instant,
     pub end: Instant,
     pub timeline_interval: Duration,
+    /// Whether open-loop threads poll instead of sleeping. See `Options::busy_poll`.
+    pub is_busy_polling: bool,
 }
 
 impl Schedule {
@@ -111,6 +113,7 @@ impl Schedule {
             start: warmup_start + warmup,
             end: warmup_start + warmup + duration,
             timeline_interval,
+            is_busy_polling: false,
         }
     }
 }
@@ -134,6 +137,9 @@ impl Worker {
                         break;
                     }
                     scheduled_at += Duration::from_secs_f64(interval_seconds);
+                    while self.schedule.is_busy_polling && Instant::now() < scheduled_at {
+                        tokio::task::yield_now().await;
+                    }
                     timer.sleep_until(scheduled_at).await?;
                     tokio::task::coop::consume_budget().await;
                     while let Some(result) = calls.try_join_next() {

@@ -24,6 +24,7 @@ mod timer;
 mod usage;
 pub mod workload;
 
+pub use faults::FaultEndpoint;
 pub use options::Options;
 pub use report::Report;
 pub use report_text::format_table;

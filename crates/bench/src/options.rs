@@ -59,6 +59,10 @@ pub struct Options {
     /// Use HTTP/1.1 instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
+    /// Poll instead of sleeping, which takes about ten cores and keeps the generator's wake-ups out of the latency
+    // Off because it starves a cluster on a small machine; turn it on with idle cores. See journal/load-generator.md.
+    #[arg(long)]
+    pub busy_poll: bool,
     /// Do not read the nodes' metrics. Of several generators, one needs to
     #[arg(long)]
     pub no_server_metrics: bool,

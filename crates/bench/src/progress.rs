@@ -26,9 +26,11 @@ impl Progress {
     }
 
     pub fn update(&self, position: u64, message: String) {
+        let length = self.bar.length().unwrap_or_default();
+        let position = position.min(length);
         if self.bar.is_hidden() && self.last_line_at.get().elapsed() >= LINE_INTERVAL {
             self.last_line_at.set(Instant::now());
-            eprintln!("{} {position}/{} {message}", self.bar.prefix(), self.bar.length().unwrap_or_default());
+            eprintln!("{} {position}/{length} {message}", self.bar.prefix());
         }
         self.bar.set_position(position);
         self.bar.set_message(message);

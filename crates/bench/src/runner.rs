@@ -128,7 +128,7 @@ impl Runner<'_> {
             None => options.start_at,
         };
         report.options["start_at"] = start_at.into();
-        let schedule = self.build_schedule(start_at)?;
+        let schedule = Schedule { is_busy_polling: options.busy_poll, ..self.build_schedule(start_at)? };
         let measure_usage = async {
             OptionFuture::from(monitor.as_ref().map(|monitor| monitor.measure_usage(schedule)))
                 .await

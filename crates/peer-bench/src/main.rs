@@ -44,7 +44,7 @@ struct Options {
     #[arg(long, env = "POSTGRES_BIN", default_value = "target/peers/postgresql/bin")]
     postgres_bin: PathBuf,
     /// The size of PostgreSQL's WAL segments, each of which a receiver fills with zeros before using it
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 256)]
     postgres_segment_mb: u32,
     /// The directory with workerd and esbuild
     #[arg(long, default_value = "node_modules/.bin")]

@@ -85,5 +85,11 @@ pub async fn start_postgres(options: &Options, releases_locks_early: bool) -> an
         })
         .await?;
     client.batch_execute(include_str!("postgres_schema.sql")).await?;
-    Ok(Peer { target: Arc::new(PostgresTarget { url: url.clone(), releases_locks_early }), url, processes })
+    Ok(Peer {
+        url: url.clone(),
+        create_target: Box::new(move |pool_size| {
+            Arc::new(PostgresTarget { url: url.clone(), releases_locks_early, pool_size })
+        }),
+        processes,
+    })
 }

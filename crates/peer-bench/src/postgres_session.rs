@@ -13,8 +13,6 @@ use tokio::task::JoinSet;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
-/// Enough for 20,000 commits per second at a round trip of 10 ms.
-const POOL_SIZE: usize = 256;
 const HOLD_SEAT: &str = "CALL hold_seat($1, $2, $3, $4, $5, $6, $7)";
 
 pub async fn connect_client(url: &str) -> Result<Client, tokio_postgres::Error> {
@@ -26,11 +24,13 @@ pub async fn connect_client(url: &str) -> Result<Client, tokio_postgres::Error> 
 pub struct PostgresTarget {
     pub url: String,
     pub releases_locks_early: bool,
+    /// The number of connections of each session.
+    pub pool_size: usize,
 }
 
 impl Target for PostgresTarget {
     fn open_session(self: Arc<Self>, policy: CallPolicy) -> Rc<dyn FlightSession> {
-        let permits = Semaphore::new(POOL_SIZE);
+        let permits = Semaphore::new(self.pool_size);
         Rc::new(PostgresSession {
             target: self,
             timeout: policy.attempt_timeout,
@@ -61,7 +61,7 @@ impl PostgresSession {
             Ok(Connection { hold_statement: client.prepare(HOLD_SEAT).await?, client })
         };
         let tasks: JoinSet<_> =
-            std::iter::repeat_n(self.target.clone(), POOL_SIZE).map(open_connection).collect();
+            std::iter::repeat_n(self.target.clone(), self.target.pool_size).map(open_connection).collect();
         tasks.join_all().await.into_iter().collect::<Result<_, _>>().map(RefCell::new)
     }
 

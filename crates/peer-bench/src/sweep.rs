@@ -22,10 +22,13 @@ use crate::workerd::start_workerd;
 
 /// A system whose median passes this is not offered a higher load.
 pub const OVERLOAD_LATENCY_MS: f64 = 1000.0;
+/// With more backends waiting for one row, PostgreSQL commits fewer holds.
+const OPEN_LOOP_POOL_SIZE: usize = 64;
 const WARMUP: Duration = Duration::from_secs(2);
 
 pub struct Peer {
-    pub target: Arc<dyn Target>,
+    /// Takes the size of a connection pool, for a peer that needs a bounded one.
+    pub create_target: Box<dyn Fn(usize) -> Arc<dyn Target>>,
     pub url: String,
     pub processes: Processes,
 }
@@ -84,7 +87,9 @@ async fn run_on_peer(options: &Options, peer: &Peer, traffic: Traffic, load: u32
             })
             .collect()
     };
-    let workload = Workload::prepare(peer.target.clone(), config, locate_flights).await?;
+    let target =
+        (peer.create_target)(if traffic == Traffic::Open { OPEN_LOOP_POOL_SIZE } else { load as usize });
+    let workload = Workload::prepare(target, config, locate_flights).await?;
     let schedule = Schedule::new(Duration::ZERO, WARMUP, duration, duration);
     let measure_usage = async {
         tokio::time::sleep_until(schedule.start.into()).await;
@@ -134,14 +139,14 @@ fn summarize_report(system: SystemName, traffic: Traffic, load: u32, report: &Re
 pub async fn measure_systems(options: &Options, mut output: csv::Writer<File>) -> anyhow::Result<()> {
     let systems = if options.systems.is_empty() { SystemName::value_variants() } else { &options.systems };
     for &system in (0..options.repetitions).flat_map(|_| systems) {
-        // More clients than these only lengthen a system's queues.
+        // Two client counts for the hot flight and one for the cold. More only lengthen the queues.
         let (peer, client_counts) = match system {
-            SystemName::Pindb => (None, [256, 2048]),
+            SystemName::Pindb => (None, [512, 2048, 2048]),
             SystemName::Postgres | SystemName::PostgresEarly => {
-                (Some(start_postgres(options, system == SystemName::PostgresEarly).await?), [64, 256])
+                (Some(start_postgres(options, system == SystemName::PostgresEarly).await?), [64, 128, 256])
             }
             SystemName::Workerd | SystemName::WorkerdCluster => {
-                (Some(start_workerd(options, system == SystemName::WorkerdCluster).await?), [64, 256])
+                (Some(start_workerd(options, system == SystemName::WorkerdCluster).await?), [64, 256, 256])
             }
         };
         let mut measure_load = async |traffic: Traffic, load: u32| -> anyhow::Result<Measurement> {
@@ -168,10 +173,11 @@ pub async fn measure_systems(options: &Options, mut output: csv::Writer<File>) -
                 break;
             }
         }
-        for client_count in client_counts {
-            measure_load(Traffic::Hot, client_count).await?;
+        for (traffic, client_count) in
+            [Traffic::Hot, Traffic::Hot, Traffic::Cold].into_iter().zip(client_counts)
+        {
+            measure_load(traffic, client_count).await?;
         }
-        measure_load(Traffic::Cold, client_counts[1]).await?;
     }
     Ok(())
 }

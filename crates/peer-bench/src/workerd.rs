@@ -69,5 +69,6 @@ pub async fn start_workerd(options: &Options, is_cluster: bool) -> anyhow::Resul
         processes.wait_until(async || TcpStream::connect(address).await.is_ok()).await?;
         url = format!("http://{address}");
     }
-    Ok(Peer { target: HttpTarget::new(&ClientConfig::new([&url], "unused"), true)?, url, processes })
+    let target = HttpTarget::new(&ClientConfig::new([&url], "unused"), true)?;
+    Ok(Peer { create_target: Box::new(move |_| target.clone()), url, processes })
 }
