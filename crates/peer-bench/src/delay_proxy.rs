@@ -22,7 +22,12 @@ pub fn start_delay_proxy(upstream: SocketAddr, round_trip: Duration) -> io::Resu
                 forward_with_delay(client.try_clone()?, server.try_clone()?, round_trip / 2)?;
                 forward_with_delay(server, client, round_trip / 2)
             });
-            result.unwrap_or_else(|error| eprintln!("cannot proxy a connection to {upstream}: {error}"));
+            // Connections that were queued when the peer stopped are refused.
+            if let Err(error) = result
+                && error.kind() != io::ErrorKind::ConnectionRefused
+            {
+                eprintln!("cannot proxy a connection to {upstream}: {error}");
+            }
         }
     });
     Ok(address)
