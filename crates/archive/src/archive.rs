@@ -11,13 +11,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
 use crate::error::{ArchiveError, Result};
-use crate::store::hedging::LatencyEstimate;
+use crate::store::hedging::{LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
 const DECODE_THREAD_COUNT: usize = 4;
 const CONCURRENT_CHECKPOINTS: usize = 3;
+const CONCURRENT_RANGE_READS: usize = 128;
+const CONCURRENT_REQUESTS: usize = 64;
 const PREFETCH_GROUP_COUNT: usize = 16;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
@@ -33,6 +35,10 @@ pub(crate) struct SharedState {
     pub tasks: TaskScope,
     pub get_latency: LatencyEstimate,
     pub put_latency: LatencyEstimate,
+    pub retry_budget: RetryBudget,
+    /// Ranged reads have their own limit, so that no manifest request queues behind a restore.
+    pub range_read_permits: Semaphore,
+    pub request_permits: Semaphore,
     pub manifests: ManifestCache,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
@@ -58,6 +64,9 @@ impl Archive {
         let shared = SharedState {
             get_latency: LatencyEstimate::default(),
             put_latency: LatencyEstimate::default(),
+            retry_budget: RetryBudget::default(),
+            range_read_permits: Semaphore::new(CONCURRENT_RANGE_READS),
+            request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),

@@ -69,6 +69,8 @@ impl ObjectStoreConfig {
         let client_options = ClientOptions::new()
             .with_allow_http(true)
             .with_connect_timeout(Duration::from_secs(3))
+            .with_pool_max_idle_per_host(16)
+            .with_pool_idle_timeout(Duration::from_secs(15))
             .with_timeout_disabled();
         Ok(AmazonS3Builder::new()
             .with_client_options(client_options)

@@ -10,6 +10,7 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_TOKENS: u64 = 256;
 const MAX_RETRIES: u32 = 5;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 
@@ -38,19 +39,29 @@ impl LatencyEstimate {
     }
 }
 
-/// Starts another `attempt` after each `delay` without a response, and returns the first response.
-pub(crate) async fn hedge_request<F: Future>(delay: Duration, attempt: impl Fn() -> F) -> F::Output {
-    let mut attempts = FuturesUnordered::new();
-    loop {
-        attempts.push(attempt());
-        let can_hedge = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
-        tokio::select! {
-            biased;
-            Some(response) = attempts.next() => return response,
-            () = tokio::time::sleep(delay), if can_hedge => {
-                metrics::counter!("pindb_object_store_hedged_requests_total").increment(1);
-            }
-        }
+/// Limits duplicates and retries to one for every two successful requests, beyond an initial burst, so that they
+/// cannot keep an object store overloaded.
+pub(crate) struct RetryBudget {
+    tokens: AtomicU64,
+}
+
+impl Default for RetryBudget {
+    fn default() -> Self {
+        Self { tokens: AtomicU64::new(MAX_TOKENS) }
+    }
+}
+
+impl RetryBudget {
+    fn record_success(&self) {
+        _ = self
+            .tokens
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |tokens| Some(MAX_TOKENS.min(tokens + 1)));
+    }
+
+    /// Pays for one extra request, unless fewer than `reserved_tokens` would remain.
+    fn try_withdraw(&self, reserved_tokens: u64) -> bool {
+        let withdraw = |tokens: u64| tokens.checked_sub(2).filter(|&rest| rest >= reserved_tokens);
+        self.tokens.fetch_update(Ordering::Relaxed, Ordering::Relaxed, withdraw).is_ok()
     }
 }
 
@@ -67,6 +78,26 @@ pub(crate) async fn apply_timeout<T>(
 }
 
 impl Archive {
+    /// Starts another `attempt` after each `delay` without a response, and returns the first response.
+    pub(crate) async fn hedge_request<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        delay: Duration,
+        attempt: impl Fn() -> F,
+    ) -> F::Output {
+        let budget = &self.shared.retry_budget;
+        let mut attempts = FuturesUnordered::from_iter([attempt()]);
+        loop {
+            if let Ok(Some(response)) = tokio::time::timeout(delay, attempts.next()).await {
+                return response.inspect(|_| budget.record_success());
+            }
+            // Half of the budget is kept for retries, without which a request fails.
+            if attempts.len() < MAX_CONCURRENT_ATTEMPTS && budget.try_withdraw(MAX_TOKENS / 2) {
+                metrics::counter!("pindb_object_store_hedged_requests_total").increment(1);
+                attempts.push(attempt());
+            }
+        }
+    }
+
     /// Repeats `attempt` for about a second while it fails with `Unavailable`.
     pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
         &self,
@@ -82,6 +113,9 @@ impl Archive {
                 return result;
             }
             self.wait_for_backoff(failure_count).await;
+            if !self.shared.retry_budget.try_withdraw(0) {
+                return result;
+            }
             failure_count += 1;
         }
     }

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
-use super::hedging::{apply_timeout, hedge_request};
+use super::hedging::apply_timeout;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
@@ -111,10 +111,13 @@ impl Archive {
 
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
     async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
+        let permits =
+            if range.is_some() { &self.shared.range_read_permits } else { &self.shared.request_permits };
+        let _permit = permits.acquire().await;
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
         let delay = self.shared.get_latency.get_hedge_delay(2);
-        let request = hedge_request(delay, || self.shared.store.get_opts(path, options.clone()));
+        let request = self.hedge_request(delay, || self.shared.store.get_opts(path, options.clone()));
         let response = apply_timeout(0, request).await?;
         self.shared.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         let version =
@@ -125,6 +128,7 @@ impl Archive {
     }
 
     async fn execute_put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<UpdateVersion> {
+        let _permit = self.shared.request_permits.acquire().await;
         let content_bytes = payload.content_length() as u64;
         count_request("put", content_bytes);
         let attempt = || self.shared.store.put_opts(path, payload.clone(), mode.clone().into());
@@ -135,7 +139,7 @@ impl Archive {
         let transfer_time = Duration::from_micros(content_bytes / 50);
         let start_time = self.get_monotonic_time() + transfer_time;
         let delay = self.shared.put_latency.get_hedge_delay(3) + transfer_time;
-        let response = apply_timeout(content_bytes, hedge_request(delay, attempt)).await?;
+        let response = apply_timeout(content_bytes, self.hedge_request(delay, attempt)).await?;
         self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         Ok(response.into())
     }

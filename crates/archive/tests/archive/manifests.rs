@@ -109,3 +109,12 @@ async fn the_start_up_check_accepts_a_store_that_loses_responses() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn duplicates_and_retries_add_little_load_to_a_failing_store() {
+    let store = FaultyStore::new(1);
+    *store.state.lock() = StoreState { max_latency_ms: 4000, fault_fraction: 1.0, ..StoreState::default() };
+    let archive = TestCluster::new(store.clone(), ArchiveConfig::default(), 1).create_archive();
+    assert!(join_all((0..1000).map(|_| archive.get_object("object"))).await.iter().all(Result::is_err));
+    assert!(store.state.lock().get_count <= 1128);
+}
