@@ -18,6 +18,13 @@ export interface Host {
   executeSql(sql: string, bindings: unknown[], bindsIntegers: boolean): SqlRows | number;
   getDatabaseSize(): number;
 
+  // json.rs
+  formatJson(
+    value: unknown,
+    objectPrototype: object,
+    generalEncoder: (value: unknown) => string | undefined,
+  ): string;
+
   // entity.rs
   respond(callId: number, json: string): void;
   fail(callId: number, message: string): void;

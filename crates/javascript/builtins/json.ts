@@ -1,6 +1,6 @@
 // The JSON of arguments and results. A blob is `{"$base64": "…"}`, and a `bigint` is an exact integer literal.
 
-import { viewBytes } from "./host.ts";
+import { host, viewBytes } from "./host.ts";
 
 const createRawJson = Reflect.get(JSON, "rawJSON") as (text: string) => unknown;
 
@@ -34,6 +34,10 @@ export function parseExactJson(json: string): unknown {
   return JSON.parse(json, reviveValue);
 }
 
+function formatGeneralValue(value: unknown): string | undefined {
+  return JSON.stringify(value, replaceValue);
+}
+
 export function formatExactJson(value: unknown): string {
-  return JSON.stringify(value, replaceValue) ?? "null";
+  return host.formatJson(value, Object.prototype, formatGeneralValue);
 }

@@ -78,6 +78,9 @@ class SqlCursor {
 // This gives a cursor the iterator helpers without the cost of a superclass constructor.
 Object.setPrototypeOf(SqlCursor.prototype, Iterator.prototype);
 
+/** A cursor without rows has no state, so all statements that write one row can share it. */
+const SINGLE_WRITE_CURSOR = new SqlCursor(1);
+
 export class SqlStorage {
   readonly #session: Session;
 
@@ -88,7 +91,8 @@ export class SqlStorage {
   exec(sql: string, ...bindings: unknown[]): SqlCursor {
     const session = this.#session;
     enterTransaction(session);
-    return new SqlCursor(host.executeSql(sql, bindings, !session.entityClass.isDurableObject));
+    const result = host.executeSql(sql, bindings, !session.entityClass.isDurableObject);
+    return result === 1 ? SINGLE_WRITE_CURSOR : new SqlCursor(result);
   }
 
   get databaseSize(): number {

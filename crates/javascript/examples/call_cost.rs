@@ -1,6 +1,6 @@
 //! Measures the example's JavaScript methods in the runtime alone, with no HTTP and no relays.
 //!
-//! `cargo run --release -p pindb-javascript --example call_cost`
+//! `cargo run --release -p pindb-javascript --example call_cost [CALL_COUNT]`
 
 use std::time::{Duration, Instant};
 
@@ -15,8 +15,6 @@ use serde_json::{Value, json};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CALL_COUNT: u32 = 100_000;
-const COLD_FLIGHT_COUNT: u32 = 10_000;
 const ISOLATE_COUNT: u32 = 200;
 
 /// The CPU time of all threads but this one, which generates the load.
@@ -58,6 +56,8 @@ async fn measure_calls(
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let call_count: u32 = std::env::args().nth(1).map_or(Ok(100_000), |text| text.parse())?;
+    let flight_count = call_count / 10;
     let application = load_application(&bundle_example()?, &JavaScriptConfig::default())?;
     let (key, start_time) = (EntityKey::new("Flight", "any")?, Instant::now());
     let instances: Vec<_> = (0..ISOLATE_COUNT).map(|_| application.create_entity(&key)).collect();
@@ -66,19 +66,19 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let host =
         TestHost::start_with_config(application, HostConfig { worker_threads: 1, ..HostConfig::default() });
-    let hot_flight = COLD_FLIGHT_COUNT;
-    host.execute_json(create_request(hot_flight, "addSeats", json!([CALL_COUNT]))).await?;
-    measure_calls(&host, "hot hold", CALL_COUNT, |index| create_hold(hot_flight, index + 1)).await;
-    measure_calls(&host, "hot read", CALL_COUNT, |_| {
+    let hot_flight = flight_count;
+    host.execute_json(create_request(hot_flight, "addSeats", json!([call_count]))).await?;
+    measure_calls(&host, "hot hold", call_count, |index| create_hold(hot_flight, index + 1)).await;
+    measure_calls(&host, "hot read", call_count, |_| {
         create_request(hot_flight, "getAvailability", json!([]))
     })
     .await;
-    measure_calls(&host, "new flight", COLD_FLIGHT_COUNT, |flight| {
+    measure_calls(&host, "new flight", flight_count, |flight| {
         create_request(flight, "addSeats", json!([180]))
     })
     .await;
-    measure_calls(&host, "cold hold", CALL_COUNT, |index| {
-        create_hold(index % COLD_FLIGHT_COUNT, index / COLD_FLIGHT_COUNT + 1)
+    measure_calls(&host, "cold hold", call_count, |index| {
+        create_hold(index % flight_count, index / flight_count + 1)
     })
     .await;
     Ok(())

@@ -4,6 +4,7 @@ mod crypto;
 mod encoding;
 mod entity;
 mod fetch;
+mod json;
 mod modules;
 mod scope;
 mod sql;
@@ -24,6 +25,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     encoding::install_functions(&host)?;
     entity::install_functions(&host)?;
     fetch::install_functions(&host, program.fetch_client.clone())?;
+    json::install_functions(&host)?;
     modules::install_functions(&host, &program.modules)?;
     sql::install_functions(&host)?;
     url::install_functions(&host)?;

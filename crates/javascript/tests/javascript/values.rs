@@ -34,9 +34,30 @@ async fn results_have_exact_json() {
 }
 
 #[tokio::test]
+async fn ordinary_results_match_json_stringify() {
+    let host = start_class(
+        r#"run() {
+             const leaves = [null, undefined, true, -0, 7, 1e21, 0.1, NaN, -Infinity, '"\\\n\0é😀', '\ud800', Symbol(), () => 1,
+               new Date(0), Object(1), Object('a'), new Error('a'), new Proxy({ a: 1 }, {}), new Proxy([1], {}), [, 1], {},
+               { __proto__: null, a: 1 }, { toJSON() {} }, Object.assign([], { toJSON: () => 2 }), new (class { a = 1; })(),
+               { 2: 0, 1: 0, '\udc00"': 0, [Symbol()]: 0, get b() { return 3; } }];
+             const nest = (leaf, depth) => depth ? nest(depth % 2 ? [leaf] : { omitted: undefined, leaf, last: 1 }, depth - 1) : leaf;
+             return leaves.flatMap((leaf) => [0, 1, 2, 20].map((depth) => nest(leaf, depth)));
+           }
+           stringify() { return JSON.stringify(this.run()); }"#,
+    );
+    let response = host.runtime.execute(create_call_request("Test", "a", "run", &json!([]))).await.unwrap();
+    assert_eq!(
+        std::str::from_utf8(&response.body).unwrap(),
+        call_method(&host, "a", "stringify").await.unwrap()
+    );
+}
+
+#[tokio::test]
 async fn value_that_would_change_is_an_error() {
     for (statement, expected) in [
         ("this.append(2n ** 63n)", "9223372036854775808 does not fit in 64 bits"),
+        ("const a = []; a.push(a, a); return a", "circular"),
         ("this.append(NaN)", "NaN"),
         ("this.append('\\ud800')", "unpaired surrogate"),
         ("this.append({})", "parameter 1: expected a string"),

@@ -1,0 +1,17 @@
+# Making QuickJS's limits hold
+
+We assumed that an interrupt handler, a limited allocator and `set_max_stack_size` were enough. They were not. Each case
+below is in `crates/javascript/tests/javascript/limits.rs`.
+
+| Program | What happened | Fix |
+|---|---|---|
+| An async method that allocates without end | The out-of-memory error became a rejection with the value `null`, and the turn ended normally. | One refused allocation fails the turn. |
+| `for (;;) try { sql.exec(endless) } catch {}` | Still running after 30 s with a limit of 100 ms. The first guess, that each statement used its own time slice, was wrong: a debugger showed the loop in the interpreter. QuickJS discards an interrupt that lands in the stack trace hook. | The handler removes the hook. |
+| `for (;;) new Promise(() => { for (;;); })` | The constructor turns the "uncatchable" interrupt into a rejection. | The handler sets the stack limit to one byte, so that every further call fails. |
+| The same, after that fix | Still endless. We guessed that the poll always hit the same instruction, and randomized its phase, which did not cure it. The cause was `rquickjs`'s `parallel` feature: it moves the stack limit at each call from Rust, here the rejection tracker's. A recursion that rejects promises could have overflowed the thread's stack the same way. | The feature is off. An isolate moves between threads as a whole, and sets its stack limit once per turn. |
+
+Three more guards come from reading the engine, not from a failure: the random phase stays, the allocator polls for
+interrupts on large blocks, and the handler grants memory for its own error.
+
+Still open: QuickJS polls every 10,000 calls or loop iterations. A loop over a slow built-in that allocates nothing, such
+as `indexOf` on a 100 MB string, can pass the CPU limit by that many iterations.

@@ -1,0 +1,25 @@
+# What an exception in an async method rolls back
+
+The promise is that the code between two awaits is one transaction, which an uncaught exception rolls back. The runtime's
+unit is the turn: one event and all promise jobs that follow from it. Those jobs can belong to several calls, for example
+when two calls await one promise, and QuickJS has no async context that says which.
+
+These options were compared by reasoning. Only the last was built, and each counterexample is now a test in
+`crates/javascript/tests/javascript/transactions.rs`.
+
+| Option | Counterexample |
+|---|---|
+| Roll back the whole turn when a call rejects | A and B resume together. A writes and returns, and B throws. A is acknowledged and its write is gone. |
+| Commit after each job, unless that job rejected a call's promise | An async helper writes and throws. The method's promise is rejected a job later, so the write has committed. |
+| Roll back the job that created the error | A writes, then rejects B with a new error. A's write is gone, and A succeeds. |
+| **Roll back the job in which an async function threw** | See below. |
+
+The engine does not report that last event, so the bundler wraps each async function's body in a `try` that reports it.
+A job's transaction stays open until a later job needs one, which lets an error climb through any number of helpers.
+Responses wait for the end of the turn, because a response commits.
+
+In every unclear case the writes commit and the caller gets the outcome `unknown`: a throw in a `.then` callback, a
+helper that rethrows an older error, and other code that uses storage while the error is climbing.
+
+`storage.transaction` had the same fault in another form. Its savepoint spans jobs, so its rollback could discard the
+writes of unrelated jobs. It now starts only when the job queue is empty.
