@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use pindb_archive::Archive;
-use pindb_protocol::{LogEnded, NodeId, PartitionHost, PlacementGroup};
+use pindb_protocol::{CommitLog, LogEnded, NodeId, PartitionHost, PlacementGroup};
 use pindb_replication::{LogConfig, RelayService};
 use pindb_transport::NodeContext;
 use tokio::sync::watch;
@@ -18,9 +18,9 @@ use crate::groups::{initialize_group, load_groups};
 use crate::membership::registration::{monitor_registration, register_node};
 use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
-use crate::ownership::claim::WarmManifests;
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
+use crate::ownership::warm_up::WarmManifests;
 use crate::placement::rebalance::run_rebalancer;
 use crate::retry::retry_until_success;
 use crate::routing::RecentLookups;
@@ -48,7 +48,7 @@ pub struct Cluster {
     pub(crate) log_config: LogConfig,
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
     pub(crate) failover: FailoverState,
-    pub(crate) warm_manifests: WarmManifests,
+    pub(crate) warm_manifests: Mutex<WarmManifests>,
     pub(crate) recent_lookups: RecentLookups,
     pub(crate) is_shutting_down: AtomicBool,
 }
@@ -64,7 +64,7 @@ impl Cluster {
             log_config,
             owned_log: RwLock::default(),
             failover: FailoverState::default(),
-            warm_manifests: WarmManifests::default(),
+            warm_manifests: Mutex::default(),
             recent_lookups: RecentLookups::default(),
             is_shutting_down: AtomicBool::new(false),
         });
@@ -155,9 +155,9 @@ impl Cluster {
         self.owned_log.read().clone()
     }
 
-    /// The open log, if this host takes on more partitions.
+    /// The open log, if this host takes on more partitions. One without a lease may be about to lose its own.
     pub(crate) fn get_accepting_log(&self) -> Option<Arc<OwnedLog>> {
-        self.get_owned_log().filter(|_| self.membership.is_active())
+        self.get_owned_log().filter(|owned| self.membership.is_active() && owned.log.has_lease(None))
     }
 
     /// Whether every partition of every known placement group has an owner.

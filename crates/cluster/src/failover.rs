@@ -24,6 +24,13 @@ const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 /// A site is avoided once this many of its hosts have failed to accept, and none has accepted.
 const SITE_FAILURE_COUNT: usize = 3;
 
+/// A host that answers late still acts on the request, so each reassignment adds load. The timeout doubles with
+/// each, and after this many attempts the partition is left to the sweep.
+const MAX_ASSIGNMENT_ATTEMPTS: u32 = 4;
+/// Bounds the object store requests of a coordinator that is cut off from many sites.
+const MAX_LOGS_PER_SWEEP: usize = 16;
+const MAX_SWEEP_BACKOFF_FACTOR: u32 = 8;
+
 #[derive(Default)]
 pub(crate) struct FailoverState {
     plans: Mutex<BTreeMap<LogId, Arc<Mutex<Plan>>>>,
@@ -168,12 +175,20 @@ async fn send_to_successors<R: RequestBody<Reply = Result<(), NotAccepting>>>(
     let plan = get_plan(cluster, log_id);
     let mut pending = membership.read_directory().routes().list_partitions(log_id);
     let mut requests = FuturesUnordered::new();
+    let mut failure_counts: BTreeMap<PartitionId, u32> = BTreeMap::new();
     while !pending.is_empty() || !requests.is_empty() {
+        pending.retain(|partition| {
+            let entry =
+                membership.read_directory().routes().find_entry(partition.group, partition.first_hash);
+            entry.is_some_and(|entry| entry.log_id() == Some(log_id))
+        });
         if !pending.is_empty() {
             let assignment = plan.lock().assign(cluster, writer, log_id, &std::mem::take(&mut pending));
             for (node_id, partitions) in assignment {
-                let (request, timeout) =
-                    (build_request(partitions.clone()), membership.get_reply_timeout(&node_id));
+                let failure_count =
+                    partitions.iter().filter_map(|partition| failure_counts.get(partition)).max();
+                let timeout = membership.get_reply_timeout(&node_id) * (1 << failure_count.unwrap_or(&0));
+                let request = build_request(partitions.clone());
                 requests.push(async move {
                     let reply = send_request(&membership.context, &node_id, request, timeout).await;
                     (node_id, partitions, matches!(reply, Ok(Ok(()))))
@@ -188,7 +203,11 @@ async fn send_to_successors<R: RequestBody<Reply = Result<(), NotAccepting>>>(
                 plan.lock().responsive_sites.extend(site);
             } else {
                 plan.lock().failed_hosts.insert(node_id, site.unwrap_or_default());
-                pending.extend(partitions);
+                pending.extend(partitions.into_iter().filter(|&partition| {
+                    let failure_count = failure_counts.entry(partition).or_default();
+                    *failure_count += 1;
+                    *failure_count < MAX_ASSIGNMENT_ATTEMPTS
+                }));
             }
             next_result =
                 tokio::time::timeout(Duration::from_millis(5), requests.next()).await.ok().flatten();
@@ -221,12 +240,13 @@ pub(crate) fn close_if_silent(cluster: &Arc<Cluster>, log_id: LogId) -> SharedRe
 /// covers its own site and the unreachable sites that precede it by name.
 pub(crate) async fn sweep_logs(cluster: Arc<Cluster>) {
     let membership = &cluster.membership;
+    let mut backoff_factor = 1;
     loop {
-        membership.sleep_with_jitter(membership.config.get_node_timeout()).await;
+        membership.sleep_with_jitter(backoff_factor * membership.config.get_node_timeout()).await;
         if membership.get_coordinator().is_err() {
             continue;
         }
-        let log_ids: Vec<LogId> = {
+        let mut log_ids: Vec<LogId> = {
             let (directory, own_site) = (membership.read_directory(), &membership.context.site);
             let mut sites: Vec<&SiteId> = directory.iter_sites().collect();
             let own_index = sites.partition_point(|&site| site < own_site);
@@ -240,6 +260,12 @@ pub(crate) async fn sweep_logs(cluster: Arc<Cluster>) {
                 .filter_map(|entry| entry.get_open_log())
                 .collect()
         };
-        futures::future::join_all(log_ids.into_iter().map(|log_id| close_if_silent(&cluster, log_id))).await;
+        log_ids.sort_by_cached_key(|_| membership.context.environment.generate_random());
+        log_ids.truncate(MAX_LOGS_PER_SWEEP);
+        let logs =
+            futures::future::join_all(log_ids.into_iter().map(|log_id| close_if_silent(&cluster, log_id)))
+                .await;
+        let has_progress = logs.is_empty() || logs.iter().any(Option::is_some);
+        backoff_factor = if has_progress { 1 } else { MAX_SWEEP_BACKOFF_FACTOR.min(2 * backoff_factor) };
     }
 }

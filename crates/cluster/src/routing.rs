@@ -19,6 +19,11 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 /// Every this many lookups in a row, the manifest is read. A normal failover ends before the first.
 const MANIFEST_LOOKUP_PERIOD: u64 = 6;
 
+/// The number of partitions that a node looks up at a time, and its shortest interval between manifest reads.
+/// Without these limits, an outage of many hosts would multiply into requests from every node for every partition.
+const MAX_RECENT_LOOKUPS: usize = 128;
+const MANIFEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Route {
     Local { epoch: Epoch },
@@ -36,6 +41,7 @@ pub enum RouteError {
 pub(crate) struct RecentLookups {
     /// The time of each partition's last lookup, and the number of lookups in a row.
     partitions: Mutex<BTreeMap<PartitionId, (Duration, u64)>>,
+    next_manifest_time: Mutex<Duration>,
     /// The last time at which a group was found not to exist.
     missing_group_time: Mutex<Option<Duration>>,
 }
@@ -112,10 +118,18 @@ impl Cluster {
         }
         lookups.retain(|_, (time, _)| now < *time + 12 * LOOKUP_INTERVAL);
         let attempt = lookups.get(&entry.partition).map_or(1, |(_, count)| count + 1);
+        if attempt == 1 && lookups.len() == MAX_RECENT_LOOKUPS {
+            return;
+        }
         lookups.insert(entry.partition, (now, attempt));
+        let mut next_manifest_time = self.recent_lookups.next_manifest_time.lock();
+        let reads_manifest = attempt.is_multiple_of(MANIFEST_LOOKUP_PERIOD) && *next_manifest_time <= now;
+        if reads_manifest {
+            *next_manifest_time = now + MANIFEST_LOOKUP_INTERVAL;
+        }
         let cluster = self.clone();
         self.membership.context.tasks.spawn(async move {
-            if attempt.is_multiple_of(MANIFEST_LOOKUP_PERIOD) {
+            if reads_manifest {
                 return cluster.look_up_manifest(entry.partition, hash).await;
             }
             let writer =

@@ -10,7 +10,8 @@ use crate::Cluster;
 use crate::failover::add_suspicion;
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody};
 use crate::node_record::NodeState;
-use crate::ownership::claim::{start_claims, start_warm_up, warm_up_partition};
+use crate::ownership::claim::start_claims;
+use crate::ownership::warm_up::{start_warm_up, warm_up_partition};
 use crate::placement::rebalance::donate_partitions;
 
 pub(crate) fn register_service(cluster: &Arc<Cluster>) {

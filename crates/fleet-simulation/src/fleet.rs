@@ -84,8 +84,10 @@ impl Fleet {
         let environment: Arc<dyn Environment> = Arc::new(SeededEnvironment::new(config.seed));
         let topology = Arc::new(Mutex::new(Topology::new(config.site_count)));
         let network = MemoryNetwork::new();
-        let policy_topology = topology.clone();
-        network.set_delivery_policy(move |message| policy_topology.lock().route_message(message));
+        let (policy_topology, policy_environment) = (topology.clone(), environment.clone());
+        network.set_delivery_policy(move |message| {
+            policy_topology.lock().route_message(message, &*policy_environment)
+        });
         let mut registry = EntityRegistry::default();
         for index in 0..config.host_count * config.entities_per_host {
             let site = format_site(index % config.site_count.min(config.host_count));
@@ -184,6 +186,11 @@ impl Fleet {
     /// Drops the messages for which `is_blocked(sender, recipient)` holds.
     pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool + Send + 'static) {
         self.topology.lock().is_blocked = Box::new(is_blocked);
+    }
+
+    /// Delays each message by a random time of up to `max_jitter`, as overloaded machines do.
+    pub fn set_jitter(&self, max_jitter: Duration) {
+        self.topology.lock().max_jitter = max_jitter;
     }
 
     pub fn get_node_id(&self, index: usize) -> NodeId {

@@ -108,7 +108,17 @@ async fn wait_for_each_node(fleet: &Fleet, is_done: impl Fn(usize) -> bool) -> O
 }
 
 async fn wait_until_ready(fleet: &mut Fleet) -> Convergence {
-    let duration = wait_for_each_node(fleet, |index| fleet.get_cluster(index).is_ready()).await;
+    let report_progress = async {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            eprintln!("{} partitions have no owner", fleet.get_cluster(0).count_unowned_partitions());
+        }
+    };
+    let duration = tokio::select! {
+        biased;
+        duration = wait_for_each_node(fleet, |index| fleet.get_cluster(index).is_ready()) => duration,
+        never = report_progress => never,
+    };
     Convergence { served_seconds: None, routed_seconds: duration.map(|duration| duration.as_secs_f64()) }
 }
 

@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use pindb_protocol::{NodeId, SiteId};
-use pindb_transport::{Service, Transmission};
+use pindb_transport::{Environment, Service, Transmission};
 use rustc_hash::FxHashSet;
 
 /// What one node used since its usage was last taken.
@@ -25,6 +25,8 @@ pub(crate) type LinkFilter = Box<dyn Fn(usize, usize) -> bool + Send>;
 pub(crate) struct Topology {
     site_count: usize,
     pub is_blocked: LinkFilter,
+    /// The upper bound of a random delay that is added to each message.
+    pub max_jitter: Duration,
     pub usage: Vec<NodeUsage>,
 }
 
@@ -42,7 +44,7 @@ pub(crate) fn format_site(index: usize) -> SiteId {
 
 impl Topology {
     pub fn new(site_count: usize) -> Self {
-        Self { site_count, is_blocked: Box::new(|_, _| false), usage: Vec::new() }
+        Self { site_count, is_blocked: Box::new(|_, _| false), max_jitter: Duration::ZERO, usage: Vec::new() }
     }
 
     /// Sites lie on a circle, 10 ms from their neighbours. Of 40 sites, opposite ones are 127 ms apart.
@@ -56,7 +58,11 @@ impl Topology {
         }
     }
 
-    pub fn route_message(&mut self, message: &Transmission<'_>) -> Vec<Duration> {
+    pub fn route_message(
+        &mut self,
+        message: &Transmission<'_>,
+        environment: &dyn Environment,
+    ) -> Vec<Duration> {
         let (sender, recipient) = (parse_node_id(message.sender), parse_node_id(message.recipient));
         if (self.is_blocked)(sender, recipient) {
             return Vec::new();
@@ -69,6 +75,10 @@ impl Topology {
                 usage.message_bytes += message.payload.len() as u64;
             }
         }
-        vec![self.compute_round_trip(sender, recipient) / 2]
+        let mut delay = self.compute_round_trip(sender, recipient) / 2;
+        if !self.max_jitter.is_zero() {
+            delay += self.max_jitter.mul_f64(environment.generate_random() as f64 / u64::MAX as f64);
+        }
+        vec![delay]
     }
 }

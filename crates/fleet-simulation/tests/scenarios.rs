@@ -272,6 +272,23 @@ fn partition_between_two_sites_moves_nothing() {
 }
 
 #[test]
+fn cluster_recovers_after_an_overload_of_all_nodes() {
+    run_scenario(24, 8, async |fleet| {
+        fleet.take_usage();
+        for max_jitter_ms in [2_000, 20_000, 1_000] {
+            fleet.set_jitter(Duration::from_millis(max_jitter_ms));
+            sleep(Duration::from_secs(10)).await;
+        }
+        let request_count: u64 = fleet.take_usage().iter().map(|usage| usage.store_request_count).sum();
+        assert!(request_count < 24 * 30 * 20, "{request_count} requests are over 20 per node and second");
+        fleet.set_jitter(Duration::ZERO);
+        assert_within(fleet, 15, "the recovery", is_converged).await;
+        assert_within(fleet, 45, "one coordinator per site", |fleet| fleet.list_coordinators(0).len() == 8)
+            .await;
+    });
+}
+
+#[test]
 fn second_process_supersedes_the_first() {
     for site_count in [9, 1] {
         run_scenario(9, site_count, async |fleet| {

@@ -153,6 +153,11 @@ impl Membership {
         }
     }
 
+    /// Publishes those of `facts` that are new to this node.
+    fn republish_facts(&self, facts: Vec<Fact>) {
+        self.publish_facts(self.merge_facts(facts));
+    }
+
     /// Applies facts that other nodes need not learn.
     pub fn apply_private_facts(&self, facts: Vec<Fact>) {
         self.merge_facts(facts);

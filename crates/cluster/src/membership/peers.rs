@@ -24,7 +24,7 @@ const MAX_CONCURRENT_SYNCHRONIZATIONS: usize = 4;
 /// A round trip is the minimum of this many samples, which removes queueing delays.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 64;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(30);
-const REPAIR_INTERVAL: Duration = Duration::from_secs(30);
+const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Peer {
     site: SiteId,
@@ -173,10 +173,15 @@ impl Peers {
 
     /// Compares directories with a random peer, which delivers the facts whose direct path was broken.
     pub async fn repair_directory(&self, membership: &Membership) {
-        let mut repair_time = membership.get_time();
+        let (mut repair_time, mut previous_unserved_count) = (membership.get_time(), 0);
         loop {
             membership.sleep_with_jitter(2 * membership.config.get_heartbeat_interval()).await;
-            let is_urgent = !membership.read_directory().site_view().unreachable_sites.is_empty();
+            let unserved_count = membership.read_directory().count_unserved_routes();
+            let is_stalled = std::mem::replace(&mut previous_unserved_count, unserved_count)
+                == unserved_count
+                && unserved_count > 0;
+            let is_urgent =
+                is_stalled || !membership.read_directory().site_view().unreachable_sites.is_empty();
             let peers = self.list_connected_peers();
             if peers.is_empty() || !(is_urgent || repair_time + REPAIR_INTERVAL < membership.get_time()) {
                 continue;

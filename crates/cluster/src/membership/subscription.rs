@@ -45,6 +45,18 @@ impl<'a> Subscription<'a> {
         self.cursor.is_some()
     }
 
+    fn apply_facts(&self, facts: Vec<Fact>) {
+        let context = &self.membership.context;
+        // Other sites may follow only one of a site's two coordinators.
+        if self.subscriber != Subscriber::Member
+            && context.network.get_address(self.source).is_some_and(|address| address.site == context.site)
+        {
+            self.membership.republish_facts(facts);
+        } else {
+            self.membership.apply_facts(facts);
+        }
+    }
+
     /// Waits for the next facts or heartbeat, and applies it. Returns the round trip of the request.
     pub async fn poll_facts(&mut self) -> Result<Duration, SubscriptionError> {
         let membership = self.membership;
@@ -60,7 +72,7 @@ impl<'a> Subscription<'a> {
             membership.set_site_view(view);
         }
         if !reply.facts.is_empty() {
-            membership.apply_facts(reply.facts);
+            self.apply_facts(reply.facts);
             tokio::time::sleep(BATCH_INTERVAL).await;
         }
         Ok(round_trip)
@@ -74,7 +86,7 @@ impl<'a> Subscription<'a> {
             send_request(&membership.context, self.source, request, SYNCHRONIZE_TIMEOUT).await??;
         reply.is_bucket_different.resize(BUCKET_COUNT, true);
         let received: FxHashSet<u64> = reply.facts.iter().map(Fact::compute_digest).collect();
-        membership.apply_facts(reply.facts);
+        self.apply_facts(reply.facts);
         self.cursor = Some(reply.cursor);
         if self.subscriber == Subscriber::Member {
             let missing_facts = membership.read_directory().collect_facts(|fact| {

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
 use pindb_archive::{ArchiveError, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
-use pindb_protocol::{BatchIndex, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup};
+use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup};
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
@@ -19,35 +17,6 @@ use crate::groups::read_group;
 use crate::messages::{Claim, Notify, send_message};
 use crate::retry::retry_until_success;
 use crate::routing_table;
-
-const WARM_MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
-
-/// The manifests that were read at the first suspicion, with the time of that. `None` means still being read.
-#[derive(Default)]
-pub(crate) struct WarmManifests(Mutex<BTreeMap<PartitionId, (Duration, Option<PartitionManifest>)>>);
-
-/// Reads what a claim of `partitions` will need.
-pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions: Vec<PartitionId>) {
-    let now = cluster.membership.get_time();
-    let mut manifests = cluster.warm_manifests.0.lock();
-    manifests.retain(|_, (read_time, _)| now < *read_time + WARM_MANIFEST_LIFETIME);
-    for partition in partitions {
-        manifests.entry(partition).or_insert_with(|| {
-            let cluster = cluster.clone();
-            owned.tasks.spawn(async move { warm_up_partition(&cluster, partition).await });
-            (now, None)
-        });
-    }
-}
-
-pub(crate) async fn warm_up_partition(cluster: &Cluster, partition: PartitionId) {
-    let Ok(Some(manifest)) = cluster.archive.read_partition_manifest(partition).await else { return };
-    if let Some((_, slot)) = cluster.warm_manifests.0.lock().get_mut(&partition) {
-        *slot = Some(manifest.clone());
-    }
-    // A failure only leaves more for the claim to read.
-    let _ = cluster.archive.warm_up_partition(&manifest, &[]).await;
-}
 
 /// Claims each of `partitions` that is released or on a closed log, in parallel. `requester` is sent the routes.
 pub(crate) fn start_claims(
@@ -64,7 +33,7 @@ pub(crate) fn start_claims(
         split_children: Vec::new(),
         is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
     });
-    for partition in partitions {
+    for partition in partitions.into_iter().filter(|partition| !batch.is_taken_over(partition)) {
         if owned.lock_for_claim(partition, cluster.membership.get_time()) {
             let batch = batch.clone();
             owned.tasks.spawn(async move { batch.claim_partition(partition).await });
@@ -133,6 +102,26 @@ struct ClaimBatch {
 }
 
 impl ClaimBatch {
+    /// Whether the request is about a failover in which another host already serves the partition.
+    fn is_taken_over(&self, partition: &PartitionId) -> bool {
+        let Some(closed_log) = &self.closed_log else { return false };
+        let directory = self.cluster.membership.read_directory();
+        let entry = directory.routes().find_entry(partition.group, partition.first_hash);
+        let open_log = entry.and_then(|entry| directory.get_owner(&entry)?.log_id);
+        open_log.is_some_and(|log_id| log_id != closed_log.log_id && log_id != self.owned.log_id())
+    }
+
+    /// After a pause of this host, a later owner may have pruned what the claimed manifest names. Entity code
+    /// must not run on that state, even though the output gate would hold back its results.
+    async fn is_log_still_open(&self) -> bool {
+        if self.owned.log.has_lease(None) {
+            return true;
+        }
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
+        receiver.await == Ok(Ok(()))
+    }
+
     async fn claim_partition(&self, partition: PartitionId) {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
@@ -143,6 +132,9 @@ impl ClaimBatch {
         let claim_time = membership.get_time();
         let open = || cluster.archive.open_partition(&manifest, self.get_known_logs());
         let source = retry_until_success(membership, "open a claimed partition", open).await;
+        if !self.is_log_still_open().await {
+            return source.stop();
+        }
         if owned.serve_partition(ServedPartition { partition, epoch: manifest.epoch, source, claim_time }) {
             self.announce_route(partition, manifest.epoch);
             let (claim_duration, open_duration) =
@@ -239,9 +231,9 @@ impl ClaimBatch {
             return self.create_claimed(child).await.map(Some);
         }
         // A stale manifest is harmless as the base of a conditional put, and is used for nothing else.
-        let warm_manifest = self.cluster.warm_manifests.0.lock().remove(&partition);
+        let warm_manifest = self.cluster.warm_manifests.lock().take_manifest(partition);
         let (root, has_route) = self.find_root(partition).await?;
-        if let Some((_, Some(manifest))) = warm_manifest
+        if let Some(manifest) = warm_manifest
             && let Ownership::Owned { log_id, .. } = manifest.ownership
             && self.get_known_log_end(log_id).is_some()
         {

@@ -53,7 +53,16 @@ async fn wait_for_relays(cluster: &Cluster) {
         let is_serving = membership.read_directory().is_mostly_served();
         let (host_count, last_join_time) = {
             let directory = membership.read_directory();
-            (directory.iter_nodes().filter(|entry| entry.record.is_host).count(), directory.last_join_time())
+            let is_measured = |site| {
+                site == &membership.context.site || directory.site_view().round_trips.contains_key(site)
+            };
+            (
+                directory
+                    .iter_nodes()
+                    .filter(|entry| entry.record.is_host && is_measured(&entry.record.site))
+                    .count(),
+                directory.last_join_time(),
+            )
         };
         let now = membership.get_time();
         let is_cluster_complete = host_count >= membership.config.initial_hosts

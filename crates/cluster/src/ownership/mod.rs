@@ -5,3 +5,4 @@ pub(crate) mod log_lifecycle;
 pub(crate) mod owned_log;
 pub(crate) mod release;
 pub(crate) mod sweep;
+pub(crate) mod warm_up;

@@ -18,8 +18,9 @@ use crate::routing_table::{Ownership, RouteEntry};
 
 /// The time that a failover or a move in progress is given to claim a partition itself.
 const GRACE_PERIOD: Duration = Duration::from_millis(1_500);
-/// The interval between two attempts at one partition, and between rotations.
-const RETRY_INTERVAL: Duration = Duration::from_secs(4);
+const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 /// The hosts share this limit, so that a starting fleet does not overwhelm the object store.
 const MAX_CLUSTER_CLAIMS: usize = 2_048;
 const MAX_HOST_CLAIMS: usize = 64;
@@ -27,7 +28,8 @@ const MAX_HOST_CLAIMS: usize = 64;
 pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
     wait_for_hosts(&cluster).await;
-    let mut due_times: BTreeMap<(PartitionId, Epoch), Duration> = BTreeMap::new();
+    // The time of each partition's next attempt, and the delay after that.
+    let mut due_times: BTreeMap<(PartitionId, Epoch), (Duration, Duration)> = BTreeMap::new();
     let (mut previous_count, mut progress_time) = (0, membership.get_time());
     loop {
         let now = membership.get_time();
@@ -37,7 +39,7 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
             if unserved_count != previous_count {
                 (previous_count, progress_time) = (unserved_count, now);
             }
-            let rotation = (now - progress_time).div_duration_f64(RETRY_INTERVAL) as usize;
+            let rotation = (now - progress_time).div_duration_f64(ROTATION_INTERVAL) as usize;
             match unserved_count {
                 0 => Vec::new(),
                 _ => list_assigned_entries(&directory, membership.node_id(), rotation),
@@ -48,19 +50,21 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
         let claim_limit = MAX_CLUSTER_CLAIMS.div_ceil(host_count).min(MAX_HOST_CLAIMS);
         // A claim that is stuck does not hold up the others.
         let capacity =
-            claim_limit.saturating_sub(owned.count_claims_since(now.saturating_sub(RETRY_INTERVAL)));
+            claim_limit.saturating_sub(owned.count_claims_since(now.saturating_sub(ROTATION_INTERVAL)));
         let mut partitions = Vec::new();
         let schedule_entry = |entry: RouteEntry| {
             let key = (entry.partition, entry.epoch);
             let delay = if entry.ownership == Ownership::Unknown { Duration::ZERO } else { GRACE_PERIOD };
-            (previous_due_times.get(&key).copied().unwrap_or(now + delay), key)
+            (previous_due_times.get(&key).copied().unwrap_or((now + delay, MIN_RETRY_INTERVAL)), key)
         };
-        for (mut due_time, key) in entries.into_iter().map(schedule_entry).collect::<BTreeSet<_>>() {
-            if due_time <= now && partitions.len() < capacity {
+        for ((mut due_time, mut delay), key) in
+            entries.into_iter().map(schedule_entry).collect::<BTreeSet<_>>()
+        {
+            if due_time <= now && partitions.len() < capacity && cluster.get_accepting_log().is_some() {
                 partitions.push(key.0);
-                due_time = now + RETRY_INTERVAL / 2;
+                (due_time, delay) = (now + delay, MAX_RETRY_INTERVAL.min(2 * delay));
             }
-            due_times.insert(key, due_time);
+            due_times.insert(key, (due_time, delay));
         }
         if !partitions.is_empty() {
             start_claims(&cluster, &owned, Claim { partitions, closed_log: None }, None);
