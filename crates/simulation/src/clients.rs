@@ -16,7 +16,7 @@ use crate::{CallError, Operation, Process, World};
 const ROUTED_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Open-loop calls, skewed towards the first entities.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Traffic {
     pub mean_interval_ms: u64,
     pub large_write_fraction: f64,
@@ -86,6 +86,15 @@ impl World {
             entry.context.tasks.spawn(async move { cluster.refresh_route(&key, &route).await });
         }
         result
+    }
+
+    /// Returns once every write that is queued now has been confirmed or has failed.
+    pub(crate) async fn wait_until_queues_drain(&self) {
+        for process in self.simulator.list_processes() {
+            for key in &self.keys {
+                let _ = self.call_process(&process, key, Operation::LeaseRead { sender_time_ms: None }).await;
+            }
+        }
     }
 
     pub(crate) async fn run_traffic(self: Arc<Self>) {

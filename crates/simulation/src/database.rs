@@ -28,7 +28,8 @@ impl Database {
     }
 
     /// Reads every page. The result is meaningless if pages are read on demand and the entity is written meanwhile.
-    pub async fn load(restored: RestoredEntity) -> Result<Self, RestoreError> {
+    /// An error comes with the index of the page that was requested.
+    pub async fn load(restored: RestoredEntity) -> Result<Self, (u32, RestoreError)> {
         let source = match restored.pages {
             RestoredPages::Complete(image) => return Ok(Self::new(restored.metadata, image.into())),
             RestoredPages::OnDemand(source) => source,
@@ -36,7 +37,9 @@ impl Database {
         let mut pages = vec![Bytes::new(); restored.metadata.page_count as usize];
         for page_index in 0..restored.metadata.page_count {
             if pages[page_index as usize].is_empty() {
-                for (index, page) in source.read_pages(page_index).await? {
+                for (index, page) in
+                    source.read_pages(page_index).await.map_err(|error| (page_index, error))?
+                {
                     pages[index as usize] = page;
                 }
             }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::{
     AppendRefusal, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, OwnedPartition,
-    PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity,
+    PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity, Sequence,
 };
 use pindb_transport::NodeContext;
 
@@ -64,9 +64,17 @@ struct HostedPartition {
     owned: OwnedPartition,
     /// `None` once the partition is given up.
     entities: Mutex<Option<BTreeMap<EntityKey, CachedEntity>>>,
+    /// The database size after each commit of this epoch.
+    page_counts: Mutex<Vec<(EntityKey, Sequence, u32)>>,
 }
 
 impl HostedPartition {
+    fn was_truncated(&self, key: &EntityKey, restored_sequence: Sequence, page_index: u32) -> bool {
+        self.page_counts.lock().iter().any(|(written_key, sequence, page_count)| {
+            written_key == key && *sequence > restored_sequence && *page_count <= page_index
+        })
+    }
+
     fn is_archived(&self, key: &EntityKey, database: &Database) -> bool {
         self.owned.source.get_metadata(key).unwrap_or_default().sequence == database.metadata.sequence
     }
@@ -120,6 +128,8 @@ impl SimulatedHost {
                 if let Operation::Write { byte_count } = operation {
                     self.commit_write(&partition.owned, key, entity, byte_count)
                         .map_err(CallError::Refused)?;
+                    let metadata = entity.database.metadata;
+                    partition.page_counts.lock().push((key.clone(), metadata.sequence, metadata.page_count));
                 }
                 break (entity.database.version, entity.last_commit.clone());
             }
@@ -207,12 +217,15 @@ async fn install_entity(
     // Pages that are read on demand may come from a later sequence, if the entity is written meanwhile.
     let is_complete = matches!(restored.pages, pindb_protocol::RestoredPages::Complete(_));
     let sequence = restored.metadata.sequence;
-    let result = Database::load(restored).await;
+    let database = match Database::load(restored).await {
+        // A caller may not ask for a page that it has truncated since the restore.
+        Err((page_index, _)) if partition.was_truncated(&key, sequence, page_index) => return Ok(()),
+        result => result.map_err(|(_, error)| check_error(error))?,
+    };
     let is_current = is_current(sequence);
     if !is_complete && !is_current {
         return Ok(());
     }
-    let database = result.map_err(check_error)?;
     simulator.increment_counter("restores");
     simulator.check_history(&key, |history| history.check_restore(owned.epoch.0, database.version));
     if is_current && let Some(entities) = partition.entities.lock().as_mut() {
@@ -223,7 +236,11 @@ async fn install_entity(
 
 impl PartitionHost for SimulatedHost {
     fn open_partition(&self, owned: OwnedPartition) {
-        let partition = Arc::new(HostedPartition { owned, entities: Mutex::new(Some(BTreeMap::new())) });
+        let partition = Arc::new(HostedPartition {
+            owned,
+            entities: Mutex::new(Some(BTreeMap::new())),
+            page_counts: Mutex::default(),
+        });
         let mut partitions = self.partitions.lock();
         assert!(
             !partitions.keys().any(|other| other.overlaps(&partition.owned.partition)),

@@ -45,10 +45,18 @@ fn install_panic_hook() {
 pub fn run_seed(seed: u64) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
     run_scenario(seed, Settings::generate(&mut random), async |world| {
+        // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
+        let sustainable_traffic = Some(world.settings.compute_sustainable_traffic());
+        *world.traffic.lock() = sustainable_traffic;
         if random.u8(0..8) > 0 {
             world.wait_until_available().await;
         }
+        *world.traffic.lock() = Some(world.settings.traffic);
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
+        *world.traffic.lock() = sustainable_traffic;
+        if sustainable_traffic != Some(world.settings.traffic) {
+            world.heal_until(world.wait_until_queues_drain()).await;
+        }
         // This makes every entity's last acknowledged writes pass through a recovery.
         if random.u8(0..3) == 0 {
             world.heal_and_check().await;

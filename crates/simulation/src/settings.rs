@@ -123,14 +123,14 @@ impl Settings {
                 (settings.log.max_unarchived_mib, settings.log.segment_kib, settings.relay.max_disk_mib) =
                     (256, 4096, 1024);
             }
-            _ => settings.limit_large_writes(),
+            _ => {}
         }
         settings
     }
 
     /// Keeps large writes below half of what the fragment window and the batch interval let one log carry. Above
     /// that, their entity's queue grows without any fault, and no later call to it ends within its timeout.
-    fn limit_large_writes(&mut self) {
+    pub(crate) fn compute_sustainable_traffic(&self) -> Traffic {
         let interval_ms = self.log.batch_interval_us.div_ceil(1000).max(1) as f64;
         let commit_ms = (2 * self.site_delay_ms + 2 * self.sync_delay_ms) as f64 + interval_ms;
         let window_kib_per_ms = self.log.max_fragments_in_flight_kib as f64 / commit_ms;
@@ -139,7 +139,7 @@ impl Settings {
         let offered_kib_per_ms =
             (self.traffic.max_write_bytes >> 10) as f64 / 4.0 / self.traffic.mean_interval_ms as f64;
         let max_fraction = capacity_kib_per_ms / 2.0 / offered_kib_per_ms;
-        self.traffic.large_write_fraction = self.traffic.large_write_fraction.min(max_fraction);
+        Traffic { large_write_fraction: self.traffic.large_write_fraction.min(max_fraction), ..self.traffic }
     }
 
     fn enlarge_writes(&mut self, max_write_bytes: usize, large_write_fraction: f64) {
