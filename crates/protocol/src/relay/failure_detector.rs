@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{RelayAction, RelayCoreConfig};
-use crate::{LogDescription, LogId, LogManifest, NodeId, RelayMessage};
+use crate::{Generation, LogDescription, LogId, LogManifest, NodeId, RelayMessage};
 
 /// How often a relay checks its logs and repeats its votes.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,6 +49,8 @@ pub(super) struct FailureDetector {
     is_recovering: bool,
     /// `None` while a read is pending.
     manifest_read_time: Option<Duration>,
+    /// The generation that the last read showed, if it succeeded.
+    read_generation: Option<Generation>,
 }
 
 impl FailureDetector {
@@ -62,6 +64,7 @@ impl FailureDetector {
             suspicion: None,
             is_recovering: false,
             manifest_read_time: Some(now),
+            read_generation: None,
         }
     }
 
@@ -123,6 +126,7 @@ impl FailureDetector {
         let interval =
             if is_urgent { VOTE_LIFETIME } else { Duration::from_millis(config.manifest_poll_interval_ms) };
         self.manifest_read_time = Some(now + interval);
+        self.read_generation = manifest.map(|manifest| manifest.ensemble.generation);
         if let Some(count) = &mut self.successful_read_count {
             *count = if manifest.is_some() { *count + 1 } else { 0 };
         }
@@ -189,8 +193,13 @@ impl FailureDetector {
         let ensemble = &description.ensemble;
         let suspicion = self.suspicion.get_or_insert_with(|| {
             actions.push_back(RelayAction::Suspected { log_id, writer: description.writer.clone() });
-            self.manifest_read_time = self.manifest_read_time.map(|_| now);
-            Suspicion { next_vote_time: now, has_read_manifest: false, justified_time: None }
+            // A recent read of this ensemble suffices, so that an overloaded writer causes no storm of reads.
+            let has_read_manifest =
+                self.read_generation == Some(ensemble.generation) && self.manifest_read_time > Some(now);
+            if !has_read_manifest {
+                self.manifest_read_time = self.manifest_read_time.map(|_| now);
+            }
+            Suspicion { next_vote_time: now, has_read_manifest, justified_time: None }
         });
 
         // Votes before the lease period has passed do not count. They show which members are alive.
