@@ -43,6 +43,7 @@ impl ConnectionOptions {
         };
         config.ca_certificate_pem =
             self.ca_certificate.as_ref().map(read_text_file).transpose()?.map(Into::into);
+        config.waits_for_connection = false;
         Ok(config)
     }
 

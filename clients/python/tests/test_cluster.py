@@ -47,7 +47,7 @@ def cluster() -> Iterator[Cluster]:
 
 
 def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cluster) -> None:
-    values: list[SqlValue] = [None, -(2**63), 2**53 + 1, 1.0, 0.1, "text", b"\x00\xff"]
+    values: list[SqlValue] = [None, -(2**63), 2**53 + 1, 1.0, 0.1, float("-inf"), "text", b"\x00\xff"]
     with Client(cluster.urls, cluster.token) as client:
         entity = client.get_entity("Flight", "sql/ü ?")
         entity.execute_sql(

@@ -34,6 +34,7 @@ export interface Location {
 /** The methods of an entity class whose type is not given. */
 export type Methods = Record<string, (...args: unknown[]) => unknown>;
 
+type EncodedRow = (SqlValue | { $float: string })[];
 type Arguments<Method> = Method extends (...args: infer List) => unknown ? List : never;
 type Result<Method> = Method extends (...args: never[]) => infer Value ? Awaited<Value> : never;
 
@@ -43,6 +44,22 @@ function encodePathSegment(text: string): string {
     throw createInvalidRequestError(`${JSON.stringify(text)} cannot be a class, entity or method name`);
   }
   return encodeURIComponent(text);
+}
+
+function encodeStatement(statement: Statement): object {
+  const { sql, params = [] } = typeof statement === "string" ? { sql: statement } : statement;
+  return {
+    sql,
+    params: params.map((value) =>
+      value === Infinity || value === -Infinity ? { $float: String(value) } : value,
+    ),
+  };
+}
+
+function decodeRow(row: EncodedRow): SqlValue[] {
+  return row.map((value) =>
+    typeof value === "object" && value !== null && "$float" in value ? Number(value.$float) : value,
+  );
 }
 
 /** A route cache for one cluster. Create one and share it. */
@@ -119,19 +136,15 @@ export class Entity<Class = Methods> {
     statements: readonly Statement[],
     options: RequestOptions,
   ): Promise<SqlResponse> {
-    const body = {
-      statements: statements.map((statement) =>
-        typeof statement === "string" ? { sql: statement } : statement,
-      ),
-    };
+    const body = { statements: statements.map(encodeStatement) };
     const { results, sequence } = (await this.#transport.send(this.#path, "sql", body, options)) as {
-      results: { columns: string[]; rows: SqlValue[][]; rows_affected: number }[];
+      results: { columns: string[]; rows: EncodedRow[]; rows_affected: number }[];
       sequence: number;
     };
     return {
       results: results.map(({ columns, rows, rows_affected }) => ({
         columns,
-        rows,
+        rows: rows.map(decodeRow),
         rowsAffected: rows_affected,
       })),
       sequence,

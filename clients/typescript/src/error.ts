@@ -70,8 +70,10 @@ export function decodeError(status: number, body: string): PindbError {
 
 function isConnectFailure(cause: unknown): boolean {
   if (cause instanceof AggregateError) return cause.errors.every(isConnectFailure);
-  const { syscall, code } = (cause ?? {}) as { syscall?: string; code?: string };
-  return syscall === "connect" || syscall === "getaddrinfo" || code === "UND_ERR_CONNECT_TIMEOUT";
+  const { syscall, code = "" } = (cause ?? {}) as { syscall?: string; code?: string };
+  return (
+    syscall === "connect" || syscall === "getaddrinfo" || /CONNECT_TIMEOUT|CERT|UNABLE_TO_VERIFY/.test(code)
+  );
 }
 
 /** Describes a failure of `fetch`. Only a connection that never opened is known to have sent nothing. */

@@ -41,7 +41,7 @@ const client = new Client({ urls: nodes.map((node) => node.url), token, timeoutM
 
 test("SQL values are exact, and a failed transaction has no effect", async () => {
   const entity = client.getEntity("Flight", "sql/ü ?");
-  const values = [null, -(2n ** 63n), 2n ** 53n + 1n, 7, 0.1, "text", new Uint8Array([0, 255])];
+  const values = [null, -(2n ** 63n), 2n ** 53n + 1n, 7, 0.1, -Infinity, "text", new Uint8Array([0, 255])];
   await entity.executeSql(
     "CREATE TABLE items (value)",
     ...values.map((value) => ({ sql: "INSERT INTO items VALUES (?)", params: [value] })),

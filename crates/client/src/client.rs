@@ -31,6 +31,8 @@ pub struct ClientConfig {
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// Whether to connect to the owners that nodes name. Turn it off if only `urls` are reachable.
     pub use_direct_routing: bool,
+    /// Whether a request goes on until its deadline when none of `urls` accepts a connection.
+    pub waits_for_connection: bool,
 }
 
 impl ClientConfig {
@@ -42,6 +44,7 @@ impl ClientConfig {
             attempt_timeout: Duration::from_secs(3),
             ca_certificate_pem: None,
             use_direct_routing: true,
+            waits_for_connection: true,
         }
     }
 }
@@ -184,6 +187,7 @@ impl Client {
         let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(self.config.timeout));
         let mut attempt_timeout = if is_repeatable { self.config.attempt_timeout } else { timeout };
         let (mut outcome, mut backoff) = (Outcome::NotApplied, INITIAL_BACKOFF);
+        let mut connection_failure_count = 0;
         loop {
             let url = self.routes.lock().select_url(request.entity_path);
             let remaining = timeout.saturating_sub(start.elapsed());
@@ -222,7 +226,13 @@ impl Client {
                 .retry_after
                 .unwrap_or_default()
                 .saturating_add(backoff.mul_f64(rand::random_range(0.5..1.0)));
-            let can_retry = error.kind.is_transient() && (is_repeatable || outcome == Outcome::NotApplied);
+            connection_failure_count =
+                if error.kind == ErrorKind::Connection { connection_failure_count + 1 } else { 0 };
+            let is_unreachable =
+                !self.config.waits_for_connection && connection_failure_count > self.config.urls.len();
+            let can_retry = error.kind.is_transient()
+                && !is_unreachable
+                && (is_repeatable || outcome == Outcome::NotApplied);
             if !can_retry || delay.saturating_add(backoff) >= timeout.saturating_sub(start.elapsed()) {
                 return Err(Error { outcome, idempotency_key, ..error });
             }

@@ -23,7 +23,9 @@ impl Serialize for SqlValue {
             Self::Null => serializer.serialize_unit(),
             Self::Integer(value) => serializer.serialize_i64(*value),
             Self::Real(value) if value.is_finite() => serializer.serialize_f64(*value),
-            Self::Real(value) => Err(ser::Error::custom(format!("JSON cannot represent the number {value}"))),
+            Self::Real(f64::INFINITY) => json!({"$float": "Infinity"}).serialize(serializer),
+            Self::Real(f64::NEG_INFINITY) => json!({"$float": "-Infinity"}).serialize(serializer),
+            Self::Real(_) => Err(ser::Error::custom("SQLite cannot store NaN")),
             Self::Text(value) => serializer.serialize_str(value),
             Self::Blob(value) => json!({"$base64": STANDARD.encode(value)}).serialize(serializer),
         }
@@ -37,6 +39,9 @@ impl<'de> Deserialize<'de> for SqlValue {
             Value::Number(number) if number.is_f64() => number.as_f64().map(Self::Real),
             Value::Number(number) => number.as_i64().map(Self::Integer),
             Value::String(text) => Some(Self::Text(text)),
+            other if other["$float"].is_string() => {
+                other["$float"].as_str().and_then(|text| text.parse().ok()).map(Self::Real)
+            }
             other => other["$base64"].as_str().and_then(|text| STANDARD.decode(text).ok()).map(Self::Blob),
         };
         value.ok_or_else(|| {

@@ -1,6 +1,7 @@
 //! Retries, routing and outcomes, against scripted nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::StatusCode;
@@ -121,6 +122,17 @@ async fn a_refused_connection_is_not_applied() {
     assert_eq!(seed.requests.lock().len(), 3);
 }
 
+#[tokio::test]
+async fn a_client_that_does_not_wait_gives_up_on_an_unreachable_cluster() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let config = ClientConfig::new([format!("http://{}", socket.local_addr().unwrap())], "token");
+    let client =
+        Client::new(ClientConfig { waits_for_connection: false, timeout: Duration::MAX, ..config }).unwrap();
+    let error = client.get_entity("Flight", "a").unwrap().call::<u32>("hold", ()).await.unwrap_err();
+    assert_eq!((error.kind, error.outcome), (ErrorKind::Connection, Outcome::NotApplied));
+}
+
 #[test]
 fn names_that_a_url_would_change_are_refused() {
     let client = Client::new(ClientConfig::new(["http://127.0.0.1:1"], "token")).unwrap();
@@ -131,10 +143,16 @@ fn names_that_a_url_would_change_are_refused() {
 
 #[test]
 fn sql_values_are_exact_or_refused() {
-    let values: Vec<SqlValue> =
-        vec![i64::MIN.into(), 1.0.into(), "1".into(), vec![0, 255].into(), SqlValue::Null];
+    let values: Vec<SqlValue> = vec![
+        i64::MIN.into(),
+        1.0.into(),
+        "1".into(),
+        vec![0, 255].into(),
+        SqlValue::Null,
+        f64::NEG_INFINITY.into(),
+    ];
     let text = serde_json::to_string(&values).unwrap();
-    assert_eq!(text, r#"[-9223372036854775808,1.0,"1",{"$base64":"AP8="},null]"#);
+    assert_eq!(text, r#"[-9223372036854775808,1.0,"1",{"$base64":"AP8="},null,{"$float":"-Infinity"}]"#);
     assert_eq!(serde_json::from_str::<Vec<SqlValue>>(&text).unwrap(), values);
     assert!(Statement::encode_request(&[Statement::new("SELECT ?").bind(f64::NAN)]).is_err());
 }

@@ -36,11 +36,11 @@ class Entity:
 
     def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""
-        return (self.call_with_options(method, arguments, RequestOptions())).result
+        return self.call_with_options(method, arguments, RequestOptions()).result
 
     def read(self, method: str, *arguments: Any) -> Any:
         """Call a ``method`` that does not write. It causes no commit, and a retry runs it again."""
-        return (self.call_with_options(method, arguments, READ_ONLY)).result
+        return self.call_with_options(method, arguments, READ_ONLY).result
 
     def call_with_options(
         self, method: str, arguments: Sequence[Any], options: RequestOptions
@@ -49,11 +49,11 @@ class Entity:
 
     def execute_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements``, each SQL text or a pair of text and parameters, as one transaction."""
-        return (self.execute_sql_with_options(statements, RequestOptions())).results
+        return self.execute_sql_with_options(statements, RequestOptions()).results
 
     def query_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements`` that do not write, as ``read`` does for a method."""
-        return (self.execute_sql_with_options(statements, READ_ONLY)).results
+        return self.execute_sql_with_options(statements, READ_ONLY).results
 
     def execute_sql_with_options(
         self, statements: Sequence[Statement], options: RequestOptions

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -90,6 +91,14 @@ def _encode_blob(value: object) -> dict[str, str]:
     return {"$base64": base64.b64encode(value).decode()}
 
 
+def _encode_parameter(value: SqlValue) -> object:
+    return {"$float": json.dumps(value)} if isinstance(value, float) and math.isinf(value) else value
+
+
+def _decode_rows(rows: list[list[Any]]) -> list[list[SqlValue]]:
+    return [[float(value["$float"]) if isinstance(value, dict) else value for value in row] for row in rows]
+
+
 def _encode_json(value: object) -> bytes:
     try:
         return json.dumps(value, default=_encode_blob, allow_nan=False, ensure_ascii=False).encode()
@@ -123,12 +132,14 @@ def build_sql_request(
 ) -> Request[SqlResponse]:
     def convert_response(body: Any) -> SqlResponse:
         results = [
-            StatementResult(item["columns"], item["rows"], item["rows_affected"]) for item in body["results"]
+            StatementResult(item["columns"], _decode_rows(item["rows"]), item["rows_affected"])
+            for item in body["results"]
         ]
         return SqlResponse(results, body["sequence"])
 
     pairs = [(statement, ()) if isinstance(statement, str) else statement for statement in statements]
-    content = _encode_json({"statements": [{"sql": sql, "params": params} for sql, params in pairs]})
+    encoded = [{"sql": sql, "params": list(map(_encode_parameter, params))} for sql, params in pairs]
+    content = _encode_json({"statements": encoded})
     return Request(entity_path, "sql", content, options, convert_response)
 
 
