@@ -4,6 +4,7 @@
 //! has one coordinator in each part instead of repeated elections, and the lower term yields when they meet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{NodeId, SiteId};
@@ -75,6 +76,8 @@ pub(crate) async fn run_membership(membership: Arc<Membership>, archive: Archive
             wait_for_turn(&membership, &manifest.node_id).await;
         }
         failed_term = Some(manifest.term);
+        // The steps above can all be ready at once, and a task is cancelled only while it waits.
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 
@@ -144,6 +147,12 @@ async fn follow_coordinator(
                 }
                 Err(SubscriptionError::Unreachable(_)) if silence < timeout / 4 => {
                     failure_count += 1;
+                    tokio::time::sleep(timeout / 16).await;
+                }
+                // The winner of an election may still be waiting for the response to its put.
+                Err(SubscriptionError::NotCoordinator)
+                    if !subscription.is_synchronized() && silence < timeout =>
+                {
                     tokio::time::sleep(timeout / 16).await;
                 }
                 Err(error) => return Err(error),
