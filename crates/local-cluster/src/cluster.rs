@@ -129,6 +129,11 @@ impl LocalCluster {
         self.directory.get_log_directory()
     }
 
+    /// The nodes and the object store. A caller that replaces one of them has restarted it.
+    pub fn iter_processes_mut(&mut self) -> impl Iterator<Item = &mut ChildProcess> {
+        self.nodes.iter_mut().chain([&mut self.object_store])
+    }
+
     /// Sets the secrets, which top-level code may read, and then deploys the bundle.
     pub async fn deploy(&self, application: &LocalApplication) -> Result<(), LocalClusterError> {
         for (name, value) in &application.secrets {

@@ -14,4 +14,5 @@ pub use application::{ApplicationSource, LocalApplication};
 pub use cluster::{LocalCluster, LocalClusterOptions};
 pub use error::LocalClusterError;
 pub use ports::DEFAULT_FIRST_PORT;
+pub use process::ChildProcess;
 pub use topology::{Topology, TopologyNode};

@@ -8,20 +8,22 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::LocalClusterError;
 
 const LOG_TAIL_BYTES: u64 = 2_000;
+const MAX_PENDING_SIGNALS: usize = 64;
 
 /// Dropping it kills the process.
-pub(crate) struct ChildProcess {
+pub struct ChildProcess {
     pub name: String,
     pub command: Vec<String>,
     pub pid: u32,
     pub log_path: PathBuf,
     stop_sender: oneshot::Sender<Duration>,
+    signal_sender: mpsc::Sender<Signal>,
     supervisor: AbortOnDropHandle<()>,
 }
 
@@ -51,21 +53,37 @@ impl ChildProcess {
         let child = builder.spawn().map_err(LocalClusterError::wrap_io("start", Path::new(&command[0])))?;
         let pid = child.id().expect("the child has not been awaited");
         let (stop_sender, stop_receiver) = oneshot::channel();
+        let (signal_sender, signals) = mpsc::channel(MAX_PENDING_SIGNALS);
         let supervisor =
-            tokio::spawn(supervise_child(child, name.to_owned(), log_path.clone(), stop_receiver));
+            tokio::spawn(supervise_child(child, name.to_owned(), log_path.clone(), stop_receiver, signals));
         Ok(Self {
             name: name.to_owned(),
             command,
             pid,
             log_path,
             stop_sender,
+            signal_sender,
             supervisor: AbortOnDropHandle::new(supervisor),
         })
     }
 
+    pub fn is_running(&self) -> bool {
+        !self.supervisor.is_finished()
+    }
+
+    /// Has no effect if the process has exited.
+    pub fn send_signal(&self, signal: Signal) {
+        if let Err(mpsc::error::TrySendError::Full(_)) = self.signal_sender.try_send(signal) {
+            tracing::warn!(
+                "{} has {MAX_PENDING_SIGNALS} pending signals, so {signal:?} is dropped",
+                self.name
+            );
+        }
+    }
+
     /// Fails with the end of the log if the process has exited.
     pub fn check_running(&self) -> Result<(), LocalClusterError> {
-        if !self.supervisor.is_finished() {
+        if self.is_running() {
             return Ok(());
         }
         let log_tail = read_file_tail(&self.log_path).unwrap_or_else(|error| error.to_string());
@@ -103,20 +121,28 @@ async fn supervise_child(
     mut child: Child,
     name: String,
     log_path: PathBuf,
-    stop_receiver: oneshot::Receiver<Duration>,
+    mut stop_receiver: oneshot::Receiver<Duration>,
+    mut signals: mpsc::Receiver<Signal>,
 ) {
-    let timeout = tokio::select! {
-        status = child.wait() => {
-            let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
-            tracing::warn!("{name} exited ({status}) and is not restarted; its log is {}", log_path.display());
-            return;
+    let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32)).expect("the child has not been awaited");
+    let mut is_exit_expected = false;
+    let timeout = loop {
+        tokio::select! {
+            status = child.wait() => {
+                if !is_exit_expected {
+                    let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+                    tracing::warn!("{name} exited ({status}) and is not restarted; its log is {}", log_path.display());
+                }
+                return;
+            }
+            Some(signal) = signals.recv() => {
+                is_exit_expected |= kill_process(pid, signal).is_ok() && [Signal::KILL, Signal::TERM].contains(&signal);
+            }
+            timeout = &mut stop_receiver => break timeout.unwrap_or_default(),
         }
-        timeout = stop_receiver => timeout.unwrap_or_default(),
     };
-    if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-        // A paused process handles SIGTERM only after SIGCONT. SIGKILL follows if either fails.
-        let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
-    }
+    // A paused process handles SIGTERM only after SIGCONT. SIGKILL follows if either fails.
+    let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
     if tokio::time::timeout(timeout, child.wait()).await.is_err()
         && let Err(error) = child.kill().await
     {
