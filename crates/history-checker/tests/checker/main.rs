@@ -1,0 +1,5 @@
+mod bad_histories;
+mod databases;
+mod files;
+mod porcupine;
+mod support;
