@@ -10,6 +10,7 @@ use tracing_subscriber::prelude::*;
 mod archive;
 mod bench;
 mod call;
+mod chaos;
 mod cluster;
 mod connection;
 mod deploy;
@@ -90,6 +91,8 @@ enum Command {
     ObjectStore(object_store::Arguments),
     /// Measure a cluster with a self-verifying seat hold workload
     Bench(Box<bench::Arguments>),
+    /// Inject faults into a cluster under load, and check every answer
+    Chaos(chaos::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
@@ -112,6 +115,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Logs(arguments) => run_async(logs::run(arguments)),
         Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
         Command::Bench(arguments) => run_async(bench::run(*arguments)),
+        Command::Chaos(arguments) => run_async(chaos::run(arguments)),
     }
 }
 

@@ -1,0 +1,30 @@
+//! The application that the workload calls.
+
+use pindb_client::{Client, Method};
+use pindb_history_checker::LEDGER_SCHEMA;
+use pindb_javascript::{Bundle, BundleModule};
+use serde_json::{Value, json};
+
+/// A migration after the first fails if it runs twice, or if its predecessor was skipped.
+pub(crate) fn create_bundle(added_migration_count: usize) -> Bundle {
+    let mut migrations = vec![format!("{LEDGER_SCHEMA} CREATE TABLE version_0 (value)")];
+    migrations.extend(
+        (0..added_migration_count)
+            .map(|index| format!("ALTER TABLE version_{index} RENAME TO version_{}", index + 1)),
+    );
+    let source = format!("{}\nChaosLedger.migrations = {};", include_str!("ledger.js"), json!(migrations));
+    let main = "ledger.js".to_owned();
+    Bundle {
+        format_version: Bundle::FORMAT_VERSION,
+        modules: [(main.clone(), BundleModule { source, ..BundleModule::default() })].into(),
+        main,
+        bindings: [].into(),
+        variables: [].into(),
+    }
+}
+
+pub(crate) async fn deploy_application(client: &Client, added_migration_count: usize) -> anyhow::Result<()> {
+    let bundle = serde_json::to_value(create_bundle(added_migration_count))?;
+    client.request_json::<Value>(Method::POST, "/v1/deployments", Some(&bundle)).await?;
+    Ok(())
+}
