@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_archive::Archive;
-use pindb_protocol::BootId;
+use pindb_archive::{Archive, RestoreTarget};
+use pindb_protocol::{BootId, EntityKey, Sequence};
 use pindb_relay::{DiskLimits, DiskLog};
 use pindb_transport::{SeededEnvironment, TaskScope};
 use tokio::time::{sleep, timeout};
 
 use crate::World;
-use crate::checkers::Violation;
+use crate::checkers::{Version, Violation};
+use crate::database::Database;
 use crate::process::format_node_id;
+use crate::run::MAX_VIRTUAL_TIME;
 use crate::world::{AVAILABILITY_TIMEOUT, DISK_CAPACITY_BYTES, POLL_INTERVAL};
 
 const MAX_AUDIT_INTERVAL_MS: u64 = 1500;
@@ -63,7 +65,7 @@ impl World {
     }
 
     /// Checks that every write that is confirmed by now gets archived (P5).
-    pub(crate) async fn wait_until_archived(&self) {
+    async fn wait_until_archived(&self) {
         let confirmed_indexes = self.simulator.replication.lock().list_confirmed_indexes();
         for (log_id, confirmed_index) in confirmed_indexes {
             let wait = async {
@@ -77,18 +79,48 @@ impl World {
         }
     }
 
-    /// Stops the cluster, and checks that every object that the manifests need exists and is intact.
+    /// One committed version of each entity, unless the retention window may have passed it.
+    fn choose_retained_versions(&self) -> Vec<(EntityKey, Version)> {
+        let max_age_ms =
+            MAX_VIRTUAL_TIME.as_millis() as u64 + 2 * self.settings.max_wall_clock_offset_ms.unsigned_abs();
+        if self.settings.archive.retention_seconds * 1000 < max_age_ms {
+            return Vec::new();
+        }
+        let (histories, mut random) = (self.simulator.histories.lock(), self.simulator.fork_random());
+        histories
+            .iter()
+            .filter_map(|(key, history)| Some((key.clone(), *random.choice(history.get_chain())?)))
+            .collect()
+    }
+
+    /// Stops the cluster once its confirmed writes are archived. Then checks that every object that the manifests need
+    /// is intact, and that point-in-time restores yield the versions that clients saw.
     pub(crate) async fn verify_archive(&self) {
+        let versions = self.choose_retained_versions();
+        self.heal_until(self.wait_until_archived()).await;
+        self.simulator.counters.lock().insert("virtual_seconds", self.simulator.get_time().as_secs());
         self.simulator.list_processes().iter().for_each(|process| process.kill());
         *self.traffic.lock() = None;
         // Requests that are still in flight take effect first.
         sleep(Duration::from_secs(15)).await;
         let (environment, tasks) = (Arc::new(SeededEnvironment::new(0)), TaskScope::new_single_threaded());
         let store = self.connect_object_store(self.settings.node_count);
-        match Archive::new(store, self.settings.archive.clone(), environment, tasks)
-            .verify_contents(|_, _| {})
-            .await
-        {
+        let archive = Archive::new(store, self.settings.archive.clone(), environment, tasks);
+        for (key, version) in versions {
+            let partition =
+                self.simulator.objects.lock().find_partition(&key).expect("the entity was written");
+            let restored = archive
+                .restore_entity_at(partition, &key, RestoreTarget::Sequence(Sequence(version.sequence)))
+                .await;
+            let database = Database::load(restored.expect("a retained version can be restored")).await;
+            assert_eq!(
+                database.map(|database| database.version),
+                Ok(version),
+                "point-in-time restore of {key}"
+            );
+            self.simulator.increment_counter("point_in_time_restores");
+        }
+        match archive.verify_contents(|_, _| {}).await {
             Ok(report) if report.problems.is_empty() => {}
             result => self.simulator.report_violation(format!("the archive does not verify: {result:?}")),
         }

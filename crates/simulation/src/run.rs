@@ -12,7 +12,7 @@ use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::{Settings, Simulator, World};
 
-const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
+pub(crate) const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
@@ -80,8 +80,7 @@ pub fn run_scenario(seed: u64, settings: Settings, scenario: impl AsyncFnOnce(&A
         let run = async {
             scenario(&world).await;
             world.heal_and_check().await;
-            world.heal_until(world.wait_until_archived()).await;
-simulator.counters.lock().insert("virtual_seconds", simulator.get_time().as_secs());
+
             world.verify_archive().await;
         };
         let mut violations = simulator.violation.subscribe();

@@ -34,6 +34,11 @@ pub struct HistoryChecker {
 }
 
 impl HistoryChecker {
+    /// The versions that are known to be committed, oldest first.
+    pub fn get_chain(&self) -> &[Version] {
+        &self.chain
+    }
+
     pub fn begin_call(&self) -> CallStart {
         self.answered
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
-use pindb_protocol::{Epoch, LogId, LogManifest, PartitionId};
+use pindb_protocol::{EntityKey, Epoch, LogId, LogManifest, PartitionId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,6 +30,12 @@ pub struct ObjectChecker {
 impl ObjectChecker {
     pub fn get_log(&self, log_id: LogId) -> &LogManifest {
         &self.logs[&log_id]
+    }
+
+    /// The smallest partition that contains `key`.
+    pub fn find_partition(&self, key: &EntityKey) -> Option<PartitionId> {
+        let partitions = self.partitions.keys().filter(|partition| partition.contains(key));
+        partitions.min_by_key(|partition| partition.last_hash - partition.first_hash).copied()
     }
 
     /// Whether `epoch` is the partition's latest, and its log is open.
