@@ -134,30 +134,29 @@ impl HostLog {
 
     /// Refuses further appends, archives the earlier ones and closes the log.
     pub async fn close(&self) -> Result<LogManifest, RecoveryError> {
-        self.defer_update(|writer, _| writer.close());
+        self.defer_update(Writer::close);
         self.wait_until_ended().await;
         recover_log(&self.node_context, &self.archive, self.log_id).await
     }
 
     /// Ends the log as a seal would. Unconfirmed records have an unknown outcome until it is recovered.
     pub fn end(&self) {
-        self.defer_update(|writer, _| writer.end());
+        self.defer_update(Writer::end);
     }
 
     async fn wait_for_completion(&self, request: fn(&mut Writer, ConfirmCallback)) -> Result<(), LogEnded> {
         let (sender, receiver) = oneshot::channel();
-        self.defer_update(|writer, _| request(writer, Box::new(|result| _ = sender.send(result))));
+        self.defer_update(|writer| request(writer, Box::new(|result| _ = sender.send(result))));
         receiver.await.unwrap_or(Err(LogEnded))
     }
 
     /// Applies `input` and leaves the resulting actions to the log's task, so no callback runs in the caller.
-    fn defer_update<T>(&self, input: impl FnOnce(&mut Writer, Duration) -> T) -> T {
+    fn defer_update(&self, input: impl FnOnce(&mut Writer)) {
         let mut writer = self.writer.lock();
-        let output = input(&mut writer, self.context.environment.get_monotonic_time());
+        input(&mut writer);
         self.lease.set_end(writer.get_lease_end());
         drop(writer);
         self.wakeup.schedule_now();
-        output
     }
 
     /// Applies `input` at the current time, then executes the resulting actions.
@@ -225,8 +224,9 @@ impl HostLog {
 
 /// Runs for as long as the log is referenced, because requests after its end must be completed too.
 async fn run_timeouts(log: Weak<HostLog>, wakeup: Arc<Wakeup>, environment: Arc<dyn Environment>) {
+    let mut timer = environment.create_timer();
     loop {
-        wakeup.wait_until_due(&*environment).await;
+        wakeup.wait_until_due(&*environment, &mut timer).await;
         let Some(log) = log.upgrade() else { return };
         log.update_writer(Writer::handle_timeout);
     }
@@ -244,8 +244,12 @@ impl CommitLog for HostLog {
     }
 
     fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
-        self.defer_update(|writer, now| writer.try_append(now, record, on_confirmed))
-            .inspect_err(count_refusal)
+        let mut writer = self.writer.lock();
+        let result = writer.try_append(self.context.environment.get_monotonic_time(), record, on_confirmed);
+        let batch_time = writer.get_batch_time();
+        drop(writer);
+        self.wakeup.schedule_at(batch_time);
+        result.inspect_err(count_refusal)
     }
 
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
@@ -257,7 +261,7 @@ impl CommitLog for HostLog {
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
-        self.defer_update(|writer, _| writer.request_quorum(on_confirmed));
+        self.defer_update(|writer| writer.request_quorum(on_confirmed));
     }
 }
 

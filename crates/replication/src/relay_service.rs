@@ -17,7 +17,7 @@ use pindb_protocol::{
     RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
-use pindb_transport::{NodeContext, Responder, Service};
+use pindb_transport::{NodeContext, Responder, Service, Timer};
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::action_queue::ActionQueue;
@@ -198,7 +198,7 @@ impl Relay {
 
     async fn run_timeouts(self: Arc<Self>) {
         loop {
-            self.wakeup.wait_until_due(&*self.context.environment).await;
+            self.wakeup.wait_until_due(&*self.context.environment, &mut Timer::default()).await;
             self.update_core(RelayCore::handle_timeout);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_transport::Environment;
+use pindb_transport::{Environment, Timer};
 use tokio::sync::Notify;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Wakeup {
         self.schedule_at(Some(Duration::ZERO));
     }
 
-    pub async fn wait_until_due(&self, environment: &dyn Environment) {
+    pub async fn wait_until_due(&self, environment: &dyn Environment, timer: &mut Timer) {
         tokio::task::consume_budget().await;
         loop {
             let now = environment.get_monotonic_time();
@@ -41,7 +41,11 @@ impl Wakeup {
             };
             match remaining {
                 None => self.changed.notified().await,
-                Some(remaining) => drop(tokio::time::timeout(remaining, self.changed.notified()).await),
+                Some(remaining) => tokio::select! {
+                    biased;
+                    () = self.changed.notified() => {}
+                    () = timer.sleep(remaining) => {}
+                },
             }
         }
     }

@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::Timer;
+
 pub trait Environment: Send + Sync + 'static {
     /// Time since an arbitrary origin, on a clock that counts pauses of the process and the machine.
     fn get_monotonic_time(&self) -> Duration;
@@ -13,6 +15,11 @@ pub trait Environment: Send + Sync + 'static {
     fn get_wall_time_ms(&self) -> u64;
 
     fn generate_random(&self) -> u64;
+
+    /// Creates a timer on the current tokio runtime.
+    fn create_timer(&self) -> Timer {
+        Timer::default()
+    }
 }
 
 /// The operating system's clocks and randomness.
@@ -41,5 +48,10 @@ impl Environment for SystemEnvironment {
 
     fn generate_random(&self) -> u64 {
         rand::random()
+    }
+
+    fn create_timer(&self) -> Timer {
+        // Without a free file descriptor, sleeps are merely less precise.
+        Timer::new_precise().unwrap_or_default()
     }
 }

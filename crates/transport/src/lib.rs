@@ -13,6 +13,7 @@ mod send_queue;
 mod simulated_conditions;
 mod task_scope;
 mod tcp_network;
+mod timer;
 
 pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
 pub use environment::{Environment, SystemEnvironment};
@@ -26,3 +27,4 @@ pub use seeded_environment::SeededEnvironment;
 pub use simulated_conditions::{NetworkFaults, SimulatedConditions};
 pub use task_scope::TaskScope;
 pub use tcp_network::{TcpNetwork, TcpNetworkOptions};
+pub use timer::Timer;

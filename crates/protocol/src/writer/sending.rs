@@ -20,7 +20,7 @@ impl<T> LogWriter<T> {
     }
 
     /// When the next batch is due, or `None` if it waits for a record or an acknowledgement.
-    pub(super) fn get_batch_time(&self) -> Option<Duration> {
+    pub fn get_batch_time(&self) -> Option<Duration> {
         if self.queue.get_queued_bytes() == 0 || !self.queue.can_fill_batch(self.get_batch_budget()) {
             return None;
         }
