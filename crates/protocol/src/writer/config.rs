@@ -19,6 +19,8 @@ pub struct LogWriterConfig {
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
+    /// Above 5,000 commits a second, the time between batches grows with the rate up to this, to save CPU time.
+    pub max_batch_interval_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,
     /// The round robin quantum. Larger commits are sent as fragments of this size.
@@ -51,6 +53,7 @@ impl Default for LogWriterConfig {
             relay_stall_timeout_ms: 2000,
             relay_selection_interval_ms: 2000,
             batch_interval_us: 500,
+            max_batch_interval_us: 500,
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,

@@ -7,6 +7,7 @@ mod fair_queue;
 mod heartbeats;
 mod member;
 mod membership;
+mod pacing;
 mod sending;
 mod tail;
 
@@ -17,6 +18,7 @@ use self::archiving::Archiver;
 pub use self::config::{InvalidLogConfig, LogWriterConfig};
 use self::fair_queue::FairQueue;
 use self::membership::Membership;
+use self::pacing::Pacer;
 use self::tail::Tail;
 use crate::{
     Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
@@ -91,6 +93,7 @@ pub struct LogWriter<T> {
     queue: FairQueue<T>,
     builder: BatchBuilder,
     tail: Tail,
+    pacer: Pacer,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
     membership: Membership,
@@ -125,6 +128,7 @@ impl<T> LogWriter<T> {
             commit_index: BatchIndex(0),
             membership: Membership::new(manifest.ensemble.clone(), &config),
             archiver: Archiver::default(),
+            pacer: Pacer::default(),
             round: HeartbeatRound::default(),
             quorum_waiters: VecDeque::new(),
             next_heartbeat_time: now,

@@ -27,10 +27,12 @@ impl<T> LogWriter<T> {
         let last_index = self.tail.get_last_index();
         let previous_time =
             self.tail.get_creation_time(last_index).filter(|_| self.commit_index < last_index);
-        Some(
-            previous_time
-                .map_or(Duration::ZERO, |time| time + Duration::from_micros(self.config.batch_interval_us)),
-        )
+        let interval_us = if self.queue.get_queued_bytes() < self.config.max_batch_kib << 10 {
+            self.pacer.get_interval_us(&self.config)
+        } else {
+            self.config.batch_interval_us
+        };
+        Some(previous_time.map_or(Duration::ZERO, |time| time + Duration::from_micros(interval_us)))
     }
 
     pub(super) fn get_catch_up_time(&self) -> Option<Duration> {
