@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 use crate::frame::encode_frame;
 use crate::{DiskLog, DiskLogListener};
 
+const CACHE_PAGE_BYTES: usize = 4096;
+
 /// Returns only with the error of a failed write or fdatasync, which must not be retried (R2).
 pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -> io::Result<()> {
     let sync_counter = metrics::counter!("pindb_relay_syncs_total");
@@ -31,6 +33,9 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             continue;
         };
         let entries = encode_frame(frame.position, &frame.batches, &mut buffer);
+        // A write that ends inside a page which is not cached would first have to read that page.
+        let end_offset = (frame.position.offset + buffer.len()).next_multiple_of(CACHE_PAGE_BYTES);
+        buffer.resize(end_offset - frame.position.offset, 0);
         frame.file.handle.write_at(frame.position.offset as u64, &buffer)?;
         frame.file.handle.sync_data().await?;
         log.state.lock().finish_frame(frame.file.description.number, entries);
