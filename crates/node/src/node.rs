@@ -60,7 +60,7 @@ impl Node {
         config: NodeConfig,
         native_application: Option<Arc<dyn Application>>,
     ) -> anyhow::Result<(Arc<Self>, Arc<HttpServer>)> {
-        let tasks = TaskScope::new();
+        let tasks = TaskScope::new().with_replication_thread()?;
         let metrics = process_metrics::install_recorder(&tasks)?;
         let environment = Arc::new(SystemEnvironment::default());
         let has_role = |role| config.node.roles.contains(&role);

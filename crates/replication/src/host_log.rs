@@ -92,7 +92,7 @@ impl HostLog {
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
         });
-        log.node_context.tasks.spawn(run_timeouts(
+        log.node_context.tasks.to_replication_scope().spawn(run_timeouts(
             Arc::downgrade(&log),
             log.wakeup.clone(),
             log.context.environment.clone(),

@@ -26,7 +26,7 @@ pub(crate) fn register_service<R: Send + Sync + 'static, M: WireMessage + 'stati
 }
 
 fn select_lane(is_control: bool) -> Lane {
-    if is_control { Lane::Control } else { Lane::Log }
+    if is_control { Lane::Lease } else { Lane::Log }
 }
 
 pub(crate) fn send_to_relays(context: &NodeContext, recipients: &[NodeId], message: &RelayMessage) {

@@ -36,8 +36,7 @@ pub(crate) fn send_probes(
     relays
         .iter()
         .map(|relay| {
-            let reply =
-                context.network.request(relay, Service::Probe, Lane::Control, payload.clone(), timeout);
+            let reply = context.network.request(relay, Service::Probe, Lane::Lease, payload.clone(), timeout);
             let relay = relay.clone();
             async move { Some((relay, ProbeReply::decode(&reply.await.ok()?).ok()?)) }
         })

@@ -105,7 +105,7 @@ pub(crate) async fn run_recovery(
                 },
                 RecoveryAction::Request { id, recipient, request, timeout } => {
                     let lane = if matches!(request, RecoveryRequest::Seal { .. }) {
-                        Lane::Control
+                        Lane::Lease
                     } else {
                         Lane::Bulk
                     };

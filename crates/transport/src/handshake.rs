@@ -1,7 +1,8 @@
 //! Opens authenticated connections between nodes.
 //!
-//! Every connection starts with a mutual TLS handshake and one `Hello` in each direction. A connection that
-//! needs no encryption then continues on the bare socket, so that there is one authentication mechanism.
+//! Every connection starts with its lane's code, a mutual TLS handshake and one `Hello` in each direction. A
+//! connection that needs no encryption then continues on the bare socket, so that there is one authentication
+//! mechanism. The handshake runs in the caller's task, but the socket belongs to the lane's runtime.
 
 use std::io;
 use std::net::IpAddr;
@@ -20,7 +21,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{CertificateError, ClusterAuthority, PeerAddress};
+use crate::network::LANES;
+use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, TaskScope};
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;
@@ -65,6 +67,8 @@ pub(crate) struct Connection {
     pub peer: Hello,
     pub reader: Reader,
     pub writer: Writer,
+    /// Where to use `reader` and `writer`.
+    pub tasks: TaskScope,
 }
 
 pub(crate) struct Handshaker {
@@ -73,6 +77,7 @@ pub(crate) struct Handshaker {
     tls_mode: TlsMode,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    tasks: TaskScope,
 }
 
 impl Handshaker {
@@ -81,6 +86,7 @@ impl Handshaker {
         address: PeerAddress,
         authority: &ClusterAuthority,
         tls_mode: TlsMode,
+        tasks: TaskScope,
     ) -> Result<Self, CertificateError> {
         let roots = authority.create_root_store()?;
         let certificate = authority.issue_certificate(vec![PEER_HOST_NAME.into()])?;
@@ -96,14 +102,15 @@ impl Handshaker {
         // No TLS record may follow the `Hello`, since the connection may continue without TLS.
         server_config.send_tls13_tickets = 0;
         let (connector, acceptor) = (Arc::new(client_config).into(), Arc::new(server_config).into());
-        Ok(Self { instance, address, tls_mode, connector, acceptor })
+        Ok(Self { instance, address, tls_mode, connector, acceptor, tasks })
     }
 
-    pub async fn connect(&self, node_id: &NodeId, address: &str) -> io::Result<Connection> {
+    pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
         let connection = timeout(HANDSHAKE_TIMEOUT, async {
-            let socket = configure_socket(TcpStream::connect(address).await?)?;
+            let (mut socket, tasks) = self.prepare_socket(TcpStream::connect(address).await?, lane)?;
+            socket.write_u8(lane as u8).await?;
             let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
-            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into()).await
+            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), tasks).await
         })
         .await??;
         let actual_id = &connection.peer.instance.node_id;
@@ -113,16 +120,32 @@ impl Handshaker {
         Ok(connection)
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
+    pub async fn accept(&self, mut socket: TcpStream) -> io::Result<Connection> {
         timeout(HANDSHAKE_TIMEOUT, async {
-            self.exchange_hellos(self.acceptor.accept(configure_socket(socket)?).await?.into()).await
+            let lane = LANES.get(usize::from(socket.read_u8().await?)).ok_or(io::ErrorKind::InvalidData)?;
+            let (socket, tasks) = self.prepare_socket(socket, *lane)?;
+            self.exchange_hellos(self.acceptor.accept(socket).await?.into(), tasks).await
         })
         .await?
     }
 
+    fn prepare_socket(&self, socket: TcpStream, lane: Lane) -> io::Result<(TcpStream, TaskScope)> {
+        let tasks = match lane {
+            Lane::Log | Lane::Lease => self.tasks.to_replication_scope(),
+            Lane::Control | Lane::Calls | Lane::Bulk => self.tasks.clone(),
+        };
+        let socket = configure_socket(socket)?.into_std()?;
+        let _guard = tasks.get_runtime().enter();
+        Ok((TcpStream::from_std(socket)?, tasks.clone()))
+    }
+
     /// The server writes its `Hello` last and never sends unprompted, so neither side's TLS layer can read
     /// ahead into bytes of the bare socket.
-    async fn exchange_hellos(&self, mut stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+    async fn exchange_hellos(
+        &self,
+        mut stream: TlsStream<TcpStream>,
+        tasks: TaskScope,
+    ) -> io::Result<Connection> {
         let requires_encryption = self.tls_mode.requires_encryption(stream.get_ref().0.peer_addr()?.ip());
         let hello =
             Hello { instance: self.instance.clone(), address: self.address.clone(), requires_encryption };
@@ -136,13 +159,13 @@ impl Handshaker {
         }
         if requires_encryption || peer.requires_encryption {
             let (reader, writer) = tokio::io::split(stream);
-            return Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer) });
+            return Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
         }
         let (reader, writer) = match stream {
             TlsStream::Client(stream) => stream.into_inner().0.into_split(),
             TlsStream::Server(stream) => stream.into_inner().0.into_split(),
         };
-        Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer) })
+        Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer), tasks })
     }
 }
 

@@ -26,7 +26,7 @@ pub enum Service {
 /// Each lane has its own connection and queue, so that one never waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Heartbeats, seals and other small messages.
+    /// Membership, routing and other small messages.
     Control,
     /// Appends and their acknowledgements.
     Log,
@@ -34,7 +34,12 @@ pub enum Lane {
     Calls,
     /// Log tails, routing tables and other large transfers.
     Bulk,
+    /// A log's heartbeats, seals and probes.
+    Lease,
 }
+
+/// Indexed by a lane's discriminant, which is its code on the wire.
+pub(crate) const LANES: [Lane; 5] = [Lane::Control, Lane::Log, Lane::Calls, Lane::Bulk, Lane::Lease];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerAddress {

@@ -7,6 +7,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+use crate::start_runtime_thread;
+
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
 pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
 
@@ -14,6 +16,7 @@ pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
 #[derive(Clone)]
 pub struct TaskScope {
     runtime: Handle,
+    replication_runtime: Handle,
     cancellation: CancellationToken,
     is_single_threaded: bool,
     gate: Option<TaskGate>,
@@ -25,6 +28,7 @@ impl TaskScope {
     pub fn new() -> Self {
         Self {
             runtime: Handle::current(),
+            replication_runtime: Handle::current(),
             cancellation: CancellationToken::new(),
             is_single_threaded: false,
             gate: None,
@@ -34,6 +38,21 @@ impl TaskScope {
     /// Creates a scope whose `run_blocking` uses the calling thread, which keeps a simulation deterministic.
     pub fn new_single_threaded() -> Self {
         Self { is_single_threaded: true, ..Self::new() }
+    }
+
+    /// Gives replication a thread of its own, so that appends and heartbeats never wait for other tasks.
+    pub fn with_replication_thread(self) -> std::io::Result<Self> {
+        Ok(Self { replication_runtime: start_runtime_thread("replication", &self)?, ..self })
+    }
+
+    /// The same scope, spawning on the replication thread if there is one. Its tasks must be brief.
+    #[must_use]
+    pub fn to_replication_scope(&self) -> Self {
+        Self { runtime: self.replication_runtime.clone(), ..self.clone() }
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     /// Lets a simulation pause the tasks of this scope and of its children.

@@ -19,6 +19,7 @@ use tokio_util::codec::FramedRead;
 
 use crate::frame::{Frame, FrameDecoder, FrameKind, SERVICES};
 use crate::handshake::{Connection, Handshaker};
+use crate::network::LANES;
 use crate::send_queue::SendQueue;
 use crate::{
     CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder,
@@ -54,7 +55,7 @@ pub struct TcpNetwork {
 struct Peer {
     address: PeerAddress,
     /// Indexed by lane.
-    links: [Option<Arc<Link>>; 4],
+    links: [Option<Arc<Link>>; LANES.len()],
     earliest_connect_time: Instant,
 }
 
@@ -97,7 +98,7 @@ impl Link {
         }
     }
 
-    async fn wait_until_idle(&self) {
+    async fn wait_until_idle(self: Arc<Self>) {
         while self.was_used.swap(false, Ordering::Relaxed) || !self.pending_requests.lock().is_empty() {
             tokio::time::sleep(IDLE_TIMEOUT).await;
         }
@@ -135,7 +136,8 @@ impl TcpNetwork {
     pub fn start(options: TcpNetworkOptions<'_>) -> Result<Arc<Self>, CertificateError> {
         let TcpNetworkOptions { instance, address, listener, authority, tls_mode, conditions, tasks } =
             options;
-        let handshaker = Handshaker::new(instance.clone(), address.clone(), authority, tls_mode)?;
+        let handshaker =
+            Handshaker::new(instance.clone(), address.clone(), authority, tls_mode, tasks.clone())?;
         let own_entry = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
         let network = Arc::new_cyclic(|this| Self {
             this: this.clone(),
@@ -175,7 +177,11 @@ impl TcpNetwork {
         self.set_address(node_id, address.clone());
         let guard =
             LinkGuard { link: self.create_link(node_id, address), request_error: RequestError::NoReply };
-        self.exchange_frames(&guard.link, connection, std::future::pending()).await;
+        let _ = connection
+            .tasks
+            .clone()
+            .spawn(self.exchange_frames(guard.link.clone(), connection, std::future::pending()))
+            .await;
     }
 
     async fn run_outgoing_link(self: Arc<Self>, mut guard: LinkGuard, lane: Lane, connect_time: Instant) {
@@ -183,10 +189,11 @@ impl TcpNetwork {
         if connect_time > Instant::now() {
             tokio::time::sleep_until(connect_time).await;
         }
-        match Box::pin(self.handshaker.connect(&link.node_id, &link.address.address)).await {
+        match Box::pin(self.handshaker.connect(&link.node_id, &link.address.address, lane)).await {
             Ok(connection) => {
                 guard.request_error = RequestError::NoReply;
-                self.exchange_frames(&link, connection, link.wait_until_idle()).await;
+                let (tasks, stop) = (connection.tasks.clone(), link.clone().wait_until_idle());
+                let _ = tasks.spawn(self.clone().exchange_frames(link.clone(), connection, stop)).await;
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(
                 peer = %link.node_id, %error,
@@ -203,15 +210,15 @@ impl TcpNetwork {
     }
 
     async fn exchange_frames(
-        &self,
-        link: &Arc<Link>,
+        self: Arc<Self>,
+        link: Arc<Link>,
         connection: Connection,
         stop: impl Future<Output = ()>,
     ) {
         let mut frames = FramedRead::with_capacity(connection.reader, FrameDecoder, READ_BUFFER_BYTES);
         let receive_frames = async {
             while let Some(Ok(frame)) = frames.next().await {
-                self.dispatch_frame(link, &connection.peer.instance, frame);
+                self.dispatch_frame(&link, &connection.peer.instance, frame);
             }
         };
         let connection_count = metrics::gauge!("pindb_peer_connections");
