@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, Request, Uri};
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use crate::api::LoggedError;
+use crate::http_threads::HttpThreads;
 use crate::{HttpConfig, SecurityConfig};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
@@ -105,21 +106,32 @@ impl HttpServer {
     }
 
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let mut threads = HttpThreads::new();
         while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
-            match result {
-                Ok(_) if self.connections.len() >= self.config.max_connections => {
-                    metrics::counter!("pindb_http_refused_connections_total").increment(1);
-                }
-                Ok((socket, _)) => drop(self.connections.spawn(self.clone().serve_socket(socket))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client connection");
-                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
+            if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket, &mut threads)) {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
         }
     }
 
-    async fn serve_socket(self: Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
+    fn start_connection(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        threads: &mut HttpThreads,
+    ) -> std::io::Result<()> {
+        if self.connections.len() >= self.config.max_connections {
+            metrics::counter!("pindb_http_refused_connections_total").increment(1);
+            return Ok(());
+        }
+        let runtime = threads.select_runtime()?;
+        let (serve, thread_reference) = (self.clone().serve_socket(socket.into_std()?), runtime.clone());
+        self.connections.spawn_on(serve.map(|_| drop(thread_reference)), &runtime);
+        Ok(())
+    }
+
+    async fn serve_socket(self: Arc<Self>, socket: std::net::TcpStream) -> std::io::Result<()> {
+        let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         let read_timeout = Duration::from_millis(self.config.read_timeout_ms);
         match &self.tls_acceptor {

@@ -9,6 +9,7 @@ mod config_loader;
 mod deployments;
 mod faults;
 mod http_server;
+mod http_threads;
 mod identity;
 mod node;
 mod node_queries;
