@@ -8,6 +8,8 @@ use pindb_protocol::{NodeId, SiteId};
 
 use crate::delay_queue::DelayQueue;
 
+const RESET_DELAY: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, Default)]
 pub struct NetworkFaults {
     /// Drops the traffic with all other nodes.
@@ -41,16 +43,17 @@ impl SimulatedConditions {
         faults.is_isolated || faults.blocked_nodes.contains(peer)
     }
 
-    /// Runs `transmit` after the one-way delay to `recipient`, or never if the traffic is dropped.
-    pub(crate) fn schedule_transmit(
-        &self,
-        recipient: &NodeId,
-        site: &SiteId,
-        transmit: impl FnOnce() + Send + 'static,
-    ) {
-        if self.is_blocked(recipient) || self.faults.read().blocked_recipients.contains(recipient) {
-            return;
-        }
+    pub(crate) fn can_send_to(&self, recipient: &NodeId) -> bool {
+        !self.is_blocked(recipient) && !self.faults.read().blocked_recipients.contains(recipient)
+    }
+
+    /// Runs `reset` when a connection that has lost a frame would time out.
+    pub(crate) fn schedule_reset(&self, reset: impl FnOnce() + Send + 'static) {
+        self.delay_queue.schedule_action(RESET_DELAY, Box::new(reset));
+    }
+
+    /// Runs `transmit` after the one-way delay to `site`.
+    pub(crate) fn schedule_transmit(&self, site: &SiteId, transmit: impl FnOnce() + Send + 'static) {
         let delay = self.faults.read().delay + self.round_trips.get(site).copied().unwrap_or_default() / 2;
         if delay.is_zero() {
             transmit();

@@ -67,17 +67,29 @@ struct Link {
     queue: SendQueue,
     pending_requests: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, RequestError>>>>,
     was_used: AtomicBool,
+    has_dropped_frame: AtomicBool,
 }
 
 impl Link {
     fn send_frame(self: Arc<Self>, frame: Frame) {
         match &self.conditions {
             None => self.queue_frame(frame),
-            Some(conditions) => {
+            Some(conditions) if conditions.can_send_to(&self.node_id) => {
                 let link = self.clone();
-                conditions
-                    .schedule_transmit(&self.node_id, &self.address.site, move || link.queue_frame(frame));
+                conditions.schedule_transmit(&self.address.site, move || link.queue_frame(frame));
             }
+            Some(conditions) => self.drop_frame(&frame, conditions),
+        }
+    }
+
+    /// TCP either delivers a frame or fails its connection, so a request whose frame a simulated partition drops
+    /// must not wait out its whole timeout.
+    fn drop_frame(self: &Arc<Self>, frame: &Frame, conditions: &SimulatedConditions) {
+        if !matches!(frame.kind, FrameKind::Message { .. })
+            && !self.has_dropped_frame.swap(true, Ordering::Relaxed)
+        {
+            let link = self.clone();
+            conditions.schedule_reset(move || link.queue.close());
         }
     }
 
@@ -233,8 +245,10 @@ impl TcpNetwork {
     }
 
     fn dispatch_frame(&self, link: &Arc<Link>, sender: &NodeInstance, frame: Frame) {
-        if link.conditions.as_ref().is_some_and(|conditions| conditions.is_blocked(&sender.node_id)) {
-            return;
+        if let Some(conditions) = &link.conditions
+            && conditions.is_blocked(&sender.node_id)
+        {
+            return link.drop_frame(&frame, conditions);
         }
         let (service, responder) = match frame.kind {
             FrameKind::Reply { request_id } => return link.complete_request(request_id, Ok(frame.payload)),
@@ -262,6 +276,7 @@ impl TcpNetwork {
             queue: SendQueue::default(),
             pending_requests: Mutex::default(),
             was_used: AtomicBool::new(true),
+            has_dropped_frame: AtomicBool::new(false),
         })
     }
 
