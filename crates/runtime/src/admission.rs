@@ -25,12 +25,6 @@ pub(crate) struct EntityLoad {
     byte_count: AtomicU64,
 }
 
-impl EntityLoad {
-    pub fn get_queued_count(&self) -> u32 {
-        self.queued_count.load(Relaxed)
-    }
-}
-
 /// One request's share of the bounds, returned on drop.
 pub(crate) struct AdmissionPermit {
     slot: Arc<Slot>,

@@ -36,9 +36,6 @@ pub struct HostConfig {
     pub max_operations_per_entity: usize,
     /// Requests that wait to run on one entity.
     pub max_queued_requests_per_entity: u32,
-    /// An entity with this many waiting requests puts several calls in one commit until it has caught up. Those calls
-    /// share a sequence. 0 gives every call its own commit.
-    pub group_commit_queue_length: u32,
     /// Requests that wait, run or await confirmation on this host.
     pub max_requests: u32,
     /// The size of those requests and their responses.
@@ -85,7 +82,6 @@ impl Default for HostConfig {
             max_call_depth: 16,
             max_operations_per_entity: 10_000,
             max_queued_requests_per_entity: 2048,
-            group_commit_queue_length: 64,
             max_requests: 65_536,
             max_request_mib: 256,
             idempotency_lifetime_seconds: 86_400,

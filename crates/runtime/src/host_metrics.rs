@@ -5,8 +5,6 @@ use metrics::{Counter, Gauge, counter, gauge};
 pub(crate) struct HostMetrics {
     pub commits: Counter,
     pub commit_bytes: Counter,
-    pub grouped_calls: Counter,
-    pub failed_commit_groups: Counter,
     pub quorum_reads: Counter,
     pub refused_requests: Counter,
     pub replayed_requests: Counter,
@@ -27,8 +25,6 @@ impl HostMetrics {
         Self {
             commits: counter!("pindb_host_commits_total"),
             commit_bytes: counter!("pindb_host_commit_bytes_total"),
-            grouped_calls: counter!("pindb_host_grouped_calls_total"),
-            failed_commit_groups: counter!("pindb_host_failed_commit_groups_total"),
             quorum_reads: counter!("pindb_host_quorum_reads_total"),
             refused_requests: counter!("pindb_host_refused_requests_total"),
             replayed_requests: counter!("pindb_host_replayed_requests_total"),

@@ -10,15 +10,15 @@ use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
 use tokio::task::JoinHandle;
 
+use crate::CallError;
 use crate::admission::{AdmissionPermit, EntityLoad};
 use crate::gate::{OutputGate, ReadPolicy};
 use crate::host::Host;
-use crate::job::{Job, RequestJob};
+use crate::job::Job;
 use crate::partition::Partition;
 use crate::responder::{CallResult, Responder};
 use crate::scheduler::{SLICE_DURATION, Task};
 use crate::state::EntityState;
-use crate::{CallError, Operation};
 
 #[derive(Default)]
 struct Inbox {
@@ -101,15 +101,6 @@ impl Slot {
             drop(inbox);
             self.get_host().pool.submit(self.clone());
         }
-    }
-
-    /// Takes the next job if it is a call.
-    pub fn take_next_call(&self) -> Option<RequestJob> {
-        let is_call =
-            |job: &mut Job| matches!(job, Job::Request(RequestJob { operation: Operation::Call { .. }, .. }));
-        let Job::Request(mut request) = self.inbox.lock().jobs.pop_front_if(is_call)? else { return None };
-        request.responder.permit.leave_queue();
-        Some(request)
     }
 
     /// Drops the state of an entity whose partition has closed.

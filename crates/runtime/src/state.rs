@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::administration::Replacement;
-use crate::commit_group::GroupingState;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
 use crate::slot::Slot;
@@ -28,7 +27,6 @@ pub(crate) struct EntityState {
     pub exclusive_work: Option<ExclusiveWork>,
     /// Jobs that arrived while the entity could not run them, in order.
     pub deferred_jobs: VecDeque<Job>,
-    pub grouping: GroupingState,
     pub is_restoring: bool,
     pub is_in_instance_cache: bool,
     /// Whether a job ran since the last scan for databases to drop.
@@ -111,7 +109,6 @@ impl EntityState {
             responder.permit.leave_queue();
         }
         match job {
-            Job::Request(request) if self.should_group(slot, &request) => self.run_group(slot, request),
             Job::Request(request) => self.handle_request(slot, request),
             Job::WebSocket(job) => self.handle_web_socket_event(slot, *job),
             Job::Alarm(permit) => {

@@ -25,7 +25,7 @@ pub struct Session {
     staged_commit: RefCell<Option<StagedCommit>>,
     replacement: RefCell<Option<Box<Replacement>>>,
     permissions: Cell<SqlPermissions>,
-    write_statement_count: Cell<u64>,
+
     /// The connection holds the check during a transaction.
     interrupt_check: Cell<Option<InterruptCheck>>,
 }
@@ -47,7 +47,7 @@ impl Session {
             staged_commit: RefCell::default(),
             replacement: RefCell::default(),
             permissions: Cell::default(),
-            write_statement_count: Cell::new(0),
+
             interrupt_check: Cell::default(),
         })
     }
@@ -108,11 +108,6 @@ impl Session {
     /// Whether the transaction has changed a page, even if a savepoint was rolled back since.
     pub fn has_writes(&self) -> bool {
         self.get_active_connection().is_ok_and(|connection| connection.has_writes())
-    }
-
-    /// Whether a foreign key is violated, or `defer_foreign_keys` has moved later checks to the commit.
-    pub fn has_deferred_checks(&self) -> bool {
-        self.get_active_connection().is_ok_and(|connection| connection.has_deferred_checks())
     }
 
     /// Why the transaction can no longer commit, whether or not the application handled the SQL error.
@@ -195,16 +190,7 @@ impl Session {
             return Ok(None);
         }
         let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
-        let prepared = connection.prepare_application(sql, self.permissions.get())?;
-        if prepared.as_ref().is_some_and(|(statement, _)| !statement.readonly()) {
-            self.write_statement_count.update(|count| count + 1);
-        }
-        Ok(prepared)
-    }
-
-    /// How many application statements that can write this session has prepared, cached ones included.
-    pub fn get_write_statement_count(&self) -> u64 {
-        self.write_statement_count.get()
+        connection.prepare_application(sql, self.permissions.get())
     }
 
     /// Runs each statement of application SQL, and ignores any rows.

@@ -3,7 +3,6 @@
 mod administration;
 mod alarms;
 mod asynchronous_calls;
-mod commit_groups;
 mod fixtures;
 mod idempotency;
 mod isolation;

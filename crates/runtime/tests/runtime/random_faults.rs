@@ -48,12 +48,8 @@ async fn run_client(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_increment_applies_once_and_no_read_is_stale() {
-    let mut host = start_host_with(HostConfig {
-        worker_threads: 3,
-        max_cached_instances: 2,
-        group_commit_queue_length: 2,
-        ..Default::default()
-    });
+    let mut host =
+        start_host_with(HostConfig { worker_threads: 3, max_cached_instances: 2, ..Default::default() });
     let is_stopped = Arc::new(AtomicBool::new(false));
     let start_clients = |entity_index: usize| {
         let highest_value = Arc::new(AtomicU64::new(0));

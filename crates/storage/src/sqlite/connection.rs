@@ -173,16 +173,6 @@ impl EntityConnection {
         self.inner.get_files().journal.borrow().was_written
     }
 
-    pub fn has_deferred_checks(&self) -> bool {
-        let (mut has_violations, mut unused) = (0, 0);
-        // SAFETY: The handle belongs to an open connection, and both pointers are valid for writes.
-        let code = unsafe {
-            let (handle, status) = (self.inner.sqlite.handle(), ffi::SQLITE_DBSTATUS_DEFERRED_FKS);
-            ffi::sqlite3_db_status(handle, status, &raw mut has_violations, &raw mut unused, 0)
-        };
-        code != ffi::SQLITE_OK || has_violations != 0 || self.guard.has_changed_settings.load(Relaxed)
-    }
-
     pub fn get_failure(&self) -> Option<StorageError> {
         let failure = self.inner.get_files().failure.get().cloned();
         failure.or_else(|| self.inner.sqlite.is_autocommit().then_some(StorageError::TransactionAborted))

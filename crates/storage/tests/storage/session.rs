@@ -165,14 +165,6 @@ fn random_functions_behave_like_those_of_sqlite() {
 }
 
 #[test]
-fn write_statements_are_counted() {
-    let entity = TestEntity::with_items(&create_storage(1 << 20), 1);
-    let session = entity.begin();
-    session.execute_batch("DELETE FROM items; SELECT * FROM items; DELETE FROM items;").unwrap();
-    assert_eq!(session.get_write_statement_count(), 2);
-}
-
-#[test]
 fn deferred_foreign_keys_do_not_reach_another_entity() {
     let storage = create_storage(1 << 20);
     let schema = "CREATE TABLE t (id PRIMARY KEY, parent REFERENCES t ON DELETE RESTRICT);

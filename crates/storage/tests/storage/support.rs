@@ -166,7 +166,7 @@ pub fn query_connection(connection: &Connection, sql: &str) -> rusqlite::Result<
     collect_rows(&mut connection.prepare(sql)?)
 }
 
-/// The schema, then the rows of every table but `sqlite_stat4`, whose samples depend on the text encoding.
+/// The schema, then the rows of every table.
 pub fn dump_database(query: impl Fn(&str) -> rusqlite::Result<Rows>) -> Vec<Rows> {
     assert_eq!(query("PRAGMA integrity_check").unwrap(), [[Value::Text("ok".into())]]);
     let mut dump = vec![query("SELECT type, name, sql FROM sqlite_schema ORDER BY name").unwrap()];
@@ -178,7 +178,11 @@ pub fn dump_database(query: impl Fn(&str) -> rusqlite::Result<Rows>) -> Vec<Rows
         dump.push(query(select).unwrap());
     }
     // ANALYZE assigns rowids in the order of a hash table, which differs between any two connections' histories.
-    dump.push(query("SELECT * FROM sqlite_stat1 ORDER BY tbl, idx").unwrap_or_default());
+    for table in ["sqlite_stat1", "sqlite_stat4"] {
+        if dump[0].iter().any(|row| row[1] == Value::Text(table.into())) {
+            dump.push(query(&format!("SELECT * FROM {table} ORDER BY tbl, idx, rowid")).unwrap());
+        }
+    }
     dump.push(query("PRAGMA user_version").unwrap());
     dump
 }
