@@ -24,7 +24,7 @@ pub static ZERO_PAGE: Page = [0; PAGE_BYTES];
 
 const FORMAT_VERSION: u8 = 1;
 const WORD_BYTES: usize = 8;
-const BLOCK_BYTES: usize = 128;
+const BLOCK_BYTES: usize = 64 * WORD_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeltaError {
@@ -268,6 +268,46 @@ impl RangeWriter<'_> {
     }
 }
 
+type Block = [u8; BLOCK_BYTES];
+
+fn xor_words(old_block: &Block, new_block: &Block, word_index: usize) -> u64 {
+    let read_word = |block: &Block| u64::from_le_bytes(block.as_chunks().0[word_index]);
+    read_word(old_block) ^ read_word(new_block)
+}
+
+/// Returns a mask with one bit for each word that differs.
+fn find_changed_words(old_block: &Block, new_block: &Block) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: The processor has AVX2.
+        return unsafe { find_changed_words_avx2(old_block, new_block) };
+    }
+    if old_block == new_block {
+        return 0;
+    }
+    (0..64).fold(0, |mask, index| mask | u64::from(xor_words(old_block, new_block, index) != 0) << index)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn find_changed_words_avx2(old_block: &Block, new_block: &Block) -> u64 {
+    use std::arch::x86_64::{
+        _mm256_castsi256_pd, _mm256_cmpeq_epi64, _mm256_loadu_si256, _mm256_movemask_pd,
+    };
+
+    let mut equal_words = 0;
+    for (index, (old, new)) in
+        old_block.as_chunks::<32>().0.iter().zip(new_block.as_chunks::<32>().0).enumerate()
+    {
+        // SAFETY: Each pointer refers to 32 bytes, and the load needs no alignment.
+        let (old, new) =
+            unsafe { (_mm256_loadu_si256(old.as_ptr().cast()), _mm256_loadu_si256(new.as_ptr().cast())) };
+        equal_words |=
+            (_mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(old, new))) as u64) << (4 * index);
+    }
+    !equal_words
+}
+
 fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
     /// A range header costs two bytes or more, so a gap up to this length is cheaper to include.
     const MAX_BRIDGED_BYTES: usize = 2;
@@ -276,13 +316,11 @@ fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
     let mut pending = 0..0;
     let blocks = old_page.as_chunks::<BLOCK_BYTES>().0.iter().zip(new_page.as_chunks::<BLOCK_BYTES>().0);
     for (block_index, (old_block, new_block)) in blocks.enumerate() {
-        let words = old_block.as_chunks::<WORD_BYTES>().0.iter().zip(new_block.as_chunks::<WORD_BYTES>().0);
-        let differences = words.map(|(old, new)| u64::from_le_bytes(*old) ^ u64::from_le_bytes(*new));
-        // Most blocks are unchanged. This test has no branch per word, so it compiles to vector instructions.
-        if differences.clone().fold(0, |bits, difference| bits | difference) == 0 {
-            continue;
-        }
-        for (word_index, difference) in differences.enumerate().filter(|(_, difference)| *difference != 0) {
+        let mut changed_words = find_changed_words(old_block, new_block);
+        while changed_words != 0 {
+            let word_index = changed_words.trailing_zeros() as usize;
+            changed_words &= changed_words - 1;
+            let difference = xor_words(old_block, new_block, word_index);
             let word_start = block_index * BLOCK_BYTES + word_index * WORD_BYTES;
             let start = word_start + difference.trailing_zeros() as usize / 8;
             if pending.is_empty() || start - pending.end > MAX_BRIDGED_BYTES {
