@@ -14,8 +14,8 @@ type Entry = [u8; 8];
 
 const FREE_ENTRY: Entry = [0; 8];
 const MIN_BUCKET_ENTRIES: usize = 31;
-/// A bucket of this size fills one page and needs no overflow page.
-const MAX_BUCKET_ENTRIES: usize = 496;
+/// Four buckets of this size fill a page.
+const MAX_BUCKET_ENTRIES: usize = 124;
 
 pub(super) fn create_table(session: &Session) -> Result<()> {
     session
@@ -160,6 +160,6 @@ mod tests {
             .unwrap()
             .query_row([], |row| row.get(0))
             .unwrap();
-        assert!((4..40).contains(&bucket_count), "{bucket_count} buckets");
+        assert!((20..160).contains(&bucket_count), "{bucket_count} buckets");
     }
 }
