@@ -10,7 +10,7 @@ mod preemption;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -90,6 +90,7 @@ pub(crate) struct WorkerPool {
     foreground_limit: usize,
     thread_limit: usize,
     background: BackgroundPermits,
+    submission_count: AtomicU64,
 }
 
 impl WorkerPool {
@@ -97,6 +98,7 @@ impl WorkerPool {
         let pool = Arc::new(Self {
             state: Mutex::default(),
             monitor_wakeup: Condvar::new(),
+            submission_count: AtomicU64::new(0),
             foreground_limit,
             thread_limit: thread_limit.max(foreground_limit),
             background: BackgroundPermits::new(foreground_limit.div_ceil(2)),
@@ -108,6 +110,7 @@ impl WorkerPool {
 
     pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>) {
         let mut state = self.state.lock();
+        self.submission_count.fetch_add(1, Ordering::Relaxed);
         state.new_tasks.push_back(task);
         self.add_worker(state);
     }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pindb_storage::BlockingObserver;
@@ -14,16 +15,16 @@ const BACKGROUND_QUANTUM: Duration = Duration::from_millis(2);
 
 const CHECK_INTERVAL: Duration = Duration::from_micros(200);
 
-/// Selects how a long slice gives way to other threads on its core, so that the options can be compared.
-static POLICY: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("PREEMPTION_EXPERIMENT").unwrap_or_default());
+/// A long slice yields its core only while its CPU time is at least its duration divided by this. Otherwise other
+/// processes could starve it.
+const MAX_YIELD_SLOWDOWN: u32 = 8;
 
-fn set_background_policy(is_background: bool) {
-    if POLICY.contains("idle") {
-        let policy = if is_background { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
-        // SAFETY: The parameter is valid for the call, and 0 names the calling thread.
-        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
-    }
+/// The state when a slice was found to be long.
+#[derive(Clone, Copy)]
+struct LongSliceStart {
+    time: Instant,
+    thread_cpu_time: Duration,
+    submission_count: u64,
 }
 
 struct CurrentWorker {
@@ -31,8 +32,7 @@ struct CurrentWorker {
     id: u64,
     /// Until then, the slice runs on without a system call.
     next_check_time: Instant,
-    /// The thread's CPU time when the slice was found to be long.
-    initial_cpu_time: Option<Duration>,
+    long_slice_start: Option<LongSliceStart>,
     /// The slice's CPU time when it acquired the background permit that it holds.
     permit_cpu_time: Option<Duration>,
 }
@@ -55,22 +55,17 @@ fn with_current_worker<T>(action: impl FnOnce(&mut CurrentWorker) -> T) -> Optio
 
 pub(super) fn register_worker(pool: Arc<WorkerPool>, id: u64) {
     let next_check_time = Instant::now();
-    let worker = CurrentWorker { pool, id, next_check_time, initial_cpu_time: None, permit_cpu_time: None };
+    let worker = CurrentWorker { pool, id, next_check_time, long_slice_start: None, permit_cpu_time: None };
     CURRENT_WORKER.set(Some(worker));
 }
 
 pub(super) fn track_slice<T>(start_time: Instant, run_slice: impl FnOnce() -> T) -> T {
     with_current_worker(|worker| {
-        (worker.next_check_time, worker.initial_cpu_time) = (start_time + LONG_SLICE_DURATION, None)
+        (worker.next_check_time, worker.long_slice_start) = (start_time + LONG_SLICE_DURATION, None)
     });
     let output = run_slice();
     with_current_worker(CurrentWorker::release_permit);
-    if with_current_worker(|worker| worker.initial_cpu_time.is_some()) == Some(true) {
-        set_background_policy(false);
-    }
-    if POLICY.contains("slice") && start_time.elapsed() > super::SLICE_DURATION {
-        std::thread::yield_now();
-    }
+
     output
 }
 
@@ -84,19 +79,26 @@ pub(crate) fn yield_if_long() -> Option<Duration> {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         let thread_cpu_time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
 
-        let cpu_time = thread_cpu_time - *worker.initial_cpu_time.get_or_insert(thread_cpu_time);
+        let start = *worker.long_slice_start.get_or_insert_with(|| LongSliceStart {
+            time: Instant::now(),
+            thread_cpu_time,
+            submission_count: worker.pool.submission_count.load(Ordering::Relaxed),
+        });
+        let cpu_time = thread_cpu_time - start.thread_cpu_time;
         // A slice that is long only because the kernel preempted it ends before it has used this much more.
         let due_cpu_time =
             worker.permit_cpu_time.map_or(LONG_SLICE_DURATION / 2, |time| time + BACKGROUND_QUANTUM);
         if cpu_time >= due_cpu_time {
             if worker.permit_cpu_time.is_none() {
                 worker.pool.leave_foreground(worker.id);
-                set_background_policy(true);
             }
             worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
             worker.permit_cpu_time = Some(cpu_time);
         }
-        if POLICY.contains("yield") {
+        // The kernel lets a running thread finish its time slice, which would add milliseconds to each wake-up.
+        let has_other_traffic =
+            worker.pool.submission_count.load(Ordering::Relaxed) != start.submission_count;
+        if has_other_traffic && cpu_time * MAX_YIELD_SLOWDOWN > start.time.elapsed() {
             std::thread::yield_now();
         }
         worker.next_check_time = Instant::now() + CHECK_INTERVAL;
