@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode};
@@ -10,6 +11,8 @@ use crate::{CallError, ErrorCode};
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
 const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
+const REFUSAL_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
 
 #[derive(Default)]
@@ -22,6 +25,7 @@ pub(crate) struct HostLoad {
 pub(crate) struct EntityLoad {
     request_count: AtomicU32,
     queued_count: AtomicU32,
+    refused_count: AtomicU32,
     byte_count: AtomicU64,
 }
 
@@ -30,31 +34,42 @@ pub(crate) struct AdmissionPermit {
     slot: Arc<Slot>,
     byte_count: u64,
     is_queued: bool,
+    is_refused: bool,
 }
 
 impl AdmissionPermit {
-    pub fn acquire(slot: &Arc<Slot>, byte_count: u64) -> Result<Self, CallError> {
+    pub async fn acquire(slot: &Arc<Slot>, byte_count: u64, timeout: Duration) -> Result<Self, CallError> {
         let host = slot.get_host();
         let host_requests = host.load.request_count.fetch_add(1, Relaxed);
         let host_bytes = host.load.byte_count.fetch_add(byte_count, Relaxed);
         let entity_requests = slot.load.request_count.fetch_add(1, Relaxed);
         let entity_bytes = slot.load.byte_count.fetch_add(byte_count, Relaxed);
         let queued_count = slot.load.queued_count.fetch_add(1, Relaxed);
-        let permit = Self { slot: slot.clone(), byte_count, is_queued: true };
+        let mut permit = Self { slot: slot.clone(), byte_count, is_queued: true, is_refused: false };
 
         let is_light = entity_requests < LIGHT_ENTITY_REQUEST_COUNT;
         let request_limit = host.config.max_requests / if is_light { 1 } else { 2 };
         let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
         let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
-        let message = if queued_count >= host.config.max_queued_requests_per_entity {
-            "the entity has too many waiting requests"
-        } else if host_requests >= request_limit || host_bytes >= byte_limit {
+        let message = if host_requests >= request_limit || host_bytes >= byte_limit {
             "the host has too many unanswered requests"
+        } else if queued_count >= host.config.max_queued_requests_per_entity {
+            permit.delay_refusal(timeout).await;
+            "the entity has too many waiting requests"
         } else {
             return Ok(permit);
         };
         host.metrics.refused_requests.increment(1);
         Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(RETRY_AFTER_MS))
+    }
+
+    /// Clients that retry at once would turn instant refusals into a load that fills the HTTP threads. So each
+    /// refusal waits in proportion to the entity's other waiting refusals, which bounds their rate.
+    async fn delay_refusal(&mut self, timeout: Duration) {
+        self.leave_queue();
+        self.is_refused = true;
+        let delay = REFUSAL_INTERVAL * (self.slot.load.refused_count.fetch_add(1, Relaxed) + 1);
+        tokio::time::sleep(delay.min(MAX_REFUSAL_DELAY).min(timeout)).await;
     }
 
     pub fn leave_queue(&mut self) {
@@ -74,6 +89,9 @@ impl AdmissionPermit {
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
         self.leave_queue();
+        if self.is_refused {
+            self.slot.load.refused_count.fetch_sub(1, Relaxed);
+        }
         let host_load = &self.slot.get_host().load;
         host_load.request_count.fetch_sub(1, Relaxed);
         host_load.byte_count.fetch_sub(self.byte_count, Relaxed);

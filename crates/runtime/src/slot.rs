@@ -67,10 +67,11 @@ impl Slot {
         if self.recent_request_count.fetch_add(1, Ordering::Relaxed) == 0 {
             self.partition.table.lock().called_slots.push(Arc::downgrade(self));
         }
-        let permit = AdmissionPermit::acquire(self, byte_count as u64)?;
+
         let config = &self.get_host().config;
         let timeout =
             Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
+        let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout).await?;
         let (responder, response) = Responder::new(permit, Instant::now() + timeout, read_policy);
         let _drain_token = self.partition.unfinished_work.token();
         self.enqueue(create_job(responder));
