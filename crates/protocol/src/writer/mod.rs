@@ -250,7 +250,6 @@ impl<T> LogWriter<T> {
         let quorum_tokens = std::mem::take(&mut self.quorum_waiters).into_iter().map(|(_, token)| token);
         let archive_tokens = std::mem::take(&mut self.archiver).waiters.into_iter().map(|(_, token)| token);
         self.fail_tokens(record_tokens.chain(quorum_tokens).chain(archive_tokens));
-        self.tail.truncate(self.tail.get_archived_index());
         self.actions.push_back(WriterAction::Ended { is_closed });
     }
 
