@@ -38,7 +38,7 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        self.pacer.count_commit(now);
+        self.pacer.count_commit(now, commit_bytes);
         self.queue.push_record(record, token);
         Ok(())
     }

@@ -19,7 +19,7 @@ pub struct LogWriterConfig {
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
-    /// Above 5,000 commits a second, the time between batches grows with the rate up to this, to save CPU time.
+    /// Above 4 MB of commits a second, the time between batches grows with the rate up to this, to save CPU time.
     pub max_batch_interval_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,

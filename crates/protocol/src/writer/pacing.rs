@@ -7,31 +7,32 @@ use std::time::Duration;
 
 use super::LogWriterConfig;
 
-/// The interval grows in proportion to the commit rate above this one.
-const BUSY_COMMITS_PER_SECOND: u64 = 5000;
+/// The interval grows in proportion to the rate above this one, which is about 4,000 seat holds a second.
+/// Bytes measure the load better than commits, because a busy entity puts many calls in one commit.
+const BUSY_BYTES_PER_SECOND: u64 = 4_000_000;
 const WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pacer {
     window_start: Duration,
-    window_commit_count: u64,
-    commits_per_second: u64,
+    window_bytes: u64,
+    bytes_per_second: u64,
 }
 
 impl Pacer {
-    pub fn count_commit(&mut self, now: Duration) {
-        self.window_commit_count += 1;
+    pub fn count_commit(&mut self, now: Duration, commit_bytes: u64) {
+        self.window_bytes += commit_bytes;
         let elapsed = now.saturating_sub(self.window_start);
         if elapsed >= WINDOW {
-            let rate = self.window_commit_count * 1000 / elapsed.as_millis() as u64;
+            let rate = self.window_bytes * 1000 / elapsed.as_millis() as u64;
             // It rises slowly, so that the burst after a stall does not lengthen the interval.
-            let commits_per_second = rate.min((3 * self.commits_per_second + rate) / 4);
-            *self = Self { window_start: now, window_commit_count: 0, commits_per_second };
+            let bytes_per_second = rate.min((3 * self.bytes_per_second + rate) / 4);
+            *self = Self { window_start: now, window_bytes: 0, bytes_per_second };
         }
     }
 
     pub fn get_interval_us(&self, config: &LogWriterConfig) -> u64 {
-        (config.batch_interval_us.saturating_mul(self.commits_per_second) / BUSY_COMMITS_PER_SECOND)
+        (config.batch_interval_us.saturating_mul(self.bytes_per_second) / BUSY_BYTES_PER_SECOND)
             .min(config.max_batch_interval_us)
             .max(config.batch_interval_us)
     }
@@ -42,14 +43,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_interval_follows_the_commit_rate() {
+    fn the_interval_follows_the_load() {
         let config =
             LogWriterConfig { batch_interval_us: 500, max_batch_interval_us: 2000, ..Default::default() };
         let (mut pacer, mut now) = (Pacer::default(), Duration::ZERO);
         for (rate, expected_us) in [(3300, 500), (10_000, 1000), (50_000, 2000), (200, 500)] {
             for _ in 0..3 * rate {
                 now += Duration::from_secs(1) / rate;
-                pacer.count_commit(now);
+                pacer.count_commit(now, 800);
             }
             assert!(pacer.get_interval_us(&config).abs_diff(expected_us) <= 5, "{rate}: {pacer:?}");
         }
