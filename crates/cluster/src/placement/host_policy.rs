@@ -67,9 +67,10 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
             hand_off_partitions(&cluster, &owned).await;
         }
         let is_changed = |directory: &Directory| {
-            let own_entry = directory.get_node(membership.node_id())?;
-            (directory.pins().version != pin_version || own_entry.record.state != record.state).then_some(())
+            (directory.pins().version != pin_version || membership.is_active() != is_active).then_some(())
         };
+        // A task is cancelled only while it waits, and every other step of this loop can be ready at once.
+        tokio::time::sleep(Duration::from_millis(1)).await;
         // A split is often the first step of a move.
         let interval =
             if has_split { config.get_heartbeat_interval() } else { config.get_rebalance_interval() };
