@@ -59,7 +59,7 @@ pub struct RecordOptions {
 pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::Result<()> {
     let mut random = StdRng::seed_from_u64(options.seed);
     let selected_settings = options.scenario.optional_settings.iter().filter(|_| random.random_bool(0.4));
-    let settings = selected_settings.copied().flatten().chain(options.scenario.settings);
+    let settings = selected_settings.chain(options.scenario.settings).copied().flatten();
     let overrides: Vec<_> =
         settings.map(|&setting| setting.to_owned()).chain(options.overrides.clone()).collect();
     tracing::info!(scenario = options.scenario.name, options.seed, ?overrides, "starting the cluster");

@@ -19,7 +19,7 @@ pub struct Scenario {
     pub description: &'static str,
     /// Each round injects one of these groups. The faults of a group overlap, and have the same target.
     pub(crate) rounds: &'static [&'static [Fault]],
-    pub(crate) settings: &'static [&'static str],
+    pub(crate) settings: &'static [&'static [&'static str]],
     /// The seed selects any number of these.
     pub(crate) optional_settings: &'static [&'static [&'static str]],
     pub(crate) requirements: &'static [Requirement],
@@ -79,7 +79,7 @@ impl Scenario {
         Self { requirements, ..self }
     }
 
-    const fn with_settings(self, settings: &'static [&'static str]) -> Self {
+    const fn with_settings(self, settings: &'static [&'static [&'static str]]) -> Self {
         Self { settings, ..self }
     }
 
@@ -177,7 +177,7 @@ pub const SCENARIOS: &[Scenario] = &[
         "The object store fails until the backlog is full",
         &[&[FailObjectStore], &[FailObjectStore, KillThreeRelays]],
     )
-    .with_settings(SMALL_BACKLOG)
+    .with_settings(&[SMALL_BACKLOG])
     .with_data(0, 10)
     .with_requirements(&[PositiveMetric(r#"pindb_log_refusals_total{reason="backlog"}"#)]),
     define_scenario(
@@ -185,23 +185,31 @@ pub const SCENARIOS: &[Scenario] = &[
         "Failovers among checkpoints, compactions and garbage collections",
         FAILOVERS,
     )
-    .with_settings(FREQUENT_MAINTENANCE)
+    .with_settings(&[FREQUENT_MAINTENANCE])
     .with_requirements(&[
         PositiveMetric(r#"pindb_archive_jobs_total{job="checkpoint"}"#),
         PositiveMetric(r#"pindb_archive_jobs_total{job="compaction"}"#),
         PositiveMetric(r#"pindb_archive_jobs_total{job="garbage_collection"}"#),
     ]),
     define_scenario("small-cache", "Failovers while databases spill to disk", FAILOVERS)
-        .with_settings(SMALL_CACHE)
+        .with_settings(&[SMALL_CACHE])
         .with_data(5, 0)
         .with_requirements(&[PositiveMetric("pindb_cache_spill_read_pages_total")]),
     define_scenario("large-databases", "Failovers of databases that are paged in on demand", FAILOVERS)
         .with_data(32, 0)
         .with_requirements(&[PositiveMetric("pindb_cache_page_fetches_total")]),
+    define_scenario(
+        "evictions",
+        "Databases leave a full cache and are restored during garbage collection",
+        FAILOVERS,
+    )
+    .with_settings(&[FREQUENT_MAINTENANCE, &["host.cache_mib=2", "host.spill_mib=16"]])
+    .with_data(10, 0)
+    .with_requirements(&[PositiveMetric("pindb_host_dropped_databases_total")]),
     define_scenario("drain", "The owner is drained and put back", &[&[DrainOwner]])
         .with_requirements(&[NoFailover, NoFailedCall]),
     define_scenario("moves", "Pins and load split partitions and move them", &[&[MoveLedger]])
-        .with_settings(FREQUENT_REBALANCING)
+        .with_settings(&[FREQUENT_REBALANCING])
         .with_requirements(&[NoFailover, NoFailedCall, PositiveMetric("pindb_cluster_splits_total")]),
     define_scenario("rolling-restart", "Nodes get SIGTERM and start again", &[&[TerminateOwner]])
         .with_requirements(&[NoFailedCall]),
