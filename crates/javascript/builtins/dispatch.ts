@@ -59,11 +59,15 @@ function invokeMethod(instance: Instance, method: string, parameters: unknown): 
   return target.apply(instance, parameters as unknown[]);
 }
 
-/** `isPlainJson` says that `json` has no tagged object and no integer that a double cannot hold. */
-export function handleCall(callId: number, method: string, json: string, isPlainJson: boolean): boolean {
-  if (isPlainJson || !json.startsWith(CLONED_ARGUMENTS_PREFIX)) {
-    const parseJson = isPlainJson ? JSON.parse : parseExactJson;
-    return runEvent(callId, (instance) => invokeMethod(instance, method, parseJson(json)), formatExactJson);
+export function handleCall(callId: number, method: string, parameters: unknown[]): boolean {
+  return runEvent(callId, (instance) => invokeMethod(instance, method, parameters), formatExactJson);
+}
+
+/** `json` may have a tagged object or an integer that a double cannot hold. */
+export function handleUnparsedCall(callId: number, method: string, json: string): boolean {
+  if (!json.startsWith(CLONED_ARGUMENTS_PREFIX)) {
+    const handler = (instance: Instance): unknown => invokeMethod(instance, method, parseExactJson(json));
+    return runEvent(callId, handler, formatExactJson);
   }
   const { deserializeValue, serializeValue } = loadModule("clone");
   const handleStubCall = (instance: Instance): unknown => {

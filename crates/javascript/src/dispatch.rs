@@ -6,9 +6,7 @@ use rquickjs::{ArrayBuffer, FromJs, Object, Result};
 use serde_json::json;
 
 use crate::host::FetchOutput;
-
-/// A double holds every integer with fewer digits exactly.
-const MIN_INEXACT_DIGIT_COUNT: usize = 16;
+use crate::plain_json::parse_plain_json;
 
 pub(crate) fn call_export<'js, R: FromJs<'js>>(
     exports: &Object<'js>,
@@ -21,9 +19,10 @@ pub(crate) fn call_export<'js, R: FromJs<'js>>(
 /// Runs one turn, and returns whether the instance is then idle.
 pub(crate) fn dispatch_event(dispatch: &Object<'_>, event: Event<'_>) -> Result<bool> {
     match event {
-        Event::Call { call_id, method, arguments } => {
-            call_export(dispatch, "handleCall", (call_id.0, method, arguments, is_plain_json(arguments)))
-        }
+        Event::Call { call_id, method, arguments } => match parse_plain_json(dispatch.ctx(), arguments) {
+            Some(parameters) => call_export(dispatch, "handleCall", (call_id.0, method, parameters)),
+            None => call_export(dispatch, "handleUnparsedCall", (call_id.0, method, arguments)),
+        },
         Event::Alarm { call_id, retry_count } => {
             call_export(dispatch, "handleAlarm", (call_id.0, retry_count))
         }
@@ -95,14 +94,4 @@ fn dispatch_web_socket_event(
             call_export(dispatch, "handleWebSocketClose", (call_id, socket_id, code, reason))
         }
     }
-}
-
-/// Whether `JSON.parse` alone decodes `json` exactly: it has no long integer and no key that starts with `$`.
-/// A false negative costs only the slower parser.
-fn is_plain_json(json: &str) -> bool {
-    let has_long_integer = json
-        .as_bytes()
-        .split(|byte| !byte.is_ascii_digit())
-        .any(|digits| digits.len() >= MIN_INEXACT_DIGIT_COUNT);
-    !has_long_integer && !json.contains("\"$") && !json.contains("\"\\u0024")
 }

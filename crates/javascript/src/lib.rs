@@ -15,6 +15,7 @@ mod engine;
 mod host;
 mod isolate;
 mod module_table;
+mod plain_json;
 mod pool;
 mod templates;
 

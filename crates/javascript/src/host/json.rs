@@ -40,7 +40,15 @@ impl<'js> JsonWriter<'js> {
         let container = value.as_object().filter(|_| depth < MAX_DEPTH);
         match (value.type_of(), container) {
             (Type::Null, _) => self.output.extend(b"null"),
-            (Type::Bool | Type::Int | Type::Float, _) if value.as_float().is_none_or(f64::is_finite) => {
+            (Type::Bool, _) if let Some(boolean) = value.as_bool() => self.write_primitive(&boolean),
+            (Type::Int | Type::Float, _)
+                if let Some(number) = value.as_number()
+                    && number.abs() < 1e15
+                    && number as i64 as f64 == number =>
+            {
+                self.write_primitive(&(number as i64))
+            }
+            (Type::Float, _) if value.as_float().is_none_or(f64::is_finite) => {
                 self.output.extend(value.get::<Coerced<rquickjs::String>>()?.0.to_cstring()?.as_bytes());
             }
             (Type::String, _) if self.try_write_string(value.get()?)? => {}
@@ -61,11 +69,15 @@ impl<'js> JsonWriter<'js> {
         Ok(true)
     }
 
+    fn write_primitive(&mut self, value: &impl serde::Serialize) {
+        serde_json::to_writer(&mut self.output, value).expect("writing to a vector succeeds");
+    }
+
     /// Returns false if `text` has an unpaired surrogate.
     fn try_write_string(&mut self, text: rquickjs::String<'js>) -> Result<bool> {
         let text = text.to_cstring()?;
         let Ok(text) = std::str::from_utf8(text.as_bytes()) else { return Ok(false) };
-        serde_json::to_writer(&mut self.output, text).expect("writing to a vector succeeds");
+        self.write_primitive(&text);
         Ok(true)
     }
 
