@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
 
 use super::evictor::Queue;
-use super::slot::{Frame, Origin, RUN_PAGES, Slot, SlotArray, copy_to_frame};
+use super::slot::{Frame, Origin, RUN_PAGES, Slot, SlotArray, copy_to_frame, recycle_frame};
 use super::spill::SpillAddress;
 use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
@@ -59,6 +59,7 @@ impl TableState {
                 std::mem::swap(old_frame, new_frame);
             }
             new.is_being_spilled = false;
+            recycle_frame(old.frame.take());
             std::mem::replace(old, new).address
         })
     }

@@ -1,5 +1,7 @@
 //! The state of one cached page, and a sparse array of such states.
 
+use std::cell::RefCell;
+
 use pindb_protocol::page_delta::Page;
 
 use super::spill::SpillAddress;
@@ -10,7 +12,23 @@ const GROUP_PAGES: usize = 512;
 
 pub(crate) type Frame = Box<Page>;
 
+const MAX_RECYCLED_FRAMES: usize = 16;
+
+thread_local! {
+/// Frames that a commit has just compared and replaced. Unlike the allocator's, they are in this core's cache.
+static RECYCLED_FRAMES: RefCell<Vec<Frame>> = const { RefCell::new(Vec::new()) };
+}
+
+pub(super) fn recycle_frame(frame: Option<Frame>) {
+    RECYCLED_FRAMES
+        .with_borrow_mut(|frames| frames.extend(frame.filter(|_| frames.len() < MAX_RECYCLED_FRAMES)));
+}
+
 pub(crate) fn copy_to_frame(page: &Page) -> Frame {
+    if let Some(mut frame) = RECYCLED_FRAMES.with_borrow_mut(Vec::pop) {
+        frame.copy_from_slice(page);
+        return frame;
+    }
     // `Box::new(*page)` would copy twice, through the stack.
     Box::<[u8]>::from(page.as_slice()).try_into().expect("the length is that of a page")
 }
