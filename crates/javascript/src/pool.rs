@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, ThreadId};
 
 use metrics::{Counter, Gauge};
 use parking_lot::Mutex;
@@ -10,11 +11,12 @@ use pindb_runtime::{Entity, EntityError, ErrorCode, Event, Turn};
 
 use crate::isolate::{Isolate, Program};
 
-const MAX_SPARE_ISOLATES: usize = 32;
+const MAX_SPARE_ISOLATES: usize = 64;
 
 pub(crate) struct IsolatePool {
     program: Program,
-    spare_isolates: Mutex<Vec<Isolate>>,
+    /// Each with the thread that released it, whose core may still have it cached.
+    spare_isolates: Mutex<Vec<(ThreadId, Isolate)>>,
     instance_count: AtomicUsize,
     instance_gauge: Gauge,
     creation_counter: Counter,
@@ -25,11 +27,17 @@ impl IsolatePool {
         metrics::gauge!("pindb_javascript_isolate_startup_bytes").set(first_isolate.startup_bytes as f64);
         Arc::new(Self {
             program,
-            spare_isolates: Mutex::new(vec![first_isolate]),
+            spare_isolates: Mutex::new(vec![(thread::current().id(), first_isolate)]),
             instance_count: AtomicUsize::new(0),
             instance_gauge: metrics::gauge!("pindb_javascript_instances"),
             creation_counter: metrics::counter!("pindb_javascript_isolates_created_total"),
         })
+    }
+
+    fn take_spare_isolate(&self) -> Option<Isolate> {
+        let (thread_id, mut spare_isolates) = (thread::current().id(), self.spare_isolates.lock());
+        let index = spare_isolates.iter().rposition(|(last_thread_id, _)| *last_thread_id == thread_id);
+        (!spare_isolates.is_empty()).then(|| spare_isolates.remove(index.unwrap_or(0)).1)
     }
 
     pub fn create_instance(self: &Arc<Self>) -> Result<Instance, EntityError> {
@@ -42,7 +50,7 @@ impl IsolatePool {
             let message = format!("this host has reached javascript.max_instances = {max_count}");
             return Err(EntityError::new(message).with_code(ErrorCode::Overloaded));
         }
-        instance.isolate = self.spare_isolates.lock().pop();
+        instance.isolate = self.take_spare_isolate();
         if instance.isolate.is_none() {
             self.creation_counter.increment(1);
             instance.isolate = Some(Isolate::create(&self.program)?.0);
@@ -70,7 +78,7 @@ impl Drop for Instance {
         if self.isolate.as_mut().is_some_and(Isolate::detach) {
             let mut spare_isolates = self.pool.spare_isolates.lock();
             if spare_isolates.len() < MAX_SPARE_ISOLATES {
-                spare_isolates.extend(self.isolate.take());
+                spare_isolates.extend(self.isolate.take().map(|isolate| (thread::current().id(), isolate)));
             }
         }
     }

@@ -69,7 +69,7 @@ impl AdmissionPermit {
         self.leave_queue();
         self.is_refused = true;
         let delay = REFUSAL_INTERVAL * (self.slot.load.refused_count.fetch_add(1, Relaxed) + 1);
-        tokio::time::sleep(delay.min(MAX_REFUSAL_DELAY).min(timeout)).await;
+        tokio::time::sleep(delay.min(MAX_REFUSAL_DELAY).min(timeout * 3 / 4)).await;
     }
 
     pub fn leave_queue(&mut self) {

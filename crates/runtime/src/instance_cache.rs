@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 
@@ -11,16 +13,37 @@ use crate::slot::Slot;
 /// Busy instances cannot be evicted, so one insert examines only this many.
 const MAX_EVICTION_ATTEMPTS: usize = 8;
 
-/// Every slot that has an instance, and some that had one.
+/// The cache is thrashing once a second brings this many times its capacity in new instances.
+const THRASHING_TURNOVER: usize = 4;
+
 #[derive(Default)]
-pub(crate) struct InstanceCache(Mutex<VecDeque<Arc<Slot>>>);
+pub(crate) struct InstanceCache {
+    /// Every slot that has an instance, and some that had one.
+    slots: Mutex<VecDeque<Arc<Slot>>>,
+    new_instance_count: AtomicUsize,
+    /// The last second's new instances, as a multiple of the capacity.
+    turnover: AtomicUsize,
+}
 
 impl InstanceCache {
+    /// Whether a new, idle instance is likely to be used again before it would be evicted. Dropping the others at once
+    /// lets the thread's next call reuse memory that its core still has cached.
+    pub fn should_admit(&self, slot: &Slot) -> bool {
+        self.new_instance_count.fetch_add(1, Relaxed);
+        let turnover = self.turnover.load(Relaxed);
+        turnover < THRASHING_TURNOVER || slot.recent_request_count.load(Relaxed) as usize > turnover
+    }
+
+    /// Runs once a second.
+    pub fn measure_turnover(&self, capacity: usize) {
+        self.turnover.store(self.new_instance_count.swap(0, Relaxed) / capacity.max(1), Relaxed);
+    }
+
     pub fn insert(&self, slot: Arc<Slot>) {
         let capacity = slot.get_host().config.max_cached_instances;
         let mut retained_slot = Some(slot);
         for attempt in 0.. {
-            let mut slots = self.0.lock();
+            let mut slots = self.slots.lock();
             slots.extend(retained_slot.take());
             if slots.len() <= capacity || attempt == MAX_EVICTION_ATTEMPTS {
                 return;
@@ -33,7 +56,7 @@ impl InstanceCache {
 
     /// Asks each instance with unfinished work to check its timeouts.
     pub fn check_timeouts(&self) {
-        let slots: Vec<_> = self.0.lock().iter().cloned().collect();
+        let slots: Vec<_> = self.slots.lock().iter().cloned().collect();
         for slot in slots {
             let is_busy = slot.state.try_lock().is_none_or(|state| {
                 let is_waited_for = !state.deferred_jobs.is_empty();
@@ -46,7 +69,7 @@ impl InstanceCache {
     }
 
     pub fn remove_closed_slots(&self) {
-        self.0.lock().retain(|slot| !slot.partition.is_closed());
+        self.slots.lock().retain(|slot| !slot.partition.is_closed());
     }
 }
 

@@ -31,6 +31,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     let host = &runtime.host;
     runtime.remove_closed_partitions();
     host.instances.check_timeouts();
+    host.instances.measure_turnover(host.config.max_cached_instances);
     let partitions = runtime.list_open_partitions();
     let mut entity_count = 0;
     // The starting point rotates, so that cache pressure does not always fall on the same partitions.

@@ -128,6 +128,11 @@ impl Task for Slot {
             }
         }
         let has_resumable_job = state.has_resumable_job(&self);
+        if !state.is_in_instance_cache && state.web_sockets.is_empty() {
+            state.instance.take_if(|instance| {
+                instance.activity.is_idle() && !self.get_host().instances.should_admit(&self)
+            });
+        }
         let is_newly_cached =
             state.instance.is_some() && !std::mem::replace(&mut state.is_in_instance_cache, true);
         drop(state);
