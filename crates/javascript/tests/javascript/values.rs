@@ -88,3 +88,29 @@ async fn cached_statement_sees_a_new_column() {
         json!([{"value": 1}, {"value": 1, "extra": 2}])
     );
 }
+
+#[tokio::test]
+async fn ordinary_arguments_match_json_parse() {
+    let host = start_class(
+        "run(value, text) {
+           const describe = (value) => typeof value === 'object' && value !== null
+             ? [value.constructor.name, Object.entries(Object.getOwnPropertyDescriptors(value))
+                 .map(([key, property]) => [key, { ...property, value: describe(property.value) }])]
+             : [typeof value, Object.is(value, -0), escape(value)];
+           return [describe(value), describe(JSON.parse(text))];
+         }",
+    );
+    for text in [
+        r#"[0, -0, 1.0, -2147483649, 9007199254740991, 0.1, 1e-7, true, null, "a\n\u0000é😀\ud83d\ude00"]"#,
+        r#"{"b": 1, "2": {}, "1": [], "__proto__": {"a": 1}, "b": 2, "": 3}"#,
+        r#"{"\u0061": 1}"#,
+        r#""\ud800""#,
+        "[1e300, 1e999]",
+    ] {
+        let mut request = create_call_request("Test", "a", "run", &json!([]));
+        let arguments = format!("[{text}, {}]", json!(text)).into();
+        request.operation = pindb_runtime::Operation::Call { method: "run".into(), arguments };
+        let descriptions = host.execute_json(request).await.unwrap();
+        assert_eq!(descriptions[0], descriptions[1], "{text}");
+    }
+}
