@@ -47,8 +47,10 @@ pub fn compute_page_checksum(page_index: u32, page: &[u8]) -> u64 {
     if page == ZERO_PAGE {
         return 0;
     }
+    // This implementation of XXH3 selects AVX2 at run time.
+    let page_hash = twox_hash::XxHash3_64::oneshot(page);
     // Hashing twice is faster than seeding XXH3, which derives a 192-byte secret for each long input.
-    xxh3_64(&(u128::from(page_index) << 64 | u128::from(xxh3_64(page))).to_le_bytes()).max(1)
+    xxh3_64(&(u128::from(page_index) << 64 | u128::from(page_hash)).to_le_bytes()).max(1)
 }
 
 /// The rolling checksum of a whole database file: the XOR of its page checksums.
