@@ -8,6 +8,7 @@ use pindb_storage::{Database, PreparedCommit, Session};
 
 use crate::application::Class;
 use crate::gate::Output;
+use crate::idempotency::Bucket;
 use crate::initial_database::InitialDatabase;
 use crate::panic_guard::abort_on_panic;
 use crate::slot::Slot;
@@ -83,6 +84,8 @@ pub(crate) struct Transaction {
     is_open: bool,
 
     pub alarm_change: Option<Option<u64>>,
+    /// The bucket of the latest idempotency key lookup, until the next insert.
+    pub key_bucket: Option<Bucket>,
 }
 
 /// The part of a [`Store`] that can outlast a job.

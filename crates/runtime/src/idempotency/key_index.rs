@@ -51,22 +51,20 @@ fn read_row_id_range(session: &Session) -> Result<RangeInclusive<i64>> {
 }
 
 /// The bucket that covers one hash.
-pub(super) struct Bucket<'a> {
-    session: &'a Session,
+pub(crate) struct Bucket {
     hash: u32,
     first_hash: u32,
     entries: Vec<Entry>,
 }
 
-impl<'a> Bucket<'a> {
-    pub fn read(session: &'a Session, hash: u32) -> Result<Self> {
+impl Bucket {
+    pub fn read(session: &Session, hash: u32) -> Result<Self> {
         const SELECT: &str =
             "SELECT first_hash, entries FROM _pindb_keys WHERE first_hash <= ? ORDER BY 1 DESC LIMIT 1";
         // No entry in use may equal `FREE_ENTRY`.
         let hash = hash.max(1);
         session.prepare_internal(SELECT)?.query_row([hash], |row| {
             Ok(Self {
-                session,
                 hash,
                 first_hash: row.get(0)?,
                 entries: row.get_ref(1)?.as_blob()?.as_chunks().0.to_vec(),
@@ -74,33 +72,38 @@ impl<'a> Bucket<'a> {
         })
     }
 
-    /// The ids of all rows with this hash. The list can also have ids of other rows and of deleted ones.
-    pub fn list_row_ids(mut self) -> Result<Vec<i64>> {
-        self.entries.retain(|entry| get_hash(entry) == self.hash);
-        if self.entries.is_empty() {
-            return Ok(Vec::new());
-        }
-        let row_ids = read_row_id_range(self.session)?;
-        Ok(self.entries.iter().filter_map(|entry| find_row_id(entry, &row_ids)).collect())
+    pub fn was_read_for(&self, hash: u32) -> bool {
+        self.hash == hash
     }
 
-    pub fn insert_row_id(mut self, row_id: i64) -> Result<()> {
+    /// The ids of all rows with this hash. The list can also have ids of other rows and of deleted ones.
+    pub fn list_row_ids(&self, session: &Session) -> Result<Vec<i64>> {
+        let mut entries =
+            self.entries.iter().filter(|entry| entry[..4] == self.hash.to_be_bytes()).peekable();
+        if entries.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let row_ids = read_row_id_range(session)?;
+        Ok(entries.filter_map(|entry| find_row_id(entry, &row_ids)).collect())
+    }
+
+    pub fn insert_row_id(mut self, session: &Session, row_id: i64) -> Result<()> {
         let entry = (u64::from(self.hash) << 32 | u64::from(row_id as u32)).to_be_bytes();
         let used_count = self.entries.partition_point(|entry| *entry != FREE_ENTRY);
         if used_count < self.entries.len() {
             self.entries[used_count] = entry;
         } else {
             self.entries.push(entry);
-            self.reorganize()?;
+            self.reorganize(session)?;
         }
         let mut update =
-            self.session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
+            session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
         update.execute((self.entries.as_flattened(), self.first_hash)).map(drop)
     }
 
     /// Drops expired entries, and then grows or splits the bucket unless a quarter of it is free.
-    fn reorganize(&mut self) -> Result<()> {
-        let row_ids = read_row_id_range(self.session)?;
+    fn reorganize(&mut self, session: &Session) -> Result<()> {
+        let row_ids = read_row_id_range(session)?;
         self.entries.retain(|entry| find_row_id(entry, &row_ids).is_some());
         if self.entries.len() > MAX_BUCKET_ENTRIES * 3 / 4 {
             self.entries.sort_unstable_by_key(get_hash);
@@ -109,7 +112,7 @@ impl<'a> Bucket<'a> {
             if lower_count > 0 {
                 let mut upper_entries = self.entries.split_off(lower_count);
                 add_free_entries(&mut upper_entries);
-                insert_bucket(self.session, median_hash, &upper_entries)?;
+                insert_bucket(session, median_hash, &upper_entries)?;
             }
         }
         add_free_entries(&mut self.entries);
@@ -147,10 +150,10 @@ mod tests {
         let row_ids = (1 << 32) - 20_000..(1 << 32) + 20_000;
         for row_id in row_ids.clone() {
             execute("INSERT INTO _pindb_results (rowid) VALUES (?)", row_id);
-            read_bucket(row_id).insert_row_id(row_id).unwrap();
+            read_bucket(row_id).insert_row_id(&session, row_id).unwrap();
             let oldest_id = (row_id - LIVE_ROW_COUNT).max(row_ids.start);
             assert!(
-                read_bucket(oldest_id).list_row_ids().unwrap().contains(&oldest_id),
+                read_bucket(oldest_id).list_row_ids(&session).unwrap().contains(&oldest_id),
                 "row {oldest_id} is lost"
             );
             execute("DELETE FROM _pindb_results WHERE rowid < ?", oldest_id);

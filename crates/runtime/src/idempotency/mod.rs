@@ -5,7 +5,7 @@
 mod key_index;
 
 use bytes::Bytes;
-use key_index::Bucket;
+pub(crate) use key_index::Bucket;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
 
@@ -72,10 +72,11 @@ impl Fingerprint {
         Err(CallError::not_applied(ErrorCode::IdempotencyKeyReused, message))
     }
 
-    fn find_row_id(&self, session: &Session) -> rusqlite::Result<Option<i64>> {
+    fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
         const SELECT: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND key_hash = ? AND key_check = ?";
         let [key_hash, key_check] = self.split_key_hash();
-        for row_id in Bucket::read(session, key_hash as u32)?.list_row_ids()? {
+        let (bucket, session) = (Bucket::read(store.begin()?, key_hash as u32)?, &store.session);
+        for row_id in store.transaction.key_bucket.insert(bucket).list_row_ids(session)? {
             if session.prepare_internal(SELECT)?.exists([row_id, key_hash, key_check])? {
                 return Ok(Some(row_id));
             }
@@ -89,10 +90,9 @@ impl Fingerprint {
         if !store.stored.exists() {
             return Ok(None);
         }
-        let session = store.begin()?;
-        let Some(row_id) = self.find_row_id(session)? else { return Ok(None) };
+        let Some(row_id) = self.find_row_id(store)? else { return Ok(None) };
         let (sequence, request_hash, status, body): (i64, i64, u8, Vec<u8>) =
-            session.prepare_internal(SELECT)?.query_row([row_id], |row| row.try_into())?;
+            store.session.prepare_internal(SELECT)?.query_row([row_id], |row| row.try_into())?;
         store.slot.get_host().metrics.replayed_requests.increment(1);
         self.check_same_request(&Self { request_hash, ..*self })?;
         Ok(Some(match status {
@@ -131,13 +131,15 @@ impl Fingerprint {
         let row_id = session
             .prepare_internal("INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)")?
             .insert(row)?;
-        Ok(Bucket::read(session, key_hash as u32)?.insert_row_id(row_id)?)
+        let bucket =
+            store.transaction.key_bucket.take().filter(|bucket| bucket.was_read_for(key_hash as u32));
+        let bucket = bucket.map_or_else(|| Bucket::read(&store.session, key_hash as u32), Ok)?;
+        Ok(bucket.insert_row_id(&store.session, row_id)?)
     }
 
     pub fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
-        let session = store.begin()?;
-        let row_id = self.find_row_id(session)?;
-        session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
+        let row_id = self.find_row_id(store)?;
+        store.session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
         Ok(())
     }
 }
