@@ -114,6 +114,7 @@ fn print_instructions(cluster: &LocalCluster, is_example: bool) {
         println!("    -H 'Authorization: Bearer {}' -d '{arguments}'", cluster_file.token);
     };
     println!("pindb is serving at {url} with {} nodes. Ctrl-C stops it.", cluster_file.nodes.len());
+    println!("  console       {url}/console#token={}", cluster_file.token);
     println!("  cluster file  {}", cluster.get_cluster_file_path().display());
     println!("  logs          {}\n", cluster.get_log_directory().display());
     if is_example {

@@ -24,6 +24,7 @@ use crate::call_router::CallRouter;
 use crate::deployments::Deployments;
 use crate::faults::FaultInjector;
 use crate::http_server::{HttpServer, create_tls_acceptor};
+use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
 use crate::owner_proxy::OwnerProxy;
 use crate::shared_manifest::SharedManifest;
@@ -50,6 +51,7 @@ pub(crate) struct Node {
     /// One permit for each byte of `http.max_buffered_mib`.
     pub request_memory: Arc<Semaphore>,
     pub metrics: PrometheusHandle,
+    pub metric_history: MetricHistory,
     pub faults: Option<FaultInjector>,
     pub was_ready: AtomicBool,
     pub is_shutting_down: AtomicBool,
@@ -161,6 +163,7 @@ impl Node {
             tokens,
             query_handlers: QueryHandlers::default(),
             metrics,
+            metric_history: MetricHistory::default(),
             faults,
             was_ready: AtomicBool::new(false),
             is_shutting_down: AtomicBool::new(false),
@@ -168,6 +171,7 @@ impl Node {
         let routes = api::create_router(&node);
         node.register_query::<SharedManifest>();
         node.serve_queries();
+        node.context.tasks.spawn(record_samples(node.clone()));
         for manifest in [SharedManifest::Deployments, SharedManifest::Tokens] {
             node.context.tasks.spawn(manifest.follow_changes(node.clone()));
         }

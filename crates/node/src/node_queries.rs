@@ -72,13 +72,20 @@ impl Node {
     }
 
     pub async fn query_all_nodes<Q: NodeQuery>(&self, query: &Q) -> QueryReplies<Q::Reply> {
+        self.query_groups(query, self.group_nodes_by_site(|_| true)).await
+    }
+
+    /// Returns groups for [`Self::query_groups`]. This node is the delegate of its site.
+    pub fn group_nodes_by_site(&self, is_selected: impl Fn(&NodeId) -> bool) -> Vec<Vec<NodeId>> {
         let own_id = &self.context.instance.node_id;
-        let mut sites =
-            BTreeMap::<SiteId, Vec<NodeId>>::from([(self.context.site.clone(), vec![own_id.clone()])]);
-        for status in self.cluster.list_nodes().into_iter().filter(|status| status.id != *own_id) {
-            sites.entry(status.site).or_default().push(status.id);
+        let others = self.cluster.list_nodes().into_iter().filter(|status| status.id != *own_id);
+        let nodes = std::iter::once((self.context.site.clone(), own_id.clone()))
+            .chain(others.map(|status| (status.site, status.id)));
+        let mut sites = BTreeMap::<SiteId, Vec<NodeId>>::new();
+        for (site, node_id) in nodes.filter(|(_, node_id)| is_selected(node_id)) {
+            sites.entry(site).or_default().push(node_id);
         }
-        self.query_groups(query, sites.into_values().collect()).await
+        sites.into_values().collect()
     }
 
     /// The first node of each group is its delegate.

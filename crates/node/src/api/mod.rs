@@ -7,12 +7,15 @@ use axum::{Json, Router};
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 
+pub use self::activity::ClusterActivity;
 pub(crate) use self::error::LoggedError;
 use self::error::{ApiError, ApiResult};
 use self::extractors::Caller;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 
+mod activity;
+mod console;
 mod databases;
 mod deployments;
 mod entities;
@@ -25,6 +28,7 @@ mod logs;
 mod opaque_token;
 mod owner_routes;
 mod placement;
+mod read_only_sql;
 mod recoveries;
 mod request_body;
 mod tokens;
@@ -44,6 +48,9 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(tokens::create_routes())
         .merge(placement::create_routes())
         .merge(recoveries::create_routes())
+        .merge(read_only_sql::create_routes())
+        .merge(activity::create_routes(node))
+        .merge(console::create_routes())
         .merge(health::create_routes(node))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)

@@ -1,0 +1,141 @@
+//! The description of every metric: the source of the HELP lines and of docs/metrics.md.
+
+use MetricKind::{Counter, Gauge, Histogram};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetricKind {
+    Counter,
+    Gauge,
+    Histogram,
+}
+
+impl MetricKind {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Counter => "counter",
+            Gauge => "gauge",
+            Histogram => "histogram",
+        }
+    }
+}
+
+pub struct MetricDescription {
+    pub kind: MetricKind,
+    pub name: &'static str,
+    pub labels: &'static [&'static str],
+    pub help: &'static str,
+}
+
+/// Registers the descriptions. Counters without labels start at 0, so that Prometheus sees their first increase.
+pub(crate) fn describe_metrics() {
+    for &MetricDescription { kind, name, labels, help } in METRIC_CATALOG {
+        match kind {
+            Counter => metrics::describe_counter!(name, help),
+            Gauge => metrics::describe_gauge!(name, help),
+            Histogram => metrics::describe_histogram!(name, help),
+        }
+        // The `process_*` metrics bypass the recorder, whose counters are integers.
+        if kind == Counter && labels.is_empty() && name.starts_with("pindb_") {
+            metrics::counter!(name).increment(0);
+        }
+    }
+}
+
+macro_rules! define_catalog {
+    ($($kind:ident $name:ident $({$($label:ident),+})?: $help:literal;)+) => {
+        pub const METRIC_CATALOG: &[MetricDescription] = &[$(MetricDescription {
+            kind: $kind,
+            name: stringify!($name),
+            labels: &[$($(stringify!($label)),+)?],
+            help: $help,
+        }),+];
+    };
+}
+
+define_catalog! {
+    Counter pindb_archive_chunk_reads_total: "Chunks of large databases that were read on demand.";
+    Counter pindb_archive_job_failures_total{job}: "Failed archive maintenance jobs. Each is retried.";
+    Counter pindb_archive_jobs_total{job}: "Finished archive maintenance jobs.";
+    Histogram pindb_archive_restore_phase_seconds{phase}: "The duration of a phase of a partition's restore.";
+    Counter pindb_archive_restored_entities_total: "Entities that were read from the archive.";
+
+    Gauge pindb_cache_memory_bytes: "Database pages in memory, bounded by host.cache_mib.";
+    Counter pindb_cache_page_fetches_total: "Page faults that waited for the archive.";
+    Gauge pindb_cache_spill_bytes: "Database pages on the local disk, bounded by host.spill_mib.";
+    Counter pindb_cache_spill_read_failures_total: "Failed reads of the spill files.";
+    Counter pindb_cache_spill_read_pages_total: "Pages that were read from the spill files.";
+    Counter pindb_cache_spill_write_failures_total: "Failed writes to the spill files.";
+    Counter pindb_cache_spill_written_pages_total: "Pages that were written to the spill files.";
+
+    Histogram pindb_cluster_claim_seconds: "The time to claim and open a partition.";
+    Gauge pindb_cluster_down_site_nodes: "Nodes of this node's site that are down.";
+    Histogram pindb_cluster_failover_seconds: "The time from the suspicion of a host until its partitions have owners.";
+    Counter pindb_cluster_failovers_total: "Failovers that this node carried out.";
+    Gauge pindb_cluster_is_coordinator: "1 if this node is its site's coordinator.";
+    Counter pindb_cluster_lost_logs_total: "Logs of this host that were sealed while it was running.";
+    Counter pindb_cluster_manifest_lookups_total: "Routes that had to be read from the object store.";
+    Histogram pindb_cluster_move_seconds: "The duration of a partition's planned move.";
+    Gauge pindb_cluster_owned_partitions: "Partitions that this host serves.";
+    Counter pindb_cluster_splits_total: "Partitions that this host split.";
+    Gauge pindb_cluster_unowned_partitions: "Partitions without a serving owner, in this node's routing table.";
+    Gauge pindb_cluster_unreachable_sites: "Sites that this site's coordinator cannot reach.";
+
+    Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation, bounded by host.max_requests.";
+    Counter pindb_host_alarm_retries_total: "Runs of alarm handlers that follow a failed one.";
+    Counter pindb_host_alarms_total: "Runs of alarm handlers.";
+    Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or on its disk.";
+    Counter pindb_host_commit_bytes_total: "The size of all commits' page deltas.";
+    Counter pindb_host_commits_total: "Commits that were appended to this host's log.";
+    Counter pindb_host_created_instances_total: "In-memory instances of entities that were created.";
+    Counter pindb_host_dropped_databases_total: "Archived databases that were dropped from the cache.";
+    Counter pindb_host_failed_instances_total: "Instances that were dropped after an application error or an exceeded limit.";
+    Counter pindb_host_quorum_reads_total: "Reads that were confirmed by the relays instead of the lease.";
+    Counter pindb_host_refused_requests_total: "Requests that were refused because a queue was full.";
+    Counter pindb_host_replayed_requests_total: "Retries that were answered from their idempotency key.";
+    Counter pindb_host_restore_failures_total: "Failed attempts to load an entity from the archive.";
+    Counter pindb_host_restores_total: "Entities that this host loaded from the archive.";
+    Gauge pindb_host_web_sockets: "Open WebSockets of this host's entities.";
+
+    Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";
+    Counter pindb_http_errors_total{code}: "Error responses, by error code.";
+    Counter pindb_http_refused_connections_total: "Client connections that were closed at http.max_connections.";
+    Histogram pindb_request_duration_seconds: "The duration of the entity requests that this node received, forwarding included.";
+
+    Gauge pindb_javascript_instances: "JavaScript instances in memory, bounded by javascript.max_instances.";
+    Gauge pindb_javascript_isolate_startup_bytes: "The heap size of a new isolate with the application loaded.";
+    Counter pindb_javascript_isolates_created_total: "JavaScript isolates that were created.";
+
+    Gauge pindb_log_archive_lag_seconds: "The age of this host's oldest unarchived write.";
+    Counter pindb_log_batches_total: "Batches that this host sent to its relays.";
+    Counter pindb_log_ensemble_changes_total: "Changes of this host's relays.";
+    Gauge pindb_log_free_bytes: "What this host can still commit before the archive must catch up.";
+    Gauge pindb_log_healthy_relays: "This host's responsive relays. Writes stop below 3.";
+    Gauge pindb_log_queued_bytes: "Commits that wait for a batch.";
+    Counter pindb_log_refusals_total{reason}: "Refused commits, by reason: backlog, no_quorum, too_large or ended.";
+    Gauge pindb_log_unarchived_bytes: "The part of this host's log that is not in the object store.";
+
+    Counter pindb_object_store_bytes_total{method}: "Bytes that were read from or written to the object store.";
+    Counter pindb_object_store_errors_total: "Failed requests to the object store.";
+    Counter pindb_object_store_hedged_requests_total: "Slow object store requests that were sent again.";
+    Counter pindb_object_store_requests_total{method}: "Requests to the object store.";
+
+    Gauge pindb_peer_connections: "Open connections to other nodes.";
+    Counter pindb_peer_handshake_failures_total: "Incoming peer connections that failed their handshake.";
+
+    Counter pindb_recovery_blocked_total: "Attempts to recover a log that too few of its relays could support.";
+    Histogram pindb_recovery_duration_seconds: "The duration of the log recoveries that this node finished.";
+
+    Gauge pindb_relay_allocated_bytes: "The size of this relay's files, bounded by relay.max_disk_mib.";
+    Counter pindb_relay_corruptions_total: "1 if this relay found its files damaged at start-up.";
+    Gauge pindb_relay_credit_bytes: "The free space that this relay offers to hosts.";
+    Gauge pindb_relay_disk_failed: "1 if a disk error has stopped the relay role.";
+    Counter pindb_relay_syncs_total: "Calls of fdatasync on this relay's files.";
+    Gauge pindb_relay_used_bytes: "The part of this relay's files that is in use.";
+    Counter pindb_relay_written_bytes_total: "Bytes that were written to this relay's files.";
+
+    Counter pindb_sqlite_connections_opened_total: "SQLite connections that were opened.";
+
+    Counter process_cpu_seconds_total: "The process's user and system CPU time.";
+    Gauge process_open_fds: "Open file descriptors.";
+    Gauge process_resident_memory_bytes: "The process's resident memory.";
+}
