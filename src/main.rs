@@ -24,10 +24,13 @@ mod object_store;
 mod output;
 mod placement;
 mod recovery;
+#[cfg(test)]
+mod reference_pages;
 mod secret;
 mod sql;
 mod status;
 mod token;
+mod top;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,6 +84,8 @@ enum Command {
     },
     /// Show nodes, relays, load and recent failovers
     Status(status::Arguments),
+    /// Watch the traffic, latency and archive lag of each node, and the busiest entities
+    Top(top::Arguments),
     /// List, inspect, export, import, restore, fork, delete or move entities
     Entity(entity::Arguments),
     /// Apply the pending migrations of every entity of a class
@@ -110,6 +115,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node { command: None, arguments } => node::run(arguments),
         Command::Node { command: Some(command), .. } => run_async(placement::run_node_command(command)),
         Command::Status(arguments) => run_async(status::run(arguments)),
+        Command::Top(arguments) => run_async(top::run(arguments)),
         Command::Entity(arguments) => run_async(entity::run(arguments)),
         Command::Migrate(arguments) => run_async(migrate::run(arguments)),
         Command::Logs(arguments) => run_async(logs::run(arguments)),

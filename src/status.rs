@@ -23,10 +23,10 @@ pub struct Arguments {
 }
 
 #[derive(Deserialize)]
-struct ClusterStatus {
+pub struct ClusterStatus {
     partition_count: usize,
     unowned_partition_count: usize,
-    nodes: Vec<NodeStatus>,
+    pub nodes: Vec<NodeStatus>,
     loads: BTreeMap<NodeId, HostLoad>,
     pins: Vec<Pin>,
     failovers: Vec<FailoverEvent>,
@@ -66,14 +66,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_section<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) {
+pub fn print_section<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) {
     if !rows.is_empty() {
         println!();
         print_table(header, rows);
     }
 }
 
-fn print_summary(status: &ClusterStatus) {
+pub fn print_summary(status: &ClusterStatus) {
     let ClusterStatus { nodes, partition_count, .. } = status;
     let active_count = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     let site_count = nodes.iter().map(|node| &node.site).collect::<BTreeSet<_>>().len();
@@ -110,7 +110,7 @@ fn print_nodes(status: &ClusterStatus) {
     );
 }
 
-fn print_busiest_entities(status: &ClusterStatus) {
+pub fn print_busiest_entities(status: &ClusterStatus) {
     let loads = status.loads.iter();
     let mut entities: Vec<_> =
         loads.flat_map(|(host, load)| load.hot_entities.iter().map(move |entity| (host, entity))).collect();
