@@ -1,0 +1,1057 @@
+openapi: 3.1.0
+info:
+  title: pindb
+  version: 0.1.0
+  description: Every node serves this API. http-api.md explains outcomes, retries and the headers of responses.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - { url: "http://127.0.0.1:7400", description: The local cluster }
+security: [{ token: [] }]
+paths:
+  /v1/entities/{class}/{name}/call/{method}:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+      - { name: method, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: callMethod
+      summary: Call a method with an array of arguments
+      security: [{ token: [call] }]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+        - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/SenderTime"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: array, items: {} }
+      responses:
+        "200":
+          description: The method's return value
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result: {}
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/sql:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeSql
+      summary: Run statements as one transaction, which can write only with the sql scope
+      security: [{ token: [sql-read] }]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+        - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/SenderTime"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/SqlBatch" }
+      responses:
+        "200": { $ref: "#/components/responses/SqlResults" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/query:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeReadOnlySql
+      summary: Run statements as one transaction that cannot write
+      security: [{ token: [sql-read] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+        - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/SenderTime"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/SqlBatch" }
+      responses:
+        "200": { $ref: "#/components/responses/SqlResults" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: inspectEntity
+      summary: Describe an entity and its schema
+      security: [{ token: [sql-read] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+        - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/SenderTime"
+      responses:
+        "200":
+          description: The description
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result: { $ref: "#/components/schemas/EntityDescription" }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteEntity
+      summary: Delete an entity
+      security: [{ token: [sql] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+      responses:
+        "200":
+          description: Whether the entity existed
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result:
+                    type: object
+                    required: [deleted]
+                    properties:
+                      deleted: { type: boolean }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/location:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getLocation
+      summary: Find the owner of a name, which need not exist
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The owner and its relays
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [owner, url, epoch, relays, partition]
+                properties:
+                  owner: { type: string }
+                  url: { type: string }
+                  epoch: { type: integer }
+                  relays: { type: array, items: { type: string } }
+                  partition: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/migrate:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: migrateEntity
+      summary: Apply an entity's pending migrations
+      security: [{ token: [deploy] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+      responses:
+        "200":
+          description: Whether any migration ran
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result:
+                    type: object
+                    required: [migrated]
+                    properties:
+                      migrated: { type: boolean }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/database:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: exportDatabase
+      summary: Export a SQLite file
+      security: [{ token: [sql-read] }]
+      responses:
+        "200":
+          description: The database at one confirmed commit
+          headers:
+            Pindb-Sequence: { schema: { type: integer } }
+          content:
+            application/vnd.sqlite3: {}
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: importDatabase
+      summary: Replace the database with a SQLite file
+      security: [{ token: [sql] }]
+      parameters:
+        - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
+        - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred." }
+      requestBody:
+        required: true
+        content:
+          application/vnd.sqlite3: {}
+      responses:
+        "200": { $ref: "#/components/responses/Replacement" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/restore:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: restoreDatabase
+      summary: Restore an earlier commit, selected by either sequence or time_ms
+      security: [{ token: [sql] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                sequence: { type: integer }
+                time_ms: { type: integer }
+      responses:
+        "200": { $ref: "#/components/responses/Replacement" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/fork:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: forkDatabase
+      summary: Create this entity as a copy of another one of its class
+      security: [{ token: [sql] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from]
+              properties:
+                from: { type: string }
+                sequence: { type: integer }
+                time_ms: { type: integer }
+      responses:
+        "200": { $ref: "#/components/responses/Replacement" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/pin:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: pinEntity
+      summary: Move an entity and keep it there
+      security: [{ token: [admin] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/PinTarget" }
+      responses:
+        "200":
+          description: The entity has moved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [owner]
+                properties:
+                  owner: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: unpinEntity
+      summary: Remove a pin
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/websocket:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: openWebSocket
+      summary: Open a WebSocket to the entity's fetch handler
+      security: [{ token: [call] }]
+      responses:
+        "101":
+          description: The connection is upgraded
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/v2:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: checkHrana2
+      summary: Check for Hrana 2, the protocol of the libSQL clients
+      responses:
+        "200":
+          description: The version is supported
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/v2/pipeline:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana2Pipeline
+      summary: Run a Hrana 2 pipeline
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Hrana" }
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/v3:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: checkHrana3
+      summary: Check for Hrana 3, the protocol of the libSQL clients
+      responses:
+        "200":
+          description: The version is supported
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/v3/pipeline:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana3Pipeline
+      summary: Run a Hrana 3 pipeline
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Hrana" }
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/v3/cursor:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana3Cursor
+      summary: Run a Hrana 3 batch as a cursor
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities:
+    get:
+      operationId: listEntities
+      summary: List entities in order of class, then name
+      security: [{ token: [sql-read] }, { token: [deploy] }]
+      parameters:
+        - { name: class, in: query, schema: { type: string }, description: "Only this class." }
+        - { name: prefix, in: query, schema: { type: string }, description: "Only names with this prefix." }
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's next_cursor." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 }, description: "The page size." }
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities, next_cursor]
+                properties:
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [class, name, sequence, commit_time_ms, alarm_time_ms]
+                      properties:
+                        class: { type: string }
+                        name: { type: string }
+                        sequence: { type: integer }
+                        commit_time_ms: { type: integer }
+                        alarm_time_ms: { type: [integer, "null"] }
+                  next_cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deployments:
+    get:
+      operationId: listDeployments
+      summary: List the last 100 deployments
+      security: [{ token: [deploy] }]
+      responses:
+        "200":
+          description: The deployments
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deployments]
+                properties:
+                  deployments: { type: array, items: { $ref: "#/components/schemas/Deployment" } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createDeployment
+      summary: Deploy a bundle
+      security: [{ token: [deploy] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Bundle" }
+      responses:
+        "200": { $ref: "#/components/responses/NewDeployment" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deployments/rollback:
+    post:
+      operationId: rollBack
+      summary: Deploy earlier code again
+      security: [{ token: [deploy] }]
+      parameters:
+        - { name: id, in: query, schema: { type: integer }, description: "By default the previous deployment." }
+        - { name: force, in: query, schema: { type: boolean }, description: "Accept code with fewer migrations." }
+      responses:
+        "200": { $ref: "#/components/responses/NewDeployment" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/secrets:
+    get:
+      operationId: listSecrets
+      summary: List the names of the application's secrets
+      security: [{ token: [deploy] }]
+      responses:
+        "200":
+          description: The names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [secrets]
+                properties:
+                  secrets: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/secrets/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: setSecret
+      summary: Set a secret
+      security: [{ token: [deploy] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [value]
+              properties:
+                value: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteSecret
+      summary: Delete a secret
+      security: [{ token: [deploy] }]
+      responses:
+        "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/logs/query:
+    post:
+      operationId: queryLogs
+      summary: Read the application's recent console output
+      security: [{ token: [deploy] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                class: { type: string }
+                name: { type: string }
+                limit: { type: integer }
+                cursors: { type: object, additionalProperties: { type: integer } }
+      responses:
+        "200":
+          description: The entries, oldest first, and the cursors for the next query
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, cursors, failures]
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [class, name, node, time_us, level, message]
+                      properties:
+                        class: { type: [string, "null"] }
+                        name: { type: [string, "null"] }
+                        node: { type: string }
+                        time_us: { type: integer }
+                        level: { type: string }
+                        message: { type: string }
+                  cursors: { type: object, additionalProperties: { type: integer } }
+                  failures: { $ref: "#/components/schemas/NodeFailures" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List tokens
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The permissions of each token, by name
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: { type: object, additionalProperties: { $ref: "#/components/schemas/Permissions" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tokens/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: createToken
+      summary: Create a token
+      security: [{ token: [admin] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Permissions" }
+      responses:
+        "200":
+          description: The token, which cannot be read again
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pending_nodes, token]
+                properties:
+                  pending_nodes: { $ref: "#/components/schemas/NodeFailures" }
+                  token: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List nodes
+      responses:
+        "200":
+          description: Every node that was not removed
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: removeNode
+      summary: Remove a stopped node permanently
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes/{id}/drain:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: drainNode
+      summary: Start to move a node's work away
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: undrainNode
+      summary: Let a node take on work again
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/Empty" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get nodes, load, pins and recent failovers
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The cluster as this node sees it
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ClusterStatus" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/activity:
+    get:
+      operationId: getActivity
+      summary: Get up to 10 minutes of traffic, latency and archive lag
+      security: [{ token: [admin] }]
+      parameters:
+        - { name: node, in: query, schema: { type: string }, description: "Only this node." }
+        - { name: since_ms, in: query, schema: { type: integer }, description: "Omit earlier totals." }
+      responses:
+        "200":
+          description: The totals, oldest first, and each node's latest sample
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [interval_ms, history, nodes, failures]
+                properties:
+                  interval_ms: { type: integer }
+                  history: { type: array, items: { $ref: "#/components/schemas/ActivitySample" } }
+                  nodes: { type: object, additionalProperties: { $ref: "#/components/schemas/ActivitySample" } }
+                  failures: { $ref: "#/components/schemas/NodeFailures" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/probe:
+    post:
+      operationId: probeRelays
+      summary: Time a bare synced write from this host to three of its relays
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The time until the third reply
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [elapsed_us]
+                properties:
+                  elapsed_us: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/recoveries:
+    get:
+      operationId: listRecoveries
+      summary: List blocked recoveries
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The blocked recoveries
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recoveries]
+                properties:
+                  recoveries:
+                    type: array
+                    items:
+                      type: object
+                      required: [log_id, writer, reporter, report_time_ms, message]
+                      properties:
+                        log_id: { type: string }
+                        writer: { type: string }
+                        reporter: { type: string }
+                        report_time_ms: { type: integer }
+                        message: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/recoveries/{log_id}/accept-loss:
+    parameters:
+      - { name: log_id, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: acceptLoss
+      summary: Close a blocked log, which may lose acknowledged writes
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The closed log
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log_id, end_index]
+                properties:
+                  log_id: { type: string }
+                  end_index: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node takes requests
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "503": { $ref: "#/components/responses/Text" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the Prometheus metrics
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Each operation names its scope. admin includes every scope, and sql includes sql-read.
+  parameters:
+    Class: { name: class, in: path, required: true, schema: { type: string } }
+    Name:
+      name: name
+      in: path
+      required: true
+      schema: { type: string }
+      description: Up to 512 bytes of UTF-8.
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: { type: string }
+      description: A retry with the same key returns the first result and applies nothing.
+    Timeout:
+      name: Pindb-Timeout-Ms
+      in: header
+      schema: { type: integer, minimum: 1 }
+      description: The time until the request's deadline.
+    Forward:
+      name: Pindb-Forward
+      in: header
+      schema: { type: boolean, default: true }
+      description: If false, a node that is not the owner answers 421.
+    Read:
+      name: Pindb-Read
+      in: header
+      schema: { type: string, enum: [lease, quorum], default: lease }
+      description: How a request that writes nothing is confirmed.
+    SenderTime:
+      name: Pindb-Time-Ms
+      in: header
+      schema: { type: integer }
+      description: The sender's Unix time. A time past the owner's lease forces a quorum read.
+  responses:
+    Error:
+      description: The request failed
+      headers:
+        Retry-After: { schema: { type: integer } }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { $ref: "#/components/schemas/Error" }
+    Empty:
+      description: An empty object
+      content:
+        application/json:
+          schema: { type: object, maxProperties: 0 }
+    Text:
+      description: Lines of text
+      content:
+        text/plain: {}
+    Hrana:
+      description: A body that the Hrana specification defines
+      content:
+        application/json:
+          schema: { type: object }
+    SqlResults:
+      description: One result for each statement
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results, sequence]
+            properties:
+              results:
+                type: array
+                items:
+                  type: object
+                  required: [columns, rows, rows_affected]
+                  properties:
+                    columns: { type: array, items: { type: string } }
+                    rows: { type: array, items: { type: array, items: { $ref: "#/components/schemas/SqlValue" } } }
+                    rows_affected: { type: integer }
+              sequence: { type: integer }
+    Replacement:
+      description: The database is replaced, and a restore to previous_sequence undoes that
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [result, sequence]
+            properties:
+              result:
+                type: object
+                required: [previous_sequence, size_bytes]
+                properties:
+                  previous_sequence: { type: integer }
+                  size_bytes: { type: integer }
+              sequence: { type: integer }
+    NewDeployment:
+      description: The deployment, and the nodes that have not loaded it yet
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [pending_nodes, deployment]
+            properties:
+              pending_nodes: { $ref: "#/components/schemas/NodeFailures" }
+              deployment: { $ref: "#/components/schemas/Deployment" }
+    SharedChange:
+      description: The nodes that have not applied the change yet
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [pending_nodes]
+            properties:
+              pending_nodes: { $ref: "#/components/schemas/NodeFailures" }
+  schemas:
+    Error:
+      type: object
+      required: [code, message, outcome]
+      properties:
+        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        message: { type: string }
+        outcome: { type: string, enum: [not_applied, unknown] }
+        retry_after_ms: { type: integer }
+        owner: { type: string, description: "The owner's node id, with not_owner." }
+        url: { type: string, description: "The owner's URL, with not_owner." }
+    NodeFailures:
+      description: The reason for each node id.
+      type: object
+      additionalProperties: { type: string }
+    SqlValue:
+      description: An integer is exact to 64 bits, and a real has a fraction or an exponent.
+      oneOf:
+        - { type: [string, number, "null"] }
+        - { type: object, required: [$base64], properties: { $base64: { type: string } } }
+        - { type: object, required: [$float], properties: { $float: { enum: [Infinity, -Infinity] } } }
+    SqlBatch:
+      type: object
+      required: [statements]
+      properties:
+        statements:
+          type: array
+          items:
+            type: object
+            required: [sql]
+            properties:
+              sql: { type: string }
+              params:
+                oneOf:
+                  - { type: array, items: { $ref: "#/components/schemas/SqlValue" } }
+                  - { type: object, additionalProperties: { $ref: "#/components/schemas/SqlValue" } }
+    EntityDescription:
+      type: object
+      required: [exists, sequence, size_bytes, cached_bytes, commit_time_ms, alarm_time_ms, applied_migration_count, deployed_migration_count, has_instance, unanswered_call_count, web_socket_count, schema]
+      properties:
+        exists: { type: boolean }
+        sequence: { type: integer }
+        size_bytes: { type: integer }
+        cached_bytes: { type: integer }
+        commit_time_ms: { type: integer }
+        alarm_time_ms: { type: [integer, "null"] }
+        applied_migration_count: { type: integer }
+        deployed_migration_count: { type: [integer, "null"] }
+        has_instance: { type: boolean }
+        unanswered_call_count: { type: integer }
+        web_socket_count: { type: integer }
+        schema:
+          type: array
+          items:
+            type: object
+            required: [kind, name, sql]
+            properties:
+              kind: { type: string, enum: [table, index, view, trigger] }
+              name: { type: string }
+              sql: { type: string }
+    PinTarget:
+      type: object
+      properties:
+        node: { type: string }
+        site: { type: string }
+      minProperties: 1
+      maxProperties: 1
+    Bundle:
+      type: object
+      required: [format_version, main, modules]
+      properties:
+        format_version: { type: integer }
+        main: { type: string }
+        modules:
+          type: object
+          additionalProperties:
+            type: object
+            required: [source]
+            properties:
+              source: { type: string }
+              format: { type: string, enum: [module, commonjs] }
+              imports: { type: object, additionalProperties: { type: string } }
+              source_map: { type: string }
+        bindings: { type: object, additionalProperties: { type: string } }
+        variables: { type: object }
+    Deployment:
+      type: object
+      required: [id, time_ms, bundle_hash, classes, rollback_to]
+      properties:
+        id: { type: integer }
+        time_ms: { type: integer }
+        bundle_hash: { type: string }
+        classes:
+          description: The number of migrations of each class.
+          type: object
+          additionalProperties: { type: integer }
+        rollback_to: { type: [integer, "null"] }
+    Permissions:
+      type: object
+      required: [scopes]
+      properties:
+        scopes: { type: array, items: { type: string, enum: [call, sql-read, sql, deploy, admin] } }
+        class: { type: [string, "null"] }
+        name_prefix: { type: [string, "null"] }
+    Node:
+      type: object
+      required: [id, site, roles, url, state, is_coordinator, partition_count, relays, relayed_log_count]
+      properties:
+        id: { type: string }
+        site: { type: string }
+        roles: { type: array, items: { type: string, enum: [host, relay] } }
+        url: { type: string }
+        state: { type: string, enum: [active, draining, down, stopped] }
+        is_coordinator: { type: boolean }
+        partition_count: { type: integer }
+        relays: { type: array, items: { type: string } }
+        relayed_log_count: { type: integer }
+    ClusterStatus:
+      type: object
+      required: [node, partition_count, unowned_partition_count, nodes, loads, round_trips_ms, pins, failovers]
+      properties:
+        node: { type: string }
+        partition_count: { type: integer }
+        unowned_partition_count: { type: integer }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        loads:
+          type: object
+          additionalProperties:
+            type: object
+            required: [calls_per_second, hot_entities]
+            properties:
+              calls_per_second: { type: number }
+              hot_entities:
+                type: array
+                items:
+                  type: object
+                  required: [class, name, calls_per_second]
+                  properties:
+                    class: { type: string }
+                    name: { type: string }
+                    calls_per_second: { type: number }
+        round_trips_ms: { type: object, additionalProperties: { type: number } }
+        pins:
+          type: array
+          items:
+            type: object
+            required: [class, name, target]
+            properties:
+              class: { type: string }
+              name: { type: string }
+              target: { $ref: "#/components/schemas/PinTarget" }
+        failovers:
+          type: array
+          items:
+            type: object
+            required: [host, log, partition_count, end_time_ms, duration_ms]
+            properties:
+              host: { type: string }
+              log: { type: string }
+              partition_count: { type: integer }
+              end_time_ms: { type: integer }
+              duration_ms: { type: integer }
+    ActivitySample:
+      type: object
+      required: [time_ms, requests_per_second, commits_per_second, failures_per_second, latency_p50_ms, latency_p99_ms, archive_lag_seconds, unarchived_bytes, cpu_cores, resident_bytes]
+      properties:
+        time_ms: { type: integer }
+        requests_per_second: { type: number }
+        commits_per_second: { type: number }
+        failures_per_second: { type: number }
+        latency_p50_ms: { type: [number, "null"] }
+        latency_p99_ms: { type: [number, "null"] }
+        archive_lag_seconds: { type: number }
+        unarchived_bytes: { type: number }
+        cpu_cores: { type: number }
+        resident_bytes: { type: number }
