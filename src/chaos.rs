@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// The pindb binary to test [default: this one]
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
     /// The directory for history.jsonl, report.json and timeline.svg [default: a new one in .pindb]
     #[arg(long, global = true, value_name = "DIR")]
     output_directory: Option<PathBuf>,
@@ -163,7 +166,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 duration: arguments.load.get_duration(),
                 workload: arguments.load.build_workload(arguments.scenario.workload),
                 overrides: arguments.overrides,
-                executable: std::env::current_exe().context("cannot find this program's path")?,
+                executable: arguments
+                    .executable
+                    .map_or_else(std::env::current_exe, std::fs::canonicalize)
+                    .context("cannot find the executable")?,
                 cluster_directory: directory.join("cluster"),
             };
             let cluster_directory = &options.cluster_directory;

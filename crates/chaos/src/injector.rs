@@ -58,7 +58,7 @@ impl Injector {
         &self.workload.client.recorder
     }
 
-    fn find_node_index(&self, node_id: &str) -> usize {
+    pub fn find_node_index(&self, node_id: &str) -> usize {
         self.nodes.iter().position(|node| node.id == node_id).expect("the cluster has only local nodes")
     }
 

@@ -68,7 +68,11 @@ pub(crate) async fn fetch_json<T: DeserializeOwned>(
     Ok(host.send_request(host.build_request(Method::GET, path).timeout(timeout)).await?.json().await?)
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    pub fn new(entity: &'a str, operation: Operation) -> Self {
+        Self { entity, operation, block_count: 0, endpoint: Endpoint::Method, has_idempotency_key: false }
+    }
+
     fn build_path_and_body(&self) -> Result<(String, Value), Error> {
         let (method, parameters) = match self.operation {
             Operation::Append(entry_id) => ("appendEntry", json!([entry_id, self.block_count])),
@@ -146,7 +150,7 @@ impl LedgerClient {
     }
 
     /// Returns the owner that `host` names, if it is one of `hosts`.
-    async fn find_owner(&self, host: &Client, entity: &str) -> Option<(&Client, Owner)> {
+    pub async fn find_owner(&self, host: &Client, entity: &str) -> Option<(&Client, Owner)> {
         let location: Location =
             fetch_json(host, &format_ledger_path(entity, "location"), LOCATION_TIMEOUT).await.ok()?;
         let owner_host =

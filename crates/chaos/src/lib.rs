@@ -12,6 +12,7 @@ mod recorder;
 mod report;
 mod runner;
 mod scenario;
+mod stale_read_probe;
 mod timeline;
 mod workload;
 

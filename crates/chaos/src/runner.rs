@@ -24,10 +24,11 @@ use crate::injector::{Injector, sleep_for_random_time};
 use crate::ledger_client::LEDGER_CLASS;
 use crate::recorder::Recorder;
 use crate::scenario::Requirement;
+use crate::stale_read_probe::StaleReadProbe;
 use crate::workload::Workload;
 use crate::{Scenario, WorkloadConfig};
 
-const NODE_COUNT: usize = 9;
+const CLUSTER_SIZE: usize = 9;
 const SITE_COUNT: usize = 3;
 const SITE_ROUND_TRIP_MS: f64 = 4.0;
 
@@ -66,7 +67,7 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
     let cluster_options = LocalClusterOptions {
         executable: options.executable.clone(),
         data_directory: options.cluster_directory.clone(),
-        topology: Some(Topology::new_uniform(NODE_COUNT, SITE_COUNT, SITE_ROUND_TRIP_MS)?),
+        topology: Some(Topology::new_uniform(CLUSTER_SIZE, SITE_COUNT, SITE_ROUND_TRIP_MS)?),
         first_port: Some(0),
         overrides,
     };
@@ -173,6 +174,7 @@ async fn run_rounds(injector: &Injector, options: &RunOptions, mut random: StdRn
 async fn run_round(injector: &Injector, faults: &[Fault], random: &mut StdRng) -> anyhow::Result<()> {
     sleep_for_random_time(random, 1500..4000).await;
     let target = &Target::select(injector, random).await?;
+    let probe = StaleReadProbe::prepare(injector, &target.owner).await?;
     let mut next_delay = Duration::ZERO;
     let injections = faults.iter().map(|&fault| {
         let (delay, seed) = (next_delay, random.random());
@@ -183,8 +185,13 @@ async fn run_round(injector: &Injector, faults: &[Fault], random: &mut StdRng) -
             inject_fault(injector, fault, target, seed).await
         }
     });
-    let result: anyhow::Result<()> = join_all(injections).await.into_iter().collect();
-    result.and(injector.heal_cluster().await)
+    let stop = CancellationToken::new();
+    let inject_and_heal = async {
+        let _stop_guard = stop.drop_guard_ref();
+        let result: anyhow::Result<()> = join_all(injections).await.into_iter().collect();
+        result.and(injector.heal_cluster().await)
+    };
+    tokio::join!(inject_and_heal, join_all(probe.iter().map(|probe| probe.send_probes(&stop)))).0
 }
 
 /// `node_command` starts with the executable, `node`, `--config` and the path of the configuration.

@@ -85,7 +85,7 @@ impl Workload {
         Ok(Arc::new(workload))
     }
 
-    fn allocate_entry_id(&self) -> u64 {
+    pub fn allocate_entry_id(&self) -> u64 {
         self.next_entry_id.fetch_add(1, Ordering::Relaxed)
     }
 
@@ -162,15 +162,14 @@ impl Workload {
         }
     }
 
-    async fn append_until_acknowledged(
+    pub async fn append_until_acknowledged(
         &self,
         entity: &str,
         block_count: u32,
         deadline: Instant,
     ) -> anyhow::Result<()> {
         let operation = Operation::Append(self.allocate_entry_id());
-        let request =
-            Request { entity, operation, block_count, endpoint: Endpoint::Method, has_idempotency_key: true };
+        let request = Request { block_count, has_idempotency_key: true, ..Request::new(entity, operation) };
         retry_until(deadline, async || {
             let attempt =
                 Attempt { host_index: rand::random_range(0..self.client.hosts.len()), ..Attempt::default() };

@@ -55,7 +55,7 @@ pub(crate) enum Fault {
 #[derive(Clone)]
 pub(crate) struct Target {
     ledger_name: String,
-    owner: String,
+    pub owner: String,
     epoch: u64,
     relays: [String; 5],
 }
