@@ -63,9 +63,9 @@ impl EntityFilter {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config_path =
         arguments.config.or_else(|| Some(PathBuf::from(LOCAL_NODE_CONFIG)).filter(|path| path.exists()));
-    let config = NodeConfig::load(config_path.as_deref(), &[])
-        .context("--config must name a node's configuration file")?;
-    let store = connect_object_store(&config.object_store)?;
+    let config = NodeConfig::load_unvalidated(config_path.as_deref(), &[])?;
+    let store = connect_object_store(&config.object_store)
+        .context("--config must name a file with an [object_store] section")?;
     let archive =
         Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
     let partitions = archive.list_root_partitions().await?;

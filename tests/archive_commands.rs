@@ -30,7 +30,12 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
     execute_sql(&cluster, "large", "CREATE TABLE notes AS SELECT randomblob(10000000), 'large' AS note")
         .await;
 
-    let config_path = cluster.get_data_directory().join("config/node-1.toml");
+    let node_config =
+        std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
+    let mut config: toml::Table = node_config.parse().unwrap();
+    config.retain(|section, _| section == "object_store");
+    let config_path = cluster.get_data_directory().join("bucket.toml");
+    std::fs::write(&config_path, config.to_string()).unwrap();
     let run_archive = async |arguments: &[&str]| {
         cluster
             .run_command(&[&["archive", "--config", config_path.to_str().unwrap()], arguments].concat())

@@ -18,7 +18,7 @@ use crate::store::read_cache::ReadMode;
 
 const CONCURRENT_PARTITIONS: usize = 16;
 const BLOCKS_PER_READ: usize = 128;
-const MAX_ATTEMPTS: usize = 4;
+const MAX_ATTEMPTS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct VerificationReport {
@@ -89,19 +89,27 @@ impl Archive {
     async fn verify_root(&self, root: PartitionId) -> Result<VerificationReport> {
         let mut report = VerificationReport::default();
         let leaves = report.record_damage(root, self.read_leaf_manifests(root).await)?;
-        let mut pending: Vec<_> = leaves.into_iter().flatten().map(|manifest| (manifest, 1)).collect();
-        while let Some((manifest, attempt_count)) = pending.pop() {
-            let result = self.verify_leaf(&manifest).await;
-            // The owner may have replaced and deleted objects during the check.
-            if result.as_ref().map_or(true, |leaf_report| !leaf_report.problems.is_empty())
-                && attempt_count < MAX_ATTEMPTS
-                && let Ok(current) = self.read_leaf_manifests(manifest.partition).await
-                && current != [manifest]
-            {
-                pending.extend(current.into_iter().map(|manifest| (manifest, attempt_count + 1)));
-            } else {
-                report.add_report(result?);
-            }
+        let mut pending: Vec<_> = leaves.into_iter().flatten().map(|manifest| (manifest, 1, None)).collect();
+        while let Some((manifest, attempt_count, previous_problems)) = pending.pop() {
+            let partition = manifest.partition;
+            // A running cluster replaces and deletes objects during the check, so only a repeated result is damage.
+            let problems = match self.verify_leaf(&manifest).await {
+                Ok(leaf)
+                    if leaf.problems.is_empty() || Some(&leaf.problems) == previous_problems.as_ref() =>
+                {
+                    report.add_report(leaf);
+                    continue;
+                }
+                result if attempt_count < MAX_ATTEMPTS => result.ok().map(|leaf| leaf.problems),
+                result => {
+                    let problem = result?.problems.remove(0);
+                    return Err(ArchiveError::Unavailable(format!(
+                        "no two checks agree; the last found in {problem}"
+                    )));
+                }
+            };
+            let leaves = self.read_leaf_manifests(partition).await.unwrap_or_else(|_| vec![manifest]);
+            pending.extend(leaves.into_iter().map(|leaf| (leaf, attempt_count + 1, problems.clone())));
         }
         Ok(report)
     }

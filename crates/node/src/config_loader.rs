@@ -23,20 +23,33 @@ pub enum ConfigError {
 impl NodeConfig {
     /// The environment variable `PINDB_HOST__CACHE_MIB` sets `host.cache_mib`, and so on.
     pub fn load(path: Option<&Path>, overrides: &[String]) -> Result<Self, ConfigError> {
+        let config = Self::load_unvalidated(path, overrides)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// For commands that read a node's file but run no node, so that settings such as `node.id` may be absent.
+    pub fn load_unvalidated(path: Option<&Path>, overrides: &[String]) -> Result<Self, ConfigError> {
         let table = path.map(read_table).transpose()?.unwrap_or_default();
         let environment_overrides = std::env::vars_os().filter_map(|(name, value)| {
             let (section, key) = name.to_str()?.strip_prefix("PINDB_")?.split_once("__")?;
             Some(format!("{}.{}={}", section.to_lowercase(), key.to_lowercase(), value.display()))
         });
-        Self::from_table(table, &environment_overrides.chain(overrides.iter().cloned()).collect::<Vec<_>>())
+        Self::parse_table(table, &environment_overrides.chain(overrides.iter().cloned()).collect::<Vec<_>>())
     }
 
-    pub fn from_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
+    pub fn from_table(table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
+        let config = Self::parse_table(table, overrides)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn parse_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
         let defaults = Value::try_from(Self::default()).expect("the default configuration is valid TOML");
         for assignment in overrides {
             apply_override(&mut table, &defaults, assignment)?;
         }
-        let config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
+        serde_path_to_error::deserialize(table).map_err(|error| {
             let key = error.path().to_string();
             let reason = if SECRET_KEYS.contains(&key.as_str()) {
                 "expected a string"
@@ -44,9 +57,7 @@ impl NodeConfig {
                 error.inner().message()
             };
             ConfigError::Value { key, reason: reason.into() }
-        })?;
-        config.validate()?;
-        Ok(config)
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use super::compaction::{compact_layers, select_layers};
 use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
-use crate::error::UpdateError;
+use crate::error::{ArchiveError, UpdateError};
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
 use crate::store::log_manifests::KnownLog;
@@ -64,7 +64,13 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
         let changed = reader.changed.notified();
         if is_checkpoint_due(reader, scale) {
             let guard = archive.shared.checkpoint_permits.acquire().await;
-            let result = Box::pin(write_checkpoint(reader)).await;
+            let mut result = Box::pin(write_checkpoint(reader)).await;
+            // The writer of an inherited log may have merged its segments since the view was loaded.
+            if matches!(result, Err(UpdateError::Archive(ArchiveError::NotFound(_))))
+                && Box::pin(reader.reload_view()).await.is_ok()
+            {
+                result = Box::pin(write_checkpoint(reader)).await;
+            }
             drop(guard);
             if !handle_result(reader, "checkpoint", result).await {
                 return;

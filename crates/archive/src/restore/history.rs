@@ -55,12 +55,15 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
     ) -> Result<RestoredEntity> {
-        match self.restore_from_history(partition, key, target).await {
-            // Garbage collection has removed an object that was replaced after the manifests were read.
-            Err(ArchiveError::NotFound(_)) => {
-                Box::pin(self.restore_from_history(partition, key, target)).await
+        let mut missing_paths = Vec::new();
+        loop {
+            match self.restore_from_history(partition, key, target).await {
+                // Garbage collection can remove an object that was replaced after the manifests were read.
+                Err(ArchiveError::NotFound(path)) if !missing_paths.contains(&path) => {
+                    missing_paths.push(path)
+                }
+                result => return result,
             }
-            result => result,
         }
     }
 

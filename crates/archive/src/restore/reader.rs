@@ -126,7 +126,7 @@ impl PartitionReader {
     }
 
     /// Runs `read` again on a new view if an object is missing, as it is after a merge or a compaction and a
-    /// garbage collection. An object that the new view still names is lost.
+    /// garbage collection. An object that two new views still name is lost; one view can itself be overtaken.
     pub async fn read_with_reload<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn() -> F,
@@ -134,13 +134,15 @@ impl PartitionReader {
         let mut missing_paths = Vec::new();
         loop {
             match read().await {
-                Err(ArchiveError::NotFound(path)) if !missing_paths.contains(&path) => {
+                Err(ArchiveError::NotFound(path))
+                    if missing_paths.iter().filter(|&missing| *missing == path).count() < 2 =>
+                {
                     missing_paths.push(path)
                 }
                 result => return result,
             }
             match Box::pin(self.reload_view()).await {
-                Err(ArchiveError::NotFound(_)) => Box::pin(self.reload_view()).await?,
+                Err(ArchiveError::NotFound(_)) => {}
                 result => result?,
             }
         }

@@ -89,3 +89,26 @@ async fn a_corrupt_block_fails_only_its_entity() {
         model.assert_current(&restored.unwrap()).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_are_merged_during_a_verification_are_not_reported() {
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig { checkpoint_age_seconds: 1000, ..create_eager_config(1000) };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    let first_segment = store.list_objects("segments").await.remove(0);
+    sleep_seconds(1).await;
+    store.state.lock().slow_prefix = Some("segments");
+    let archive = cluster.create_archive();
+    let (report, ()) = tokio::join!(archive.verify_contents(|_, _| {}), async {
+        sleep_seconds(1).await;
+        store.state.lock().slow_prefix = None;
+        host.append_commit(&mut model, &create_key(0), 1);
+        host.archive_tail().await;
+        sleep_seconds(6).await;
+        assert!(!store.list_objects("segments").await.contains(&first_segment));
+    });
+    assert_eq!(report.unwrap().problems, [""; 0]);
+}
