@@ -69,7 +69,12 @@ impl Archive {
 
     /// A lower bound on the log's archived index, from memory.
     pub fn get_archived_index(&self, log_id: LogId) -> BatchIndex {
-        self.get_known_log(log_id).map_or(BatchIndex(0), |log| log.get_manifest().archived_index)
+        self.get_known_log_manifest(log_id).map_or(BatchIndex(0), |manifest| manifest.archived_index)
+    }
+
+    /// The latest version of the log's manifest that this process has seen, if it is still in memory.
+    pub fn get_known_log_manifest(&self, log_id: LogId) -> Option<Arc<LogManifest>> {
+        self.get_known_log(log_id).map(|log| log.get_manifest())
     }
 
     /// Reads the manifest of a log that must exist.
