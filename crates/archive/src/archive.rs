@@ -16,7 +16,7 @@ use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
-const DECODE_THREAD_COUNT: usize = 4;
+const DECODE_THREAD_COUNT: usize = 6;
 const CONCURRENT_CHECKPOINTS: usize = 3;
 const CONCURRENT_RANGE_READS: usize = 128;
 const CONCURRENT_REQUESTS: usize = 64;
