@@ -8,7 +8,7 @@ use pindb_protocol::{LogId, NodeId, PlacementGroup, SiteId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact};
+use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, compute_hash};
 use crate::node_record::{NodeRecord, NodeState};
 use crate::routing_table::{RouteEntry, RoutingTable};
 
@@ -60,8 +60,13 @@ struct LogEntry {
 
 #[derive(Default)]
 pub(crate) struct Directory {
-    nodes: BTreeMap<NodeId, NodeEntry>,
-    sites: BTreeMap<SiteId, BTreeSet<NodeId>>,
+    nodes: Vec<NodeEntry>,
+    /// The index of each node in `nodes`, by id and by site.
+    node_indexes: FxHashMap<NodeId, usize>,
+    sites: BTreeMap<SiteId, BTreeMap<NodeId, usize>>,
+    host_count: usize,
+    /// For each relay, the number of open logs that name it.
+    relayed_log_counts: FxHashMap<NodeId, usize>,
     logs: FxHashMap<LogId, LogEntry>,
     routes: RoutingTable,
     /// The number of routes whose log has a writer.
@@ -72,6 +77,7 @@ pub(crate) struct Directory {
     /// The latest events. Several nodes can report one failover.
     failovers: BTreeSet<Arc<FailoverEvent>>,
     site_view: Arc<SiteView>,
+    site_view_hash: u64,
     last_join_time: Duration,
     available_hosts: OnceLock<BTreeMap<PlacementGroup, Vec<Arc<NodeRecord>>>>,
 }
@@ -108,7 +114,8 @@ impl Directory {
 
     fn insert_node(&mut self, record: &Arc<NodeRecord>, now: Duration) -> bool {
         let node_id = record.node_id();
-        let previous = self.nodes.get(node_id);
+        let index = self.node_indexes.get(node_id).copied().unwrap_or(self.nodes.len());
+        let previous = self.nodes.get(index);
         if previous.is_some_and(|previous| previous.record.get_precedence() >= record.get_precedence()) {
             return false;
         }
@@ -126,32 +133,50 @@ impl Directory {
             closed_log_id: continued.and_then(|previous| previous.closed_log_id),
             is_site_reachable: !self.site_view.unreachable_sites.contains(&record.site),
         };
-        let open_log = entry.get_open_log();
-        if let Some(previous) = self.nodes.insert(node_id.clone(), entry) {
-            if let Some(log_id) = previous.get_open_log() {
-                self.update_log(log_id, |log| log.writer = None);
-            }
-            if let Some(members) = self.sites.get_mut(&previous.record.site) {
+        let previous_site = previous.map(|previous| previous.record.site.clone());
+        if previous_site.as_ref() != Some(&record.site) {
+            if let Some(members) = previous_site.and_then(|site| self.sites.get_mut(&site)) {
                 members.remove(node_id);
             }
+            self.sites.entry(record.site.clone()).or_default().insert(node_id.clone(), index);
         }
-        self.sites.entry(record.site.clone()).or_default().insert(node_id.clone());
-        if let Some(log_id) = open_log {
-            self.update_log(log_id, |log| log.writer = Some(record.clone()));
+        if index == self.nodes.len() {
+            self.node_indexes.insert(node_id.clone(), index);
+            self.nodes.push(entry);
+            self.count_node(index, true);
+        } else {
+            self.update_node(index, |previous| *previous = entry);
         }
-        self.available_hosts.take();
         true
     }
 
     fn close_log(&mut self, node_id: &NodeId, log_id: LogId) -> bool {
-        let Some(entry) = self.nodes.get_mut(node_id).filter(|entry| entry.get_open_log() == Some(log_id))
-        else {
-            return false;
-        };
-        entry.closed_log_id = Some(log_id);
-        self.update_log(log_id, |log| log.writer = None);
+        let index = self.node_indexes.get(node_id).copied();
+        let index = index.filter(|&index| self.nodes[index].get_open_log() == Some(log_id));
+        index.map(|index| self.update_node(index, |entry| entry.closed_log_id = Some(log_id))).is_some()
+    }
+
+    fn update_node(&mut self, index: usize, update: impl FnOnce(&mut NodeEntry)) {
+        self.count_node(index, false);
+        update(&mut self.nodes[index]);
+        self.count_node(index, true);
+    }
+
+    /// Adds a node to the state that is derived from all nodes, or removes it.
+    fn count_node(&mut self, index: usize, is_added: bool) {
+        let (record, open_log) = (self.nodes[index].record.clone(), self.nodes[index].get_open_log());
+        let adjust_count = |count: &mut usize| *count = if is_added { *count + 1 } else { *count - 1 };
+        if record.is_host {
+            adjust_count(&mut self.host_count);
+        }
+        if let Some(log_id) = open_log {
+            adjust_count(&mut self.open_log_count);
+            for relay in &record.relays {
+                adjust_count(self.relayed_log_counts.entry(relay.clone()).or_default());
+            }
+            self.update_log(log_id, |log| log.writer = is_added.then_some(record));
+        }
         self.available_hosts.take();
-        true
     }
 
     fn insert_route(&mut self, route: &RouteFact) -> bool {
@@ -169,9 +194,7 @@ impl Directory {
         let count_served = |log: &LogEntry| if log.writer.is_some() { log.route_count } else { 0 };
         let log = self.logs.entry(log_id).or_default();
         self.served_route_count -= count_served(log);
-        self.open_log_count -= usize::from(log.writer.is_some());
         update(log);
-        self.open_log_count += usize::from(log.writer.is_some());
         self.served_route_count += count_served(log);
         if log.writer.is_none() && log.route_count == 0 {
             self.logs.remove(&log_id);
@@ -180,14 +203,19 @@ impl Directory {
 
     pub fn set_site_view(&mut self, view: Arc<SiteView>, now: Duration) {
         for site in view.unreachable_sites.symmetric_difference(&self.site_view.unreachable_sites) {
-            for node_id in self.sites.get(site).into_iter().flatten() {
-                let entry = self.nodes.get_mut(node_id).expect("every member of a site has an entry");
+            for (_, &index) in self.sites.get(site).into_iter().flatten() {
+                let entry = &mut self.nodes[index];
                 entry.is_site_reachable = !view.unreachable_sites.contains(site);
                 entry.available_since = now;
             }
             self.available_hosts.take();
         }
+        self.site_view_hash = compute_hash(&view);
         self.site_view = view;
+    }
+
+    pub fn site_view_hash(&self) -> u64 {
+        self.site_view_hash
     }
 
     pub fn site_view(&self) -> &Arc<SiteView> {
@@ -212,19 +240,20 @@ impl Directory {
     }
 
     pub fn get_node(&self, node_id: &NodeId) -> Option<&NodeEntry> {
-        self.nodes.get(node_id)
+        self.node_indexes.get(node_id).map(|&index| &self.nodes[index])
     }
 
     pub fn is_available_since(&self, node_id: &NodeId, time: Duration) -> bool {
-        self.nodes.get(node_id).is_some_and(|entry| entry.is_available() && entry.available_since <= time)
+        self.get_node(node_id).is_some_and(|entry| entry.is_available() && entry.available_since <= time)
     }
 
     pub fn iter_failovers(&self) -> impl Iterator<Item = &FailoverEvent> {
         self.failovers.iter().map(Arc::as_ref)
     }
 
+    /// Ordered by site, then by id.
     pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
-        self.nodes.values()
+        self.sites.values().flatten().map(|(_, &index)| &self.nodes[index])
     }
 
     pub fn iter_sites(&self) -> impl Iterator<Item = &SiteId> {
@@ -232,7 +261,7 @@ impl Directory {
     }
 
     pub fn iter_site_nodes(&self, site: &SiteId) -> impl Iterator<Item = &NodeEntry> {
-        self.sites.get(site).into_iter().flatten().map(|node_id| &self.nodes[node_id])
+        self.sites.get(site).into_iter().flatten().map(|(_, &index)| &self.nodes[index])
     }
 
     /// The node that serves `entry`, unless its log is closed or replaced.
@@ -246,7 +275,18 @@ impl Directory {
 
     /// The node whose latest log, open or closed, is `log_id`.
     pub fn find_writer(&self, log_id: LogId) -> Option<NodeId> {
-        self.nodes.iter().find(|(_, entry)| entry.record.log_id == Some(log_id)).map(|(id, _)| id.clone())
+        self.nodes
+            .iter()
+            .find(|entry| entry.record.log_id == Some(log_id))
+            .map(|entry| entry.record.node_id().clone())
+    }
+
+    pub fn count_hosts(&self) -> usize {
+        self.host_count
+    }
+
+    pub fn count_relayed_logs(&self, relay: &NodeId) -> usize {
+        self.relayed_log_counts.get(relay).copied().unwrap_or(0)
     }
 
     pub fn count_open_logs(&self) -> usize {
@@ -266,7 +306,7 @@ impl Directory {
         self.served_route_count > self.count_unserved_routes()
     }
 
-    /// The available hosts in which `group` is at home, ordered by id.
+    /// The available hosts in which `group` is at home, ordered by site, then by id.
     pub fn get_home_hosts(&self, group: PlacementGroup) -> &[Arc<NodeRecord>] {
         let hosts = self.available_hosts.get_or_init(|| {
             let mut hosts: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -298,10 +338,10 @@ impl Directory {
 
     /// Visits facts from which an equal directory can be built.
     fn visit_facts(&self, mut visit: impl FnMut(Fact)) {
-        for (node_id, entry) in &self.nodes {
+        for entry in &self.nodes {
             visit(Fact::Node(entry.record.clone()));
             if let Some(log_id) = entry.closed_log_id {
-                visit(Fact::LogClosed { node_id: node_id.clone(), log_id });
+                visit(Fact::LogClosed { node_id: entry.record.node_id().clone(), log_id });
             }
         }
         for table in self.routes.iter_groups() {

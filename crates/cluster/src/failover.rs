@@ -136,7 +136,7 @@ pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
         let report = report_failover(cluster.clone(), node_id.clone(), log_id, partition_count);
         cluster.membership.context.tasks.spawn(report);
     }
-    let build_claim = |partitions| Claim { partitions, closed_log: Some(log.clone()) };
+    let build_claim = |partitions| Claim { partitions, previous_log: Some(log.clone()), release: None };
     send_to_successors(&cluster, node_id, log_id, build_claim).await;
 }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_protocol::{
-    LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned, encode_versioned,
+    BatchIndex, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned,
+    encode_versioned,
 };
 use pindb_transport::{Lane, NodeContext, RequestError, Service};
 use serde::de::DeserializeOwned;
@@ -155,7 +156,23 @@ pub(crate) struct WarmUp {
 pub(crate) struct Claim {
     pub partitions: Vec<PartitionId>,
     /// The previous owner's log, which saves the host from reading it.
-    pub closed_log: Option<Arc<LogManifest>>,
+    pub previous_log: Option<Arc<LogManifest>>,
+    /// Present in a planned move of one partition.
+    pub release: Option<Release>,
+}
+
+impl Claim {
+    pub fn new(partitions: Vec<PartitionId>) -> Self {
+        Self { partitions, previous_log: None, release: None }
+    }
+}
+
+/// The owner's irrevocable statement that it has given up `epoch`, and that every record of it is archived at or
+/// before `last_batch`. The successor records the release and its own claim with one conditional put.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub epoch: Epoch,
+    pub last_batch: BatchIndex,
 }
 
 /// Asks the successor in a planned move to warm up. The reply follows when it has.

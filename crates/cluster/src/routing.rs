@@ -176,11 +176,7 @@ impl Cluster {
         let hosts = directory.get_candidate_hosts(partition.group);
         let index = membership.context.environment.generate_random() as usize % hosts.len().max(1);
         if let Some(host) = hosts.get(index) {
-            send_message(
-                &membership.context,
-                host.node_id(),
-                Claim { partitions: vec![partition], closed_log: None },
-            );
+            send_message(&membership.context, host.node_id(), Claim::new(vec![partition]));
         }
     }
 }

@@ -9,7 +9,6 @@ use crate::directory::Directory;
 use crate::failover::fail_over;
 use crate::node_record::NodeState;
 use crate::placement::host_policy::hand_off_partitions;
-use crate::placement::relay_selection::count_relayed_logs;
 
 /// A host that has no other relay to choose never lets go of this one.
 const RELAY_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -45,7 +44,7 @@ impl Cluster {
             }
         }
         let is_unused =
-            |directory: &Directory| (count_relayed_logs(directory, membership.node_id()) == 0).then_some(());
+            |directory: &Directory| (directory.count_relayed_logs(membership.node_id()) == 0).then_some(());
         let _ =
             tokio::time::timeout(RELAY_REPLACEMENT_TIMEOUT, membership.wait_for_directory(is_unused)).await;
     }

@@ -107,12 +107,6 @@ impl Cluster {
     /// Every node that was not removed, ordered by id, from memory.
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
         let directory = self.membership.read_directory();
-        let mut relayed_log_counts: BTreeMap<&NodeId, usize> = BTreeMap::new();
-        for entry in directory.iter_nodes().filter(|entry| entry.get_open_log().is_some()) {
-            for relay in &entry.record.relays {
-                *relayed_log_counts.entry(relay).or_default() += 1;
-            }
-        }
         let entries = directory.iter_nodes().filter(|entry| entry.get_state() != NodeState::Removed);
         let statuses = entries.map(|entry| {
             let record = &entry.record;
@@ -126,10 +120,12 @@ impl Cluster {
                 is_coordinator: record.is_coordinator && entry.get_state().is_running(),
                 partition_count: entry.get_open_log().map_or(0, |log_id| directory.count_routes(log_id)),
                 relays: entry.get_open_log().map_or_else(Vec::new, |_| record.relays.clone()),
-                relayed_log_count: relayed_log_counts.get(record.node_id()).copied().unwrap_or(0),
+                relayed_log_count: directory.count_relayed_logs(record.node_id()),
             }
         });
-        statuses.collect()
+        let mut statuses: Vec<NodeStatus> = statuses.collect();
+        statuses.sort_by(|left, right| left.id.cmp(&right.id));
+        statuses
     }
 }
 

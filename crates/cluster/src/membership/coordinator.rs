@@ -13,7 +13,7 @@ use pindb_transport::TaskScope;
 use super::Membership;
 use super::change_feed::ChangeFeed;
 use super::peers::Peers;
-use crate::fact::{Fact, compute_hash};
+use crate::fact::Fact;
 use crate::messages::{
     Notify, Ping, Poll, PollReply, Subscriber, Synchronize, SynchronizeReply, send_message, send_request,
 };
@@ -112,9 +112,10 @@ impl Coordinator {
         let (cursor, facts) =
             poll.cursor.and_then(|cursor| self.feed.read_facts(cursor, &poll.subscriber)).unzip();
         // A complete view lets a member act on its directory, so it is sent only after synchronization.
-        let site_view = (poll.subscriber == Subscriber::Member && cursor.is_some())
-            .then(|| membership.read_directory().site_view().clone())
-            .filter(|view| compute_hash(view) != poll.site_view_hash);
+        let directory = membership.read_directory();
+        let needs_view =
+            poll.subscriber == Subscriber::Member && directory.site_view_hash() != poll.site_view_hash;
+        let site_view = (needs_view && cursor.is_some()).then(|| directory.site_view().clone());
         PollReply { cursor, facts: facts.unwrap_or_default(), site_view, held_for: Duration::ZERO }
     }
 

@@ -7,7 +7,7 @@ use pindb_transport::RequestError;
 use rustc_hash::FxHashSet;
 
 use super::Membership;
-use crate::fact::{BUCKET_COUNT, Fact, compute_hash};
+use crate::fact::{BUCKET_COUNT, Fact};
 use crate::messages::{Cursor, NotCoordinator, Poll, Subscriber, Synchronize, send_request};
 
 /// The delay after a reply with facts. Facts that arrive meanwhile share the next reply.
@@ -60,7 +60,7 @@ impl<'a> Subscription<'a> {
     /// Waits for the next facts or heartbeat, and applies it. Returns the round trip of the request.
     pub async fn poll_facts(&mut self) -> Result<Duration, SubscriptionError> {
         let membership = self.membership;
-        let site_view_hash = compute_hash(membership.read_directory().site_view());
+        let site_view_hash = membership.read_directory().site_view_hash();
         let poll = Poll { subscriber: self.subscriber.clone(), cursor: self.cursor, site_view_hash };
         let start_time = membership.get_time();
         let timeout = membership.config.get_node_timeout();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use pindb_archive::{ArchiveError, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup};
@@ -14,7 +15,7 @@ use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
 use crate::failover::close_if_silent;
 use crate::groups::read_group;
-use crate::messages::{Claim, Notify, send_message};
+use crate::messages::{Claim, Notify, Release, send_message};
 use crate::retry::retry_until_success;
 use crate::routing_table;
 
@@ -22,13 +23,15 @@ use crate::routing_table;
 pub(crate) fn start_claims(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
-    Claim { partitions, closed_log }: Claim,
+    Claim { partitions, previous_log, release }: Claim,
     requester: Option<NodeId>,
 ) {
     let batch = Arc::new(ClaimBatch {
         cluster: cluster.clone(),
         owned: owned.clone(),
-        closed_log,
+        previous_log,
+        recovered_logs: Mutex::default(),
+        release,
         requester,
         split_children: Vec::new(),
         is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
@@ -58,7 +61,9 @@ pub(crate) async fn claim_children(
     let batch = ClaimBatch {
         cluster: cluster.clone(),
         owned: owned.clone(),
-        closed_log: None,
+        previous_log: None,
+        recovered_logs: Mutex::default(),
+        release: None,
         requester: None,
         split_children: children,
         is_group_initialized: BTreeMap::new(),
@@ -94,7 +99,10 @@ fn publish_children(cluster: &Cluster, children: &[PartitionManifest]) {
 struct ClaimBatch {
     cluster: Arc<Cluster>,
     owned: Arc<OwnedLog>,
-    closed_log: Option<Arc<LogManifest>>,
+    previous_log: Option<Arc<LogManifest>>,
+    /// Other closed logs that the partitions' manifests turned out to name.
+    recovered_logs: Mutex<BTreeMap<LogId, Arc<LogManifest>>>,
+    release: Option<Release>,
     requester: Option<NodeId>,
     /// First manifests that may not exist yet.
     split_children: Vec<PartitionManifest>,
@@ -104,7 +112,7 @@ struct ClaimBatch {
 impl ClaimBatch {
     /// Whether the request is about a failover in which another host already serves the partition.
     fn is_taken_over(&self, partition: &PartitionId) -> bool {
-        let Some(closed_log) = &self.closed_log else { return false };
+        let Some(closed_log) = self.get_closed_log() else { return false };
         let directory = self.cluster.membership.read_directory();
         let entry = directory.routes().find_entry(partition.group, partition.first_hash);
         let open_log = entry.and_then(|entry| directory.get_owner(&entry)?.log_id);
@@ -130,7 +138,8 @@ impl ClaimBatch {
         let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
         let Some(manifest) = claim.await else { return owned.unlock_partition(partition) };
         let claim_time = membership.get_time();
-        let open = || cluster.archive.open_partition(&manifest, self.get_known_logs());
+        let known_logs = self.get_known_logs();
+        let open = || cluster.archive.open_partition(&manifest, &known_logs);
         let source = retry_until_success(membership, "open a claimed partition", open).await;
         if !self.is_log_still_open().await {
             return source.stop();
@@ -149,8 +158,11 @@ impl ClaimBatch {
         let route = build_route_fact(&self.cluster, partition, epoch, Some(self.owned.log_id()));
         membership.publish_facts(route.clone().into_iter().collect());
         // Nodes that cannot reach the previous owner ask its relays, which works without a coordinator.
-        let relays =
-            self.closed_log.iter().flat_map(|log| &log.ensemble.members).map(|member| &member.node_id);
+        let relays = self
+            .get_closed_log()
+            .into_iter()
+            .flat_map(|log| &log.ensemble.members)
+            .map(|member| &member.node_id);
         let facts: Vec<Fact> = membership.get_own_record().map(Fact::Node).into_iter().chain(route).collect();
         for node_id in relays.filter(|&relay| Some(relay) != self.requester.as_ref()).chain(&self.requester) {
             send_message(&membership.context, node_id, Notify { facts: facts.clone() });
@@ -181,9 +193,9 @@ impl ClaimBatch {
                     return Ok(Some(manifest));
                 }
                 Ownership::Owned { node_id, log_id } => {
-                    let Some(end_index) = self.find_log_end(*log_id).await else {
+                    let Some(end_index) = self.find_range_end(*log_id, manifest.epoch).await else {
                         // The owner appears to be alive. This makes it publish its route again.
-                        let claim = Claim { partitions: vec![partition], closed_log: None };
+                        let claim = Claim::new(vec![partition]);
                         if node_id != cluster.membership.node_id() && self.requester.as_ref() != Some(node_id)
                         {
                             send_message(&cluster.membership.context, node_id, claim);
@@ -203,25 +215,42 @@ impl ClaimBatch {
         }
     }
 
-    fn get_known_logs(&self) -> &[LogManifest] {
-        self.closed_log.as_deref().map_or(&[], std::slice::from_ref)
+    fn get_closed_log(&self) -> Option<&LogManifest> {
+        self.previous_log.as_deref().filter(|log| log.is_closed())
+    }
+
+    fn get_known_logs(&self) -> Vec<LogManifest> {
+        self.recovered_logs
+            .lock()
+            .values()
+            .chain(&self.previous_log)
+            .map(|log| LogManifest::clone(log))
+            .collect()
     }
 
     /// Reads the indexes of the last segments while the claim's put is in flight.
     fn start_index_reads(&self, manifest: PartitionManifest) {
-        let (archive, known_logs) = (self.cluster.archive.clone(), self.get_known_logs().to_vec());
+        let (archive, known_logs) = (self.cluster.archive.clone(), self.get_known_logs());
         self.owned.tasks.spawn(async move { archive.warm_up_partition(&manifest, &known_logs).await });
     }
 
-    fn get_known_log_end(&self, log_id: LogId) -> Option<BatchIndex> {
-        self.closed_log.as_ref().filter(|log| log.log_id == log_id)?.end_index
+    /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.
+    fn get_known_range_end(&self, log_id: LogId, epoch: Epoch) -> Option<BatchIndex> {
+        match self.release.filter(|release| release.epoch == epoch) {
+            Some(release) => Some(release.last_batch),
+            None => self.get_closed_log().filter(|log| log.log_id == log_id)?.end_index,
+        }
     }
 
-    async fn find_log_end(&self, log_id: LogId) -> Option<BatchIndex> {
-        match self.get_known_log_end(log_id) {
-            Some(end_index) => Some(end_index),
-            None => close_if_silent(&self.cluster, log_id).await?.end_index,
+    async fn find_range_end(&self, log_id: LogId, epoch: Epoch) -> Option<BatchIndex> {
+        if let Some(end_index) = self.get_known_range_end(log_id, epoch) {
+            return Some(end_index);
         }
+        if !self.recovered_logs.lock().contains_key(&log_id) {
+            let log = close_if_silent(&self.cluster, log_id).await?;
+            self.recovered_logs.lock().insert(log_id, log);
+        }
+        self.recovered_logs.lock()[&log_id].end_index
     }
 
     /// Returns `None` if `partition` is a range of the routing table that turns out not to be a partition.
@@ -235,7 +264,8 @@ impl ClaimBatch {
         let (root, has_route) = self.find_root(partition).await?;
         if let Some(manifest) = warm_manifest
             && let Ownership::Owned { log_id, .. } = manifest.ownership
-            && self.get_known_log_end(log_id).is_some()
+            && log_id != self.owned.log_id()
+            && self.get_known_range_end(log_id, manifest.epoch).is_some()
         {
             return Ok(Some(manifest));
         }

@@ -37,6 +37,7 @@ pub(crate) async fn run_host(cluster: Arc<Cluster>, host: Arc<dyn PartitionHost>
         membership.update_own_record(|record| (record.log_id, record.relays) = (None, Vec::new()));
         if !cluster.is_shutting_down() {
             tracing::warn!(%log_id, "the log was sealed; its partitions are discarded");
+            cluster.warm_manifests.lock().suspend_warm_ups(membership.get_time());
             metrics::counter!("pindb_cluster_lost_logs_total").increment(1);
             membership.context.tasks.spawn(recover_own_log(cluster.clone(), log_id));
         }
@@ -51,21 +52,15 @@ async fn wait_for_relays(cluster: &Cluster) {
     let deadline = membership.get_time() + 4 * startup_wait;
     loop {
         let is_serving = membership.read_directory().is_mostly_served();
-        let (host_count, last_join_time) = {
+        let (host_count, last_join_time, is_measured) = {
             let directory = membership.read_directory();
-            let is_measured = |site| {
-                site == &membership.context.site || directory.site_view().round_trips.contains_key(site)
-            };
-            (
-                directory
-                    .iter_nodes()
-                    .filter(|entry| entry.record.is_host && is_measured(&entry.record.site))
-                    .count(),
-                directory.last_join_time(),
-            )
+            let mut other_sites = directory.iter_sites().filter(|&site| *site != membership.context.site);
+            let is_measured = other_sites.all(|site| directory.site_view().round_trips.contains_key(site));
+            (directory.count_hosts(), directory.last_join_time(), is_measured)
         };
         let now = membership.get_time();
         let is_cluster_complete = host_count >= membership.config.initial_hosts
+            && is_measured
             && (now >= last_join_time + startup_wait / 6
                 || selector.select_relays(&[], &[]).len() == ENSEMBLE_SIZE);
         if is_cluster_complete || is_serving || now >= deadline.min(last_join_time + startup_wait) {

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{Epoch, NodeId, PartitionId};
+use pindb_protocol::{Epoch, PartitionId};
+use pindb_transport::NodeContext;
 
 use super::claim::start_claims;
 use super::owned_log::OwnedLog;
@@ -42,7 +43,7 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
             let rotation = (now - progress_time).div_duration_f64(ROTATION_INTERVAL) as usize;
             match unserved_count {
                 0 => Vec::new(),
-                _ => list_assigned_entries(&directory, membership.node_id(), rotation),
+                _ => list_assigned_entries(&directory, &membership.context, rotation),
             }
         };
         let previous_due_times = std::mem::take(&mut due_times);
@@ -67,7 +68,7 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
             due_times.insert(key, (due_time, delay));
         }
         if !partitions.is_empty() {
-            start_claims(&cluster, &owned, Claim { partitions, closed_log: None }, None);
+            start_claims(&cluster, &owned, Claim::new(partitions), None);
         }
         tokio::time::sleep(membership.config.get_heartbeat_interval()).await;
     }
@@ -92,11 +93,14 @@ async fn wait_for_hosts(cluster: &Cluster) {
     }
 }
 
-fn list_assigned_entries(directory: &Directory, node_id: &NodeId, rotation: usize) -> Vec<RouteEntry> {
+fn list_assigned_entries(directory: &Directory, context: &NodeContext, rotation: usize) -> Vec<RouteEntry> {
     let mut entries = Vec::new();
     for table in directory.routes().iter_groups() {
         let hosts = directory.get_candidate_hosts(table.group());
-        let Ok(rank) = hosts.binary_search_by(|host| host.node_id().cmp(node_id)) else { continue };
+        let own_key = (&context.site, &context.instance.node_id);
+        let Ok(rank) = hosts.binary_search_by_key(&own_key, |host| (&host.site, host.node_id())) else {
+            continue;
+        };
         let first_index = (rank + rotation + table.group().0 as u32 as usize) % hosts.len();
         let assigned =
             (first_index..table.entry_count()).step_by(hosts.len()).map(|index| table.get_entry(index));

@@ -25,6 +25,20 @@ pub(crate) struct WarmManifests {
 }
 
 impl WarmManifests {
+    fn remove_expired(&mut self, now: Duration) {
+        self.manifests.retain(|_, (time, _)| now < *time + MANIFEST_LIFETIME);
+    }
+
+    fn insert_manifest(&mut self, manifest: PartitionManifest, now: Duration) {
+        self.remove_expired(now);
+        self.manifests.insert(manifest.partition, (now, Some(manifest)));
+    }
+
+    /// Stops warm-ups for half a minute. A running host that lost its log has seen that suspicions are false.
+    pub fn suspend_warm_ups(&mut self, now: Duration) {
+        self.refill_time = now + 2 * WARM_UP_BURST * WARM_UP_INTERVAL;
+    }
+
     pub fn take_manifest(&mut self, partition: PartitionId) -> Option<PartitionManifest> {
         self.manifests.remove(&partition)?.1
     }
@@ -34,7 +48,7 @@ impl WarmManifests {
 pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions: Vec<PartitionId>) {
     let now = cluster.membership.get_time();
     let mut warm = cluster.warm_manifests.lock();
-    warm.manifests.retain(|_, (request_time, _)| now < *request_time + MANIFEST_LIFETIME);
+    warm.remove_expired(now);
     for partition in partitions {
         if warm.refill_time < now + WARM_UP_BURST * WARM_UP_INTERVAL
             && !warm.manifests.contains_key(&partition)
@@ -49,9 +63,7 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
 
 pub(crate) async fn warm_up_partition(cluster: &Cluster, partition: PartitionId) {
     let Ok(Some(manifest)) = cluster.archive.read_partition_manifest(partition).await else { return };
-    if let Some((_, slot)) = cluster.warm_manifests.lock().manifests.get_mut(&partition) {
-        *slot = Some(manifest.clone());
-    }
+    cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
     // A failure only leaves more for the claim to read.
     let _ = cluster.archive.warm_up_partition(&manifest, &[]).await;
 }

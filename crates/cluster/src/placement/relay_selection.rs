@@ -155,16 +155,9 @@ impl<'a> Selection<'a> {
         let start = (compute_hash(self.host_site) as u32 as usize + host_rank) % candidates.len();
         let choices = candidates.iter().cycle().skip(start).take(LOAD_CHOICE_COUNT.min(candidates.len()));
         // Below the usual load the first choice stands, since the counts lag while many hosts choose.
-        let get_load = |relay: &&&NodeInstance| {
-            count_relayed_logs(self.directory, &relay.node_id).max(ENSEMBLE_SIZE - 1)
-        };
+        let get_load =
+            |relay: &&&NodeInstance| self.directory.count_relayed_logs(&relay.node_id).max(ENSEMBLE_SIZE - 1);
         let relay = choices.min_by_key(get_load);
         (*relay.expect("the site has a candidate")).clone()
     }
-}
-
-/// The number of open logs of running hosts that name `relay` in their ensemble.
-pub(crate) fn count_relayed_logs(directory: &Directory, relay: &NodeId) -> usize {
-    let writers = directory.iter_nodes().filter(|entry| entry.get_open_log().is_some());
-    writers.filter(|entry| entry.get_state().is_running() && entry.record.relays.contains(relay)).count()
 }
