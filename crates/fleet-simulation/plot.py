@@ -4,8 +4,9 @@
 import argparse
 import json
 from pathlib import Path
+from typing import Any
 
-import matplotlib.pyplot as pyplot
+from matplotlib import pyplot
 
 STEADY_STATE = "steady state"
 # Each panel has a title and series of (label, phase, path of the value in the phase's report).
@@ -30,11 +31,11 @@ PANELS = [
 ]
 
 
-def get_value(report, path):
+def get_value(report: Any, path: list[str]) -> Any:
     return get_value(report[path[0]], path[1:]) if path else report
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reports", type=Path, help="the concatenated output of several runs")
     parser.add_argument("output", type=Path, help="the image to write")
