@@ -48,6 +48,8 @@ pub struct OwnershipState {
     manifests: Vec<PartitionManifest>,
     /// The bodies of the puts that are conditional on the current manifest. Earlier puts can no longer land.
     pending_puts: Vec<PartitionManifest>,
+    /// The latest release that was sent. A successor may combine it with its claim in one put.
+    offered_release: Option<(Epoch, BatchIndex)>,
     write_count: usize,
     acknowledged_sequence: usize,
     has_restored_gap: bool,
@@ -89,6 +91,7 @@ impl OwnershipState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostAction {
     SendClaim,
+    SendOfferedClaim,
     /// Reads a manifest that names the host's log, and restores the entity.
     Serve,
     Write,
@@ -135,9 +138,15 @@ impl OwnershipModel {
         let host = &mut state.hosts[host_index];
         let last_batch = BatchIndex(host.archived_index as u64);
         match (action, host.activity) {
-            (HostAction::SendClaim, Activity::Idle) if current_epoch < self.max_epoch => {
+            (HostAction::SendClaim | HostAction::SendOfferedClaim, Activity::Idle)
+                if current_epoch < self.max_epoch =>
+            {
+                let (previous_epoch, previous_log_end) = match action {
+                    HostAction::SendClaim => (current_epoch, previous_log_end),
+                    _ => state.offered_release.map(|(epoch, end_index)| (epoch, Some(end_index)))?,
+                };
                 state.send_put(PartitionChange::Claim {
-                    previous_epoch: current_epoch,
+                    previous_epoch,
                     previous_log_end,
                     node_id: NodeId::default(),
                     log_id: own_log,
@@ -168,6 +177,9 @@ impl OwnershipModel {
                     || self.flaw == Some(OwnershipFlaw::ReleaseBeforeArchiving) =>
             {
                 host.activity = Activity::Releasing { epoch };
+                if action == HostAction::SendRelease {
+                    state.offered_release = Some((epoch, last_batch));
+                }
                 state.send_put(match action {
                     HostAction::SendRelease => PartitionChange::Release { epoch, last_batch },
                     _ => PartitionChange::Split { epoch, last_batch, split_hashes: vec![1] },
@@ -198,6 +210,7 @@ impl Model for OwnershipModel {
             hosts: vec![Host::default(); self.host_count],
             manifests: vec![PartitionManifest::new(PARENT)],
             pending_puts: Vec::new(),
+            offered_release: None,
             write_count: 0,
             acknowledged_sequence: 0,
             has_restored_gap: false,
@@ -208,8 +221,17 @@ impl Model for OwnershipModel {
         use HostAction::*;
         for (host_index, host) in state.hosts.iter().enumerate() {
             let closes = (host.commit_index..=host.batches.len()).map(|end_index| CloseLog { end_index });
-            let host_actions =
-                closes.chain([SendClaim, Serve, Write, Confirm, Archive, SendRelease, SendSplit, EndRelease]);
+            let host_actions = closes.chain([
+                SendClaim,
+                SendOfferedClaim,
+                Serve,
+                Write,
+                Confirm,
+                Archive,
+                SendRelease,
+                SendSplit,
+                EndRelease,
+            ]);
             actions.extend(host_actions.map(|action| OwnershipAction::Host(host_index, action)));
         }
         actions.extend(

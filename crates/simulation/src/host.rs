@@ -107,6 +107,10 @@ impl SimulatedHost {
         self.find_partition(key).map(|partition| partition.owned.clone())
     }
 
+    pub fn is_serving(&self, partition: PartitionId, epoch: Epoch) -> bool {
+        self.partitions.lock().get(&partition).is_some_and(|partition| partition.owned.epoch == epoch)
+    }
+
     pub fn has_lease(&self, log_id: LogId) -> bool {
         let partitions = self.partitions.lock();
         partitions

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
+use pindb_protocol::partition_manifest::LogRange;
 use pindb_protocol::{EntityKey, LogId, RelayMessage, WireMessage, WriterMessage};
 use pindb_transport::{Service, Transmission};
 use tokio::sync::{oneshot, watch};
@@ -185,8 +186,19 @@ impl Simulator {
                 self.increment_counter(counter);
                 self.check_changed_log(log_id);
             }
+            Ok(ObjectEvent::HandedOver(range)) => self.check_handover(range),
             Ok(ObjectEvent::Other(counter)) => self.increment_counter(counter),
             Err(violation) => self.report_violation(violation),
+        }
+    }
+
+    fn check_handover(&self, range: LogRange) {
+        self.increment_counter("releases");
+        self.report_result(self.replication.lock().check_range_end(range));
+        if self.list_processes().iter().any(|process| process.host.is_serving(range.partition, range.epoch)) {
+            self.report_violation(format!(
+                "R9: {range:?} was claimed from an owner that has not given it up"
+            ));
         }
     }
 

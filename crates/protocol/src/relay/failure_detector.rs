@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{RelayAction, RelayCoreConfig};
-use crate::{Generation, LogDescription, LogId, LogManifest, NodeId, RelayMessage};
+use crate::{BatchIndex, Generation, LogDescription, LogId, LogManifest, NodeId, RelayMessage};
 
 /// How often a relay checks its logs and repeats its votes.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,6 +17,7 @@ const VOTE_LIFETIME: Duration = Duration::from_millis(350);
 const SUSPICION_PERCENT: u32 = 60;
 /// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
 const REQUIRED_READ_COUNT: u32 = 5;
+const MAX_BACKOFF_FACTOR: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Vote {
@@ -25,6 +26,15 @@ struct Vote {
     first_receive_time: Duration,
     receive_time: Duration,
     silence: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct ManifestRead {
+    time: Duration,
+    generation: Generation,
+    archived_index: BatchIndex,
+    /// Multiplies the poll interval. It doubles with each read that shows no change.
+    backoff_factor: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,8 +59,8 @@ pub(super) struct FailureDetector {
     is_recovering: bool,
     /// `None` while a read is pending.
     manifest_read_time: Option<Duration>,
-    /// The generation that the last read showed, if it succeeded.
-    read_generation: Option<Generation>,
+    /// The last read, if it succeeded.
+    last_read: Option<ManifestRead>,
 }
 
 impl FailureDetector {
@@ -64,7 +74,7 @@ impl FailureDetector {
             suspicion: None,
             is_recovering: false,
             manifest_read_time: Some(now),
-            read_generation: None,
+            last_read: None,
         }
     }
 
@@ -125,8 +135,16 @@ impl FailureDetector {
             manifest.is_none() && self.suspicion.as_ref().is_some_and(|state| !state.has_read_manifest);
         let interval =
             if is_urgent { VOTE_LIFETIME } else { Duration::from_millis(config.manifest_poll_interval_ms) };
-        self.manifest_read_time = Some(now + interval);
-        self.read_generation = manifest.map(|manifest| manifest.ensemble.generation);
+        self.last_read = manifest.map(|manifest| {
+            let (generation, archived_index) = (manifest.ensemble.generation, manifest.archived_index);
+            let unchanged = self.last_read.filter(|read| {
+                (read.generation, read.archived_index) == (generation, archived_index)
+                    && self.successful_read_count.is_none()
+            });
+            let backoff_factor = unchanged.map_or(1, |read| MAX_BACKOFF_FACTOR.min(2 * read.backoff_factor));
+            ManifestRead { time: now, generation, archived_index, backoff_factor }
+        });
+        self.manifest_read_time = Some(now + interval * self.last_read.map_or(1, |read| read.backoff_factor));
         if let Some(count) = &mut self.successful_read_count {
             *count = if manifest.is_some() { *count + 1 } else { 0 };
         }
@@ -194,8 +212,10 @@ impl FailureDetector {
         let suspicion = self.suspicion.get_or_insert_with(|| {
             actions.push_back(RelayAction::Suspected { log_id, writer: description.writer.clone() });
             // A recent read of this ensemble suffices, so that an overloaded writer causes no storm of reads.
-            let has_read_manifest =
-                self.read_generation == Some(ensemble.generation) && self.manifest_read_time > Some(now);
+            let has_read_manifest = self.last_read.is_some_and(|read| {
+                read.generation == ensemble.generation
+                    && now < read.time + Duration::from_millis(config.manifest_poll_interval_ms)
+            });
             if !has_read_manifest {
                 self.manifest_read_time = self.manifest_read_time.map(|_| now);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use pindb_protocol::partition_manifest::{LogRange, Ownership, PartitionManifest};
 use pindb_protocol::{EntityKey, Epoch, LogId, LogManifest, PartitionId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -14,6 +14,8 @@ use super::{Violation, ensure};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectEvent {
     LogChanged(LogId, &'static str),
+    /// A claim that ends the previous epoch's range before the end of its log, as its owner has offered.
+    HandedOver(LogRange),
     Other(&'static str),
 }
 
@@ -51,7 +53,7 @@ impl ObjectChecker {
             return self.check_log(parse_manifest(path, content)?);
         }
         if path.starts_with("partitions/") {
-            return self.check_partition(parse_manifest(path, content)?).map(ObjectEvent::Other);
+            return self.check_partition(parse_manifest(path, content)?);
         }
         let Some(id) = parse_object_id(path) else { return Ok(ObjectEvent::Other("other_puts")) };
         let digest = xxh3_64(content);
@@ -129,7 +131,7 @@ impl ObjectChecker {
         Ok(ObjectEvent::LogChanged(manifest.log_id, counter))
     }
 
-    fn check_partition(&mut self, manifest: PartitionManifest) -> Result<&'static str, Violation> {
+    fn check_partition(&mut self, manifest: PartitionManifest) -> Result<ObjectEvent, Violation> {
         self.check_layers(&manifest)?;
         for range in &manifest.log_ranges {
             ensure(range.last_batch <= Some(self.logs[&range.log_id].archived_index), || {
@@ -143,21 +145,26 @@ impl ObjectChecker {
             ensure(overlapping.filter(|other| is_leaf(other)).count() == 1, || {
                 format!("R9: partition {} overlaps another one", manifest.partition)
             })?;
-            return Ok("created_partitions");
+            return Ok(ObjectEvent::Other("created_partitions"));
         };
         let describe = || format!("R9: {previous:?} became {manifest:?}");
         ensure(is_leaf(&previous), describe)?;
         if manifest.epoch != previous.epoch {
             ensure(manifest.epoch == previous.epoch.next(), describe)?;
-            let mut inherited = previous.log_ranges.clone();
+            let (mut inherited, mut event) = (previous.log_ranges.clone(), ObjectEvent::Other("claims"));
             if let (Ownership::Owned { log_id, .. }, Some(range)) =
                 (&previous.ownership, inherited.last_mut())
             {
-                range.last_batch = Some(self.logs[log_id].end_index.ok_or_else(describe)?);
+                let recorded = manifest.log_ranges.iter().find(|recorded| recorded.epoch == range.epoch);
+                range.last_batch =
+                    Some(recorded.and_then(|recorded| recorded.last_batch).ok_or_else(describe)?);
+                if range.last_batch != self.logs[log_id].end_index {
+                    event = ObjectEvent::HandedOver(*range);
+                }
             }
-            return ensure(manifest.log_ranges.starts_with(&inherited), describe).map(|()| "claims");
+            return ensure(manifest.log_ranges.starts_with(&inherited), describe).map(|()| event);
         }
-        Ok(match &manifest.ownership {
+        Ok(ObjectEvent::Other(match &manifest.ownership {
             Ownership::Split { .. } => "splits",
             ownership if *ownership != previous.ownership => {
                 ensure(*ownership == Ownership::Released, describe).map(|()| "releases")?
@@ -165,7 +172,7 @@ impl ObjectChecker {
             _ if manifest.compaction_count != previous.compaction_count => "compactions",
             _ if manifest.checkpoint != previous.checkpoint => "checkpoints",
             _ => "restore_point_rotations",
-        })
+        }))
     }
 }
 

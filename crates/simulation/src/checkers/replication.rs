@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use pindb_protocol::partition_manifest::LogRange;
 use pindb_protocol::{
-    Batch, BatchIndex, EntityKey, LogId, LogManifest, NodeId, RelayMessage, RelayResponse, WRITE_QUORUM,
-    WriterMessage,
+    Batch, BatchIndex, EntityKey, Epoch, LogId, LogManifest, NodeId, PartitionId, RelayMessage,
+    RelayResponse, WRITE_QUORUM, WriterMessage,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +21,8 @@ struct ObservedLog {
     batches: BTreeMap<BatchIndex, (u64, u64)>,
     /// The batch with the last fragment of each entity's sequence.
     record_indexes: BTreeMap<(EntityKey, u64), BatchIndex>,
+    /// The last batch with an entry of each partition and epoch.
+    epoch_end_indexes: BTreeMap<(PartitionId, Epoch), BatchIndex>,
     acknowledged_indexes: BTreeMap<NodeId, BatchIndex>,
     confirmed_index: BatchIndex,
 }
@@ -127,6 +130,15 @@ impl ReplicationChecker {
         })
     }
 
+    /// A range that its owner has handed over must hold every entry of its epoch.
+    pub fn check_range_end(&self, range: LogRange) -> Result<(), Violation> {
+        let end_index = self
+            .logs
+            .get(&range.log_id)
+            .and_then(|log| log.epoch_end_indexes.get(&(range.partition, range.epoch)));
+        ensure(end_index.copied() <= range.last_batch, || format!("R9: {range:?} omits batch {end_index:?}"))
+    }
+
     pub fn list_confirmed_indexes(&self) -> Vec<(LogId, BatchIndex)> {
         self.logs.iter().map(|(log_id, log)| (*log_id, log.confirmed_index)).collect()
     }
@@ -159,6 +171,7 @@ impl ObservedLog {
             .insert(batch.index, (digest, self.get_end_offset(batch.index) + batch.payload.len() as u64));
         for entry in batch.decode_entries() {
             let entry = entry.map_err(|error| error.to_string())?;
+            self.epoch_end_indexes.insert((entry.partition, entry.epoch), batch.index);
             self.record_indexes
                 .extend(entry.is_last.then_some(((entry.key, entry.metadata.sequence.0), batch.index)));
         }

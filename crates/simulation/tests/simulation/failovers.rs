@@ -141,27 +141,35 @@ fn successor_dies_before_it_archives() {
 
 #[test]
 fn node_dies_or_pauses_at_each_put_of_a_split_and_a_move() {
-    for (put_index, is_fatal) in (0..6).flat_map(|put_index| [(put_index, true), (put_index, false)]) {
-        check_scenario_once(0, Settings::default(), async |world, target| {
-            let mut put_count = 0;
-            let breakpoint = world.simulator.pause_at_step(move |_, step| {
-                put_count += u32::from(matches!(step, Step::Put(path) if path.starts_with("partitions/")));
-                put_count > put_index
-            });
-            let successor = world.get_process(target.relays[0]);
-            let (key, pin) =
-                (target.key.clone(), PinTarget::Node(successor.context.instance.node_id.clone()));
-            successor
-                .run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, Some(pin)).await)
-                .await;
-            let process =
-                timeout(Duration::from_secs(30), breakpoint).await.expect("the move has fewer puts");
-            if is_fatal {
-                world.destroy_node(process.node_index);
-            }
-            world.wait_until_available().await;
-        });
+    for is_fatal in [true, false] {
+        let put_count = (0..).take_while(|&put_index| stop_move_at_put(put_index, is_fatal)).count();
+        // The split, three children and the successor's claim.
+        assert!(put_count >= 5, "the move had {put_count} puts");
     }
+}
+
+/// Returns false if the move has fewer puts.
+fn stop_move_at_put(put_index: u32, is_fatal: bool) -> bool {
+    let mut has_stopped = false;
+    check_scenario_once(0, Settings::default(), async |world, target| {
+        let mut put_count = 0;
+        let breakpoint = world.simulator.pause_at_step(move |_, step| {
+            put_count += u32::from(matches!(step, Step::Put(path) if path.starts_with("partitions/")));
+            put_count > put_index
+        });
+        let successor = world.get_process(target.relays[0]);
+        let (key, pin) = (target.key.clone(), PinTarget::Node(successor.context.instance.node_id.clone()));
+        successor.run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, Some(pin)).await).await;
+        let Ok(process) = timeout(Duration::from_secs(30), breakpoint).await else {
+            return assert_eq!(Target::find(&target.world).owner.node_index, successor.node_index);
+        };
+        has_stopped = true;
+        if is_fatal {
+            world.destroy_node(process.node_index);
+        }
+        world.wait_until_available().await;
+    });
+    has_stopped
 }
 
 #[test]

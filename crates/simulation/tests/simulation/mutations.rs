@@ -7,7 +7,8 @@ use crate::failovers::*;
 use crate::known_bugs::*;
 use crate::relay_faults::*;
 
-/// Each mutation, a scenario that catches it, and the promise or rule that the violation names.
+/// Each mutation, a scenario that catches it, and the promise or rule that the violation names. Where there
+/// are two, the put that fails first decides between them.
 const CASES: [(Mutation, fn(), &str); 16] = [
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
     (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
@@ -29,7 +30,7 @@ const CASES: [(Mutation, fn(), &str); 16] = [
     (
         Mutation::R11AssumeFailedPutApplied,
         bug_09_failed_uploads_land_late_beside_their_retries_and_garbage_collection,
-        "P4",
+        "P4 R10",
     ),
     (
         Mutation::R11DeletePendingLayers,
@@ -51,7 +52,9 @@ fn each_broken_rule_is_caught_by_a_scenario() {
         let message =
             std::panic::catch_unwind(scenario).err().and_then(|panic| panic.downcast::<String>().ok());
         println!("{mutation:?}: {message:?}");
-        if !message.is_some_and(|message| message.contains(&format!("{expected}: "))) {
+        if !message
+            .is_some_and(|message| expected.split(' ').any(|name| message.contains(&format!("{name}: "))))
+        {
             missed.push(mutation);
         }
     }
