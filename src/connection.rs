@@ -34,7 +34,7 @@ impl ConnectionOptions {
 
     pub fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
         let token = match &self.token_file {
-            Some(path) => Some(read_text_file(path)?.trim().to_owned()),
+            Some(path) => Some(read_text_file(path)?),
             None => self.token.clone(),
         };
         let mut config = match self.load_cluster_file()? {
@@ -69,7 +69,9 @@ impl ConnectionOptions {
 
 fn read_text_file(path: &PathBuf) -> anyhow::Result<String> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    let text = text.trim_start_matches('\u{feff}').trim();
+    anyhow::ensure!(!text.is_empty(), "the file {} is empty", path.display());
+    Ok(text.to_owned())
 }
 
 /// The entity and request options that `pindb call` and `pindb sql` share.

@@ -103,6 +103,9 @@ pub struct Schedule {
     pub timeline_interval: Duration,
     /// Whether open-loop threads poll instead of sleeping. See `Options::busy_poll`.
     pub is_busy_polling: bool,
+    /// See `Options::send_interval_ms`. It is off by default because it adds latency. Turn it on where packets,
+    /// not calls, limit the machines (journal/fleet-measurements.md).
+    pub send_interval: Duration,
 }
 
 impl Schedule {
@@ -114,6 +117,7 @@ impl Schedule {
             end: warmup_start + warmup + duration,
             timeline_interval,
             is_busy_polling: false,
+            send_interval: Duration::ZERO,
         }
     }
 }
@@ -132,6 +136,7 @@ impl Worker {
         match pace {
             Pace::Open { rate_per_second } => {
                 let mut scheduled_at = self.schedule.warmup_start;
+                let mut send_at = scheduled_at;
                 for interval_seconds in Exp::new(rate_per_second)?.sample_iter(rand::rng()) {
                     if interval_seconds >= (self.schedule.end - scheduled_at).as_secs_f64() {
                         break;
@@ -140,7 +145,10 @@ impl Worker {
                     while self.schedule.is_busy_polling && Instant::now() < scheduled_at {
                         tokio::task::yield_now().await;
                     }
-                    timer.sleep_until(scheduled_at).await?;
+                    if send_at < scheduled_at {
+                        send_at = scheduled_at + self.schedule.send_interval;
+                    }
+                    timer.sleep_until(send_at).await?;
                     tokio::task::coop::consume_budget().await;
                     while let Some(result) = calls.try_join_next() {
                         result?;

@@ -63,6 +63,15 @@ pub struct Options {
     // Off because it starves a cluster on a small machine; turn it on with idle cores. See journal/load-generator.md.
     #[arg(long)]
     pub busy_poll: bool,
+    /// Send due calls only this often, so that they share packets. The wait counts as latency
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub send_interval_ms: u64,
+    /// Floor probes per second
+    #[arg(long, value_name = "RATE", default_value_t = 200)]
+    pub floor_rate: u32,
+    /// With --retry, the timeout of a call's first attempt [default: 1000]
+    #[arg(long, value_name = "MS", requires = "retry")]
+    pub attempt_timeout_ms: Option<NonZeroU64>,
     /// Do not read the nodes' metrics. Of several generators, one needs to
     #[arg(long)]
     pub no_server_metrics: bool,

@@ -24,8 +24,6 @@ use crate::usage::{UsageMonitor, connect_to_node};
 use crate::workload::{FlightGroup, Workload};
 use crate::{Options, Scenario};
 
-const FLOOR_PROBE_RATE: f64 = 200.0;
-
 pub struct ClusterAccess {
     pub client_config: ClientConfig,
     /// Present for a local cluster, whose object store can then be measured.
@@ -128,7 +126,11 @@ impl Runner<'_> {
             None => options.start_at,
         };
         report.options["start_at"] = start_at.into();
-        let schedule = Schedule { is_busy_polling: options.busy_poll, ..self.build_schedule(start_at)? };
+        let schedule = Schedule {
+            is_busy_polling: options.busy_poll,
+            send_interval: Duration::from_millis(options.send_interval_ms),
+            ..self.build_schedule(start_at)?
+        };
         let measure_usage = async {
             OptionFuture::from(monitor.as_ref().map(|monitor| monitor.measure_usage(schedule)))
                 .await
@@ -180,7 +182,7 @@ impl Runner<'_> {
         };
         Stream::new(
             "floor",
-            Pace::Open { rate_per_second: FLOOR_PROBE_RATE },
+            Pace::Open { rate_per_second: self.options.floor_rate.into() },
             move || target.connect(policy),
             send_probe,
         )
