@@ -74,15 +74,15 @@ pub fn print_section<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) 
 }
 
 pub fn print_summary(status: &ClusterStatus) {
-    let ClusterStatus { nodes, partition_count, .. } = status;
+    let ClusterStatus { nodes, partition_count, unowned_partition_count, .. } = status;
     let active_count = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     let site_count = nodes.iter().map(|node| &node.site).collect::<BTreeSet<_>>().len();
     println!("Nodes:      {active_count} of {} active\nSites:      {site_count}", nodes.len());
-    let down_nodes = nodes.iter().filter(|node| !node.state.is_running());
-    let unserved_count =
-        status.unowned_partition_count + down_nodes.map(|node| node.partition_count).sum::<usize>();
-    println!("Partitions: {} of {partition_count} served", partition_count.saturating_sub(unserved_count));
-    if unserved_count > 0 {
+    println!(
+        "Partitions: {} of {partition_count} served",
+        partition_count.saturating_sub(*unowned_partition_count)
+    );
+    if *unowned_partition_count > 0 {
         println!(
             "If this lasts more than a few seconds, check the object store and run `pindb recovery list`."
         );

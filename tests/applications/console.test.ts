@@ -208,12 +208,13 @@ test("a mocked cluster of 600 nodes shows its down node first", async (context) 
     partition_count: 32,
     relays: [1, 2, 3, 4, 5].map((offset) => `host-${(index + offset) % 600}`),
   }));
-  const json = { nodes, partition_count: 19_200, unowned_partition_count: 0, loads: {}, failovers: [] };
+  const json = { nodes, partition_count: 19_200, unowned_partition_count: 32, loads: {}, failovers: [] };
   const page = await createPage(context);
   await page.route("/v1/status", (route) => route.fulfill({ json }));
   await openView(page);
   await waitForCount(page.locator(".square"), 600);
   await page.getByText("1 node down: host-517").waitFor();
+  await page.getByText("32 partitions without a serving owner").waitFor();
   assert.equal(await findPanel(page, "Sites").getByRole("link").first().textContent(), "site-37");
   await saveScreenshot(page, "large-cluster");
   await page.getByRole("link", { name: "Nodes" }).click();

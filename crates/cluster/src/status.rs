@@ -68,8 +68,13 @@ impl Cluster {
         self.membership.read_directory().routes().count_entries()
     }
 
+    /// Includes the partitions of a host that is down while its log is still open, as in a blocked recovery.
     pub fn count_unowned_partitions(&self) -> usize {
-        self.membership.read_directory().count_unserved_routes()
+        let directory = self.membership.read_directory();
+        let down_nodes = directory.iter_nodes().filter(|entry| !entry.get_state().is_running());
+        let open_logs = down_nodes.filter_map(|entry| entry.get_open_log());
+        directory.count_unserved_routes()
+            + open_logs.map(|log_id| directory.count_routes(log_id)).sum::<usize>()
     }
 
     /// This host's recent traffic.

@@ -44,20 +44,11 @@ const formatActiveCount = (nodes) =>
   `${formatNumber(nodes.filter((node) => node.state === "active").length)} of ${formatNumber(nodes.length)}`;
 
 /**
- * @param {ClusterStatus} status
- * @returns {number}
- */
-function countUnservedPartitions(status) {
-  const downNodes = status.nodes.filter((node) => node.state === "down" || node.state === "stopped");
-  return downNodes.reduce((count, node) => count + node.partition_count, status.unowned_partition_count);
-}
-
-/**
  * @param {ClusterSnapshot} snapshot
  * @returns {string[]}
  */
 function listProblems({ status, activity }) {
-  const unservedCount = countUnservedPartitions(status);
+  const unservedCount = status.unowned_partition_count;
   const problems =
     unservedCount > 0 ? [`${formatCount(unservedCount, "partition")} without a serving owner`] : [];
   /** @type {(description: string, isAffected: (node: NodeStatus) => boolean) => void} */
@@ -83,7 +74,7 @@ function listProblems({ status, activity }) {
  */
 function createSummary({ status, activity }) {
   const total = activity.history.at(-1);
-  const servedCount = Math.max(0, status.partition_count - countUnservedPartitions(status));
+  const servedCount = Math.max(0, status.partition_count - status.unowned_partition_count);
   return createPropertyList({
     "Active nodes": formatActiveCount(status.nodes),
     "Served partitions": `${formatNumber(servedCount)} of ${formatNumber(status.partition_count)}`,
