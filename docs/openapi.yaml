@@ -658,7 +658,7 @@ paths:
       security: [{ token: [admin] }]
       parameters:
         - { name: node, in: query, schema: { type: string }, description: "Only this node." }
-        - { name: since_ms, in: query, schema: { type: integer }, description: "Omit earlier totals." }
+        - { name: since_ms, in: query, schema: { type: integer }, description: "Omit earlier totals, except the newest." }
       responses:
         "200":
           description: The totals, oldest first, and each node's latest sample

@@ -58,7 +58,7 @@ impl SortKey {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
     let terminal = Term::stdout();
-    let (mut status, mut activity) = fetch_state(&client, 0).await?;
+    let (mut status, mut activity) = fetch_state(&client).await?;
     if arguments.once || !terminal.is_term() {
         print_screen(&status, &activity, arguments.sort, usize::MAX);
         return Ok(());
@@ -67,10 +67,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         terminal.clear_screen()?;
         let row_count = usize::from(terminal.size().0).saturating_sub(OTHER_LINE_COUNT).max(MIN_NODE_ROWS);
         print_screen(&status, &activity, arguments.sort, row_count);
-        let since_ms = activity.history.last().map_or(0, |total| total.time_ms);
         (status, activity) = loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
-            match fetch_state(&client, since_ms).await {
+            match fetch_state(&client).await {
                 Ok(state) => break state,
                 Err(error) => eprintln!("cannot refresh: {error:#}"),
             }
@@ -78,8 +77,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-async fn fetch_state(client: &Client, since_ms: u64) -> anyhow::Result<(ClusterStatus, ClusterActivity)> {
-    let activity_path = format!("/v1/activity?since_ms={since_ms}");
+async fn fetch_state(client: &Client) -> anyhow::Result<(ClusterStatus, ClusterActivity)> {
+    // The newest total is returned whatever `since_ms` is.
+    let activity_path = format!("/v1/activity?since_ms={}", u64::MAX);
     Ok(tokio::try_join!(
         client.request_json(Method::GET, "/v1/status", None),
         client.request_json(Method::GET, &activity_path, None),

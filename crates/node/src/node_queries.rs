@@ -28,7 +28,7 @@ pub(crate) trait NodeQuery: Serialize + DeserializeOwned + Send + Sync + 'static
     /// Identifies the query on the wire.
     const NAME: &str;
     const TIMEOUT: Duration = Duration::from_secs(5);
-    type Reply: Serialize + DeserializeOwned + Send;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     fn answer(self, node: Arc<Node>) -> impl Future<Output = Result<Self::Reply, CallError>> + Send;
 }
@@ -61,6 +61,17 @@ fn encode_json(value: &impl Serialize) -> String {
 
 fn decode_json<T: DeserializeOwned>(text: &str) -> Result<T, CallError> {
     serde_json::from_str(text).map_err(|error| CallError::unknown(ErrorCode::Internal, error.to_string()))
+}
+
+fn decode_replies<T: DeserializeOwned>(group_replies: Vec<EncodedReplies>) -> QueryReplies<T> {
+    let mut result = QueryReplies { replies: BTreeMap::new(), failures: BTreeMap::new() };
+    for (node_id, reply) in group_replies.into_iter().flatten() {
+        match reply.and_then(|text| decode_json(&text)) {
+            Ok(reply) => drop(result.replies.insert(node_id, reply)),
+            Err(error) => drop(result.failures.insert(node_id, error.message)),
+        }
+    }
+    result
 }
 
 impl Node {
@@ -100,16 +111,10 @@ impl Node {
             timeout: Q::TIMEOUT,
             further_recipients: Vec::new(),
         };
-        let mut result = QueryReplies { replies: BTreeMap::new(), failures: BTreeMap::new() };
         let group_replies =
             join_all(groups.iter().map(|group| self.send_through_delegate(group, &message))).await;
-        for (node_id, reply) in group_replies.into_iter().flatten() {
-            match reply.and_then(|text| decode_json(&text)) {
-                Ok(reply) => drop(result.replies.insert(node_id, reply)),
-                Err(error) => drop(result.failures.insert(node_id, error.message)),
-            }
-        }
-        result
+        // The replies can have megabytes, and calls share this thread.
+        self.context.tasks.run_blocking(move || decode_replies(group_replies)).await
     }
 
     pub fn serve_queries(self: &Arc<Self>) {

@@ -75,8 +75,9 @@ async fn get_activity(
         node.cluster.list_nodes().into_iter().filter(is_selected).map(|status| status.id).collect();
     let max_sample_count = (MAX_COLLECTED_SAMPLES / selected.len().max(1)).clamp(1, MAX_SAMPLE_COUNT);
     let end_ms = node.context.environment.get_wall_time_ms().saturating_sub(SAMPLE_DELAY_MS);
-    let span_ms =
-        end_ms.saturating_sub(parameters.since_ms).min(max_sample_count as u64 * SAMPLE_INTERVAL_MS);
+    let span_ms = end_ms
+        .saturating_sub(parameters.since_ms)
+        .clamp(SAMPLE_INTERVAL_MS, max_sample_count as u64 * SAMPLE_INTERVAL_MS);
     // A node's newest sample may lie after `end_ms`.
     let query = HistoryQuery { sample_count: (span_ms / SAMPLE_INTERVAL_MS) as usize + 2 };
     let result =
@@ -89,7 +90,10 @@ async fn get_activity(
     let replies = result.replies.into_iter();
     Json(ClusterActivity {
         interval_ms: SAMPLE_INTERVAL_MS,
-        history: totals.range(end_ms - span_ms..=end_ms).map(|(_, total)| total.to_activity()).collect(),
+        history: totals
+            .range(end_ms.saturating_sub(span_ms)..=end_ms)
+            .map(|(_, total)| total.to_activity())
+            .collect(),
         nodes: replies
             .filter_map(|(node_id, samples)| Some((node_id, samples.first()?.to_activity())))
             .collect(),
