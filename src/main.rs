@@ -154,10 +154,23 @@ fn raise_file_descriptor_limit() {
     }
 }
 
+/// `println!` panics once its reader has exited, as in `pindb status | head`. The command then unwinds without a
+/// message. Restoring SIGPIPE instead would skip its clean-up, and could also end it on a closed socket.
+fn silence_broken_pipe_panics() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let message = panic.payload_as_str().unwrap_or_default();
+        if !message.starts_with("failed printing to stdout: Broken pipe") {
+            print_panic(panic);
+        }
+    }));
+}
+
 fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     initialize_logging(command_line.log_format);
     raise_file_descriptor_limit();
+    silence_broken_pipe_panics();
     match run_command(command_line.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
