@@ -17,7 +17,7 @@ use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
 const DECODE_THREAD_COUNT: usize = 6;
-const CONCURRENT_CHECKPOINTS: usize = 3;
+pub(crate) const CONCURRENT_CHECKPOINTS: u32 = 3;
 const CONCURRENT_RANGE_READS: usize = 128;
 const CONCURRENT_REQUESTS: usize = 64;
 const PREFETCH_GROUP_COUNT: usize = 16;
@@ -72,7 +72,7 @@ impl Archive {
             read_cache: ReadCache::default(),
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
-            checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS),
+            checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),
             checkpoint_backlog: Arc::default(),
             compaction_lock: Mutex::default(),
             garbage_collection_lock: Mutex::default(),

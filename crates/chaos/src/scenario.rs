@@ -187,9 +187,9 @@ pub const SCENARIOS: &[Scenario] = &[
     )
     .with_settings(&[FREQUENT_MAINTENANCE])
     .with_requirements(&[
-        PositiveMetric(r#"pindb_archive_jobs_total{job="checkpoint"}"#),
-        PositiveMetric(r#"pindb_archive_jobs_total{job="compaction"}"#),
-        PositiveMetric(r#"pindb_archive_jobs_total{job="garbage_collection"}"#),
+        PositiveMetric(r#"pindb_archive_jobs_total{kind="checkpoint"}"#),
+        PositiveMetric(r#"pindb_archive_jobs_total{kind="compaction"}"#),
+        PositiveMetric(r#"pindb_archive_jobs_total{kind="garbage_collection"}"#),
     ]),
     define_scenario("small-cache", "Failovers while databases spill to disk", FAILOVERS)
         .with_settings(&[SMALL_CACHE])

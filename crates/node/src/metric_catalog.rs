@@ -54,8 +54,8 @@ macro_rules! define_catalog {
 
 define_catalog! {
     Counter pindb_archive_chunk_reads_total: "Chunks of large databases that were read on demand.";
-    Counter pindb_archive_job_failures_total{job}: "Failed archive maintenance jobs. Each is retried.";
-    Counter pindb_archive_jobs_total{job}: "Finished archive maintenance jobs.";
+    Counter pindb_archive_job_failures_total{kind}: "Failed archive maintenance jobs. Each is retried.";
+    Counter pindb_archive_jobs_total{kind}: "Finished archive maintenance jobs.";
     Histogram pindb_archive_restore_phase_seconds{phase}: "The duration of a phase of a partition's restore.";
     Counter pindb_archive_restored_entities_total: "Entities that were read from the archive.";
 

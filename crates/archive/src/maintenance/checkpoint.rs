@@ -47,7 +47,7 @@ pub(crate) fn has_checkpoint_backlog(reader: &PartitionReader) -> bool {
     compute_replay_bytes(&view) > limit_bytes && plan_checkpoint(&view).is_some()
 }
 
-fn compute_replay_bytes(view: &View) -> u64 {
+pub(crate) fn compute_replay_bytes(view: &View) -> u64 {
     view.log_runs.iter().map(|log_run| log_run.run.summary.content_bytes).sum()
 }
 

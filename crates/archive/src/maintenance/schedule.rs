@@ -6,11 +6,12 @@ use std::time::Duration;
 use pindb_protocol::partition_manifest::PartitionRejection;
 use tokio::time::{sleep, timeout};
 
-use super::checkpoint::{has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
+use super::checkpoint::{compute_replay_bytes, has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
 use super::compaction::{compact_layers, select_layers};
 use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
+use crate::archive::CONCURRENT_CHECKPOINTS;
 use crate::error::{ArchiveError, UpdateError};
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
@@ -19,6 +20,8 @@ use crate::store::log_manifests::KnownLog;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(5);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Only checkpoints of this size run concurrently, so that many small ones do not start together after a restart.
+const LARGE_CHECKPOINT_BYTES: u64 = 8 << 20;
 const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
 
 /// Runs until the partition's epoch ends.
@@ -63,7 +66,9 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
     loop {
         let changed = reader.changed.notified();
         if is_checkpoint_due(reader, scale) {
-            let guard = archive.shared.checkpoint_permits.acquire().await;
+            let is_large = compute_replay_bytes(&reader.get_view()) >= LARGE_CHECKPOINT_BYTES;
+            let permit_count = if is_large { 1 } else { CONCURRENT_CHECKPOINTS };
+            let guard = archive.shared.checkpoint_permits.acquire_many(permit_count).await;
             let mut result = Box::pin(write_checkpoint(reader)).await;
             // The writer of an inherited log may have merged its segments since the view was loaded.
             if matches!(result, Err(UpdateError::Archive(ArchiveError::NotFound(_))))
@@ -114,7 +119,7 @@ async fn run_garbage_collections(reader: &PartitionReader) {
 /// Returns whether maintenance of the partition continues.
 async fn handle_result(reader: &PartitionReader, job: &'static str, result: MaintenanceResult) -> bool {
     match result {
-        Ok(()) => metrics::counter!("pindb_archive_jobs_total", "job" => job).increment(1),
+        Ok(()) => metrics::counter!("pindb_archive_jobs_total", "kind" => job).increment(1),
         Err(UpdateError::Rejected(PartitionRejection::EpochMismatch { .. } | PartitionRejection::Split)) => {
             return false;
         }
@@ -131,7 +136,7 @@ async fn handle_result(reader: &PartitionReader, job: &'static str, result: Main
 }
 
 fn report_failure(job: &'static str, subject: impl std::fmt::Display, error: impl std::fmt::Display) {
-    metrics::counter!("pindb_archive_job_failures_total", "job" => job).increment(1);
+    metrics::counter!("pindb_archive_job_failures_total", "kind" => job).increment(1);
     tracing::warn!(job, %subject, %error, "archive maintenance failed and will be retried");
 }
 

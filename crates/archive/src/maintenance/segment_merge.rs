@@ -46,7 +46,7 @@ impl Archive {
         let encoded = EncodedSegment::from_sections(sections.into_iter().flatten().collect());
         let merged = self.put_segment(log_id, encoded, template).await?;
         match self.change_log_manifest(log_id, LogChange::ReplaceSegments(merged)).await {
-            Ok(_) => metrics::counter!("pindb_archive_jobs_total", "job" => "merge").increment(1),
+            Ok(_) => metrics::counter!("pindb_archive_jobs_total", "kind" => "merge").increment(1),
             // Another node has pruned an input.
             Err(UpdateError::Rejected(_)) => drop(self.require_log_manifest(log_id).await?),
             Err(UpdateError::Archive(error)) => return Err(error),

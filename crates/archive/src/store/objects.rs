@@ -86,6 +86,12 @@ impl Archive {
             Ok(objects)
         })
         .await
+        .map_err(|error| match error {
+            ArchiveError::NotFound(_) => {
+                ArchiveError::Invalid("the bucket does not exist; check object_store.bucket".into())
+            }
+            error => error,
+        })
     }
 
     /// One read. Requests run on the archive's runtime, since hashing or copying a body takes milliseconds.
