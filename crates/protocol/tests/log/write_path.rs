@@ -58,7 +58,8 @@ fn acknowledgements_from_outside_the_ensemble_do_not_count() {
 
 #[test]
 fn high_rate_is_batched_within_the_batch_interval() {
-    let mut harness = Harness::start(5);
+    let mut harness =
+        Harness::start_with_config(5, LogWriterConfig { max_batch_interval_us: 500, ..Default::default() });
     for _ in 0..20_000 {
         harness.try_append("hot", 900).unwrap();
         harness.run_for(Duration::from_micros(50));
