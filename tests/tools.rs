@@ -13,22 +13,52 @@ async fn call_and_sql_reach_the_local_cluster() {
     assert_eq!(cluster.run_command(&hold).await.expect_success(), first_output);
     cluster.run_command(&["call", "Flight", "a/b ü", "missing"]).await.expect_failure("unknown_method");
 
-    let run_script = async |script: &str| run_command(&mut cluster.create_command(&["sql", "Flight", "a/b ü", "--format=csv"]), script).await;
+    let run_script = async |script: &str| {
+        run_command(&mut cluster.create_command(&["sql", "Flight", "a/b ü", "--format=csv"]), script).await
+    };
     run_script("DELETE FROM holds; SELEC 1").await.expect_failure("outcome: not_applied");
-    let output = run_script("\u{feff}BEGIN;\r\n-- a comment;\r\nSELECT seat, passenger FROM holds;\r\nCOMMIT;\r\n").await;
+    let output =
+        run_script("\u{feff}BEGIN;\r\n-- a comment;\r\nSELECT seat, passenger FROM holds;\r\nCOMMIT;\r\n")
+            .await;
     assert_eq!(output.expect_success(), "seat,passenger\n2,\"Ada, L.\"\n");
-    let query = ["sql", "Flight", "a/b ü", "SELECT ? AS number, ? AS blob", "-9223372036854775807", r#"{"$base64":"AP8="}"#, "--format=csv"];
-    assert_eq!(cluster.run_command(&query).await.expect_success(), "number,blob\n-9223372036854775807,x'00ff'\n");
+    let query = [
+        "sql",
+        "Flight",
+        "a/b ü",
+        "SELECT ? AS number, ? AS blob",
+        "-9223372036854775807",
+        r#"{"$base64":"AP8="}"#,
+        "--format=csv",
+    ];
+    assert_eq!(
+        cluster.run_command(&query).await.expect_success(),
+        "number,blob\n-9223372036854775807,x'00ff'\n"
+    );
 }
 
 #[tokio::test]
 async fn bench_verifies_holds_and_detects_lost_ones() {
     let cluster = TestCluster::start(&["--nodes=4", "--sites=4"]).await;
-    let arguments = ["bench", "--host=all", "--entities=1", "--hot-rate=100", "--cold-rate=50", "--warmup=0", "--duration=2", "--json"];
-    let report: Report = serde_json::from_str(&cluster.run_command(&arguments).await.expect_success()).unwrap();
+    let arguments = [
+        "bench",
+        "--host=all",
+        "--entities=1",
+        "--hot-rate=100",
+        "--cold-rate=50",
+        "--warmup=0",
+        "--duration=2",
+        "--json",
+    ];
+    let report: Report =
+        serde_json::from_str(&cluster.run_command(&arguments).await.expect_success()).unwrap();
     let count_successes = |name: &str| report.find_stream(name).unwrap().latency.count_successes();
-    assert_eq!(report.verification.verified_write_count, count_successes("hot_hold") + count_successes("cold_hold"));
-    for name in ["hot_hold", "cold_hold", "hot_read", "cold_read", "declined", "retry", "expiry", "creation", "floor"] {
+    assert_eq!(
+        report.verification.verified_write_count,
+        count_successes("hot_hold") + count_successes("cold_hold")
+    );
+    for name in
+        ["hot_hold", "cold_hold", "hot_read", "cold_read", "declined", "retry", "expiry", "creation", "floor"]
+    {
         assert!(count_successes(name) > 0, "{name}");
     }
 
