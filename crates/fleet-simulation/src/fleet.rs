@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveConfig};
 use pindb_cluster::{Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, Route};
@@ -116,17 +117,32 @@ impl Fleet {
                 process: None,
             });
             self.topology.lock().usage.push(NodeUsage::default());
-            self.start_node(self.nodes.len() - 1).await;
         }
+        self.start_nodes(self.nodes.len() - count..self.nodes.len()).await;
     }
 
     /// Starts a process for the node. One that is already running keeps running, with its own copy of the disk.
     pub async fn start_node(&mut self, index: usize) {
+        self.start_nodes([index]).await;
+    }
+
+    /// Starts the nodes' processes at the same time.
+    pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
+        for index in indexes.clone() {
+            self.nodes[index].disk = self.nodes[index].disk.copy_disk();
+        }
+        let processes = join_all(indexes.clone().into_iter().map(|index| self.start_process(index))).await;
+        for (index, process) in indexes.into_iter().zip(processes) {
+            self.nodes[index].process = Some(process);
+        }
+    }
+
+    async fn start_process(&self, index: usize) -> Process {
         let (environment, tasks, site) = (self.environment.clone(), TaskScope::new(), self.get_site(index));
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
         let network = self.network.connect(instance.clone(), site.clone(), &tasks);
-        let node = &mut self.nodes[index];
+        let node = &self.nodes[index];
         let store =
             NodeStore { bucket: self.bucket.clone(), request_count: node.store_request_count.clone() };
         let archive =
@@ -134,7 +150,6 @@ impl Fleet {
         let peer_address = instance.node_id.to_string();
         let context =
             NodeContext { instance, site, network, environment: environment.clone(), tasks: tasks.clone() };
-        node.disk = node.disk.copy_disk();
         let mut relay = None;
         if node.roles.contains(&Role::Relay) {
             let start = RelayService::start(
@@ -168,7 +183,7 @@ impl Fleet {
                 writer.write_entity(environment.generate_random());
             }
         });
-        node.process = Some(Process { cluster, host, tasks });
+        Process { cluster, host, tasks }
     }
 
     /// The node falls silent. Its peers get no connection reset.

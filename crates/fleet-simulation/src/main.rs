@@ -137,9 +137,7 @@ async fn crash_nodes(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 
 /// Waits until the site serves all its own entities again.
 async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
-    for &index in nodes {
-        fleet.start_node(index).await;
-    }
+    fleet.start_nodes(nodes.iter().copied()).await;
     let (site, mut entities) = (fleet.get_site(nodes[0]), fleet.list_entities());
     entities.retain(|(key, _)| key.home_site() == Some(site.as_str()));
     let is_at_home = |fleet: &Fleet| {
@@ -190,9 +188,7 @@ async fn run_experiment(arguments: Arguments) {
 
     let restart_fleet = async |fleet: &mut Fleet| {
         (0..host_count).for_each(|index| fleet.crash_node(index));
-        for index in 0..host_count {
-            fleet.start_node(index).await;
-        }
+        fleet.start_nodes(0..host_count).await;
         wait_until_ready(fleet).await
     };
     experiment.run_phase("restart of all nodes", restart_fleet).await;
