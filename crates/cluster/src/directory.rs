@@ -77,7 +77,7 @@ pub(crate) struct Directory {
     /// The latest events. Several nodes can report one failover.
     failovers: BTreeSet<Arc<FailoverEvent>>,
     site_view: Arc<SiteView>,
-    site_view_hash: u64,
+    site_view_hash: OnceLock<u64>,
     last_join_time: Duration,
     available_hosts: OnceLock<BTreeMap<PlacementGroup, Vec<Arc<NodeRecord>>>>,
 }
@@ -210,12 +210,12 @@ impl Directory {
             }
             self.available_hosts.take();
         }
-        self.site_view_hash = compute_hash(&view);
+        self.site_view_hash.take();
         self.site_view = view;
     }
 
     pub fn site_view_hash(&self) -> u64 {
-        self.site_view_hash
+        *self.site_view_hash.get_or_init(|| compute_hash(&self.site_view))
     }
 
     pub fn site_view(&self) -> &Arc<SiteView> {

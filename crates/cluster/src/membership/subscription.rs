@@ -68,10 +68,11 @@ impl<'a> Subscription<'a> {
         let round_trip = membership.get_time().saturating_sub(start_time).saturating_sub(reply.held_for);
         *membership.contact_time.lock() = membership.get_time();
         self.cursor = reply.cursor;
+        let has_changes = reply.site_view.is_some() || !reply.facts.is_empty();
         if let Some(view) = reply.site_view {
             membership.set_site_view(view);
         }
-        if !reply.facts.is_empty() {
+        if has_changes {
             self.apply_facts(reply.facts);
             tokio::time::sleep(BATCH_INTERVAL).await;
         }
