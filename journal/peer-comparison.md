@@ -1,0 +1,22 @@
+# Tuning the peers
+
+**Problem.** A ratio against a badly configured peer says nothing. These are single runs of 5 s on a 32-core virtual
+machine at 153bf53, of PostgreSQL 18 with early lock release. The machine's host was busier in the first two rows, so only
+large differences count.
+
+| WAL segment | p99 at 330 holds/s | One flight, 64 clients | One flight, 256 clients | Cold flights, 256 clients |
+|---|---|---|---|---|
+| 1 MB | 16.2 ms | 3,446/s | 2,616/s | 7,727/s |
+| 16 MB (its default) | 49.3 ms | 3,927/s | 2,573/s | 9,641/s |
+| 256 MB | 14.9 ms | 5,187/s | 4,035/s | 13,360/s |
+
+- `pg_receivewal` fills each new segment with zeros before it uses it, all five receivers at once. The first guess was that
+  small segments would make these stalls short. Large ones make them rare, which is better here: 256 MB is the setting.
+- The first pool had 256 connections, to cover the round trip. At 3,300 holds/s it collapsed, with medians of 0.9 to 3.3 s
+  and over 3,000 µs of CPU per hold, although 64 closed-loop clients sustained more than that rate. Open-loop streams now
+  have 64 connections each.
+- The primary runs without fsync and full-page writes, since a pindb owner does not sync its own disk either. That favours
+  PostgreSQL; it was not measured by itself.
+
+workerd runs the example's own class, without alarms or eviction. Its cluster's bucket is one round trip away, not the
+40 ms of pindb's object store. Neither peer was profiled.
