@@ -1,0 +1,65 @@
+"""Load on cluster-wide state: deployments, tokens, locations and metrics."""
+
+import itertools
+import random
+import re
+
+from client import Client
+from database_file import APPLICATION_SOURCE
+from ledger_workload import Worker, choose_name
+from lifecycle_workload import create_event
+from record import OK, Event
+
+
+def deploy_application(client: Client, version: int) -> Event:
+    source = APPLICATION_SOURCE.replace("const VERSION = 0;", f"const VERSION = {version};")
+    module = {"source": source, "imports": {"pindb:runtime": "pindb:runtime"}}
+    bundle = {"format_version": 1, "main": "application.js", "modules": {"application.js": module}}
+    event = create_event(client, "deploy")
+    event.arguments = version
+    return client.send_request(event, "POST", "/v1/deployments", bundle, timeout_ms=10000)
+
+
+def run_deployments(client: Client) -> Worker:
+    for version in itertools.count(1):
+        yield 3
+        deploy_application(client, version)
+
+
+def use_token(client: Client, creation: Event, node: str) -> None:
+    headers = {"Authorization": f"Bearer {creation.result['token']}"}
+    client.send_request(Event("token_use", id=creation.id, node=node), "GET", "/v1/nodes", headers=headers).result = None
+
+
+def run_tokens(client: Client) -> Worker:
+    """Tries each token on every node after its creation and after its revocation, and again at a random later time."""
+    creations = []
+    while True:
+        yield 0.3
+        creation = create_event(client, "token_create")
+        if client.send_request(creation, "POST", f"/v1/tokens/{creation.id}", {"scopes": ["call"]}).outcome != OK:
+            continue
+        creations.append(creation)
+        for node in client.nodes:
+            use_token(client, creation, node)
+        if len(creations) > 3:
+            revoked = creations[-4]
+            revocation = Event("token_revoke", id=revoked.id, node=random.choice(client.nodes))
+            client.send_request(revocation, "DELETE", f"/v1/tokens/{revoked.id}")
+            for node in client.nodes:
+                use_token(client, revoked, node)
+                use_token(client, random.choice(creations), node)
+
+
+def run_locations(client: Client) -> Worker:
+    while True:
+        client.send_entity_request(create_event(client, "location", f"Ledger/{choose_name()}"), "GET", "/location")
+        yield 0.03
+
+
+def run_backlog_samples(client: Client, max_unarchived_mib: int) -> Worker:
+    while True:
+        event = client.send_request(create_event(client, "backlog"), "GET", "/metrics")
+        match = re.search(rb"^pindb_log_unarchived_bytes (\S+)", event.result or b"", re.MULTILINE)
+        event.arguments, event.result = max_unarchived_mib << 20, float(match[1]) if match else None
+        yield 0.1

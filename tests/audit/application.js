@@ -1,0 +1,160 @@
+// The audited application. The audit deploys it repeatedly, each time with the next VERSION and so one more migration.
+import { Entity } from "pindb:runtime";
+
+const VERSION = 0;
+
+const SCHEMA = `
+  CREATE TABLE entries (
+    position INTEGER PRIMARY KEY, id TEXT NOT NULL, nonce INTEGER NOT NULL, parent_nonce INTEGER, note TEXT, padding TEXT
+  );
+  CREATE INDEX entries_by_id ON entries (id);
+  CREATE TABLE migration_runs (version INTEGER NOT NULL)`;
+
+const MIGRATIONS = [SCHEMA, ...Array.from({ length: VERSION }, (_, index) => `INSERT INTO migration_runs VALUES (${index + 1})`)];
+
+// The random nonce distinguishes two executions of one request, and parent_nonce chains each row to the previous one.
+function insertRow(ctx, id, paddingCount = 1, note = null) {
+  const [row] = ctx.storage.sql
+    .exec(
+      `INSERT INTO entries (id, nonce, parent_nonce, note, padding)
+       VALUES (?, random() >> 16, (SELECT nonce FROM entries ORDER BY position DESC LIMIT 1), ?, ?)
+       RETURNING position, id, nonce`,
+      id,
+      note,
+      id.repeat(paddingCount),
+    )
+    .raw();
+  for (const socket of ctx.getWebSockets()) socket.send(JSON.stringify(row));
+  return row;
+}
+
+function selectLastRows(ctx) {
+  return [...ctx.storage.sql.exec("SELECT position, id, nonce FROM entries ORDER BY position DESC LIMIT 1").raw()];
+}
+
+function createResult(rows) {
+  return { version: VERSION, rows };
+}
+
+// An append-only table. A row whose id ends in ".never" is always rolled back.
+export class Ledger extends Entity {
+  static migrations = MIGRATIONS;
+
+  read() {
+    return createResult(selectLastRows(this.ctx));
+  }
+
+  readOther(target) {
+    return this.env.Ledger.getByName(target).read();
+  }
+
+  append(id, paddingCount) {
+    return createResult([insertRow(this.ctx, `${id}.0`, paddingCount), insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  async appendAroundAwait(id, delayMs) {
+    const firstRow = insertRow(this.ctx, `${id}.0`);
+    await scheduler.wait(delayMs);
+    return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  async appendAroundCall(id, source, target) {
+    const firstRow = insertRow(this.ctx, `${id}.0`);
+    await this.env.Ledger.getByName(target).storeNote(`${id}.note`, { source, row: firstRow });
+    return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  appendAroundSavepoint(id) {
+    const firstRow = insertRow(this.ctx, `${id}.0`);
+    try {
+      this.ctx.storage.transactionSync(() => {
+        this.ctx.storage.sql.exec("INSERT INTO entries (id, nonce) VALUES (?, 0)", `${id}.never`);
+        throw new RangeError("deliberate failure");
+      });
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+    }
+    return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  storeNote(id, note) {
+    insertRow(this.ctx, id, 1, note && JSON.stringify(note));
+  }
+
+  #writeAndThrow(id, target) {
+    insertRow(this.ctx, `${id}.never`);
+    this.env.Ledger.getByName(target)
+      .storeNote(`${id}.note.never`, null)
+      .catch(() => undefined);
+    throw new Error("deliberate failure");
+  }
+
+  throwAtOnce(id, target) {
+    this.#writeAndThrow(id, target);
+  }
+
+  async throwBeforeAwait(id, target) {
+    this.#writeAndThrow(id, target);
+    await scheduler.wait(1);
+  }
+
+  async throwAfterTimer(id, target) {
+    insertRow(this.ctx, `${id}.0`);
+    await scheduler.wait(5);
+    this.#writeAndThrow(id, target);
+  }
+
+  async throwAfterCall(id, target) {
+    insertRow(this.ctx, `${id}.0`);
+    await this.readOther(target);
+    this.#writeAndThrow(id, target);
+  }
+
+  async throwInHelper(id, target) {
+    await this.throwAfterTimer(id, target);
+  }
+
+  fetch() {
+    const [client, server] = Object.values(new WebSocketPair());
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+
+  webSocketMessage(_socket, id) {
+    this.append(id, 1);
+  }
+}
+
+// A short list of ids that is also deleted, imported, restored and forked.
+export class Document extends Entity {
+  static migrations = MIGRATIONS;
+
+  read() {
+    return [...this.ctx.storage.sql.exec("SELECT id FROM entries ORDER BY position").raw()].flat();
+  }
+
+  append(id) {
+    insertRow(this.ctx, id, 100);
+    return this.read();
+  }
+}
+
+// One alarm, whose handler reports to a Ledger so that the audit sees it without calling the Timer.
+export class Timer extends Entity {
+  schedule(id, target, delayMs, shouldThrow) {
+    this.ctx.storage.kv.put("task", { id, target });
+    this.ctx.storage.setAlarm(Date.now() + delayMs);
+    if (shouldThrow) throw new Error("deliberate failure");
+  }
+
+  cancel() {
+    this.ctx.storage.deleteAlarm();
+    return { hasFired: this.ctx.storage.kv.get("hasFired") ?? false };
+  }
+
+  async alarm() {
+    const { id, target } = this.ctx.storage.kv.get("task");
+    this.ctx.storage.kv.put("hasFired", true);
+    await this.env.Ledger.getByName(target).storeNote(`${id}.alarm`, null);
+  }
+}

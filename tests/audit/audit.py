@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Puts a cluster under load and faults, records every request, and checks the record against pindb's promises."""
+
+import argparse
+import gc
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+
+from client import Target
+from database_file import describe_database
+from faults import FAULTS, inject_faults
+from ledger_workload import LEDGER_NAMES
+from local_cluster import LocalCluster
+from record import OK, UNKNOWN, Event, Recorder, load_events, save_events
+from report import print_report
+from workload import run_workload
+
+MAX_UNARCHIVED_MIB = 24
+# Small bounds make spilling, backpressure, merges, checkpoints and garbage collection happen within one run.
+SETTINGS = [
+    f"log.max_unarchived_mib={MAX_UNARCHIVED_MIB}",
+    "host.cache_mib=16",
+    "archive.merge_segment_count=3",
+    "archive.checkpoint_segment_count=8",
+    "archive.checkpoint_replay_kib=2048",
+    "archive.garbage_collection_interval_seconds=30",
+]
+# A host uploads a segment after 10 s.
+ARCHIVE_WAIT_SECONDS = 13
+
+
+def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
+    """Kills every node, and reads each Ledger from the bucket alone."""
+    time.sleep(ARCHIVE_WAIT_SECONDS)
+    cluster.stop_processes(cluster.nodes)
+    config_option = f"--config={cluster.directory / 'config' / cluster.nodes[0]}.toml"
+
+    def run_command(kind: str, *arguments: str) -> None:
+        process = subprocess.run([str(cluster.binary), "archive", *arguments, config_option], capture_output=True, text=True, check=False)
+        recorder.add_event(Event(kind, outcome=UNKNOWN if process.returncode else OK, message=process.stdout + process.stderr))
+
+    export_directory = cluster.directory / "export"
+    run_command("archive_verify", "verify")
+    run_command("archive_verify", "export-all", str(export_directory), "--class=Ledger")
+    catalog = export_directory / "entities.jsonl"
+    files = {item["name"]: item["file"] for item in map(json.loads, catalog.read_text().splitlines() if catalog.exists() else [])}
+    for name in LEDGER_NAMES:
+        content = (export_directory / files[name]).read_bytes() if name in files else b""
+        recorder.add_event(Event("archive_export", f"Ledger/{name}", result=describe_database(content)))
+
+
+def audit_local_cluster(arguments: argparse.Namespace) -> bool:
+    directory = Path(tempfile.mkdtemp(prefix="pindb-audit-"))
+    names = (arguments.fault or list(FAULTS)) * arguments.rounds
+    random.Random(arguments.seed).shuffle(names)
+    print(f"Seed {arguments.seed}. The record and the logs are in {directory}, which is deleted if the audit passes.", flush=True)
+    # Restarts use a copy, so that a concurrent build cannot change the binary under audit.
+    binary = Path(shutil.copy(arguments.binary, directory / "pindb"))
+    recorder = Recorder()
+    with closing(LocalCluster(binary, directory / "cluster", SETTINGS + arguments.set)) as cluster:
+        run_workload(cluster.target, recorder, MAX_UNARCHIVED_MIB, lambda: inject_faults(cluster, recorder, names))
+        record_archive(cluster, recorder)
+    save_events(recorder.events, directory / "record.jsonl")
+    has_passed = print_report(recorder.events)
+    if has_passed:
+        shutil.rmtree(directory)
+    return has_passed
+
+
+def audit_remote_cluster(arguments: argparse.Namespace) -> bool:
+    target = Target(dict(node.split("=", 1) for node in arguments.nodes), arguments.token_file.read_text().strip())
+    recorder = Recorder()
+    run_workload(target, recorder, arguments.max_unarchived_mib, lambda: time.sleep(arguments.seconds))
+    save_events(recorder.events, arguments.record)
+    return print_report(recorder.events)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True, dest="command")
+
+    local = commands.add_parser("local", help="start nine nodes on this machine and inject every kind of fault")
+    local.add_argument("binary", type=Path, help="the pindb binary")
+    local.add_argument("--seed", type=int, default=random.randrange(10**6), help="selects the order of the faults")
+    local.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
+    local.add_argument("--fault", action="append", choices=FAULTS, help="inject only this fault; can be repeated")
+    local.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
+    local.set_defaults(run=audit_local_cluster)
+
+    remote = commands.add_parser("remote", help="replace the application of an empty test cluster and load it while you inject faults")
+    remote.add_argument("nodes", nargs="+", metavar="ID=URL", help="each node's id and plain HTTP URL")
+    remote.add_argument("--token-file", type=Path, required=True, help="a file with an admin token")
+    remote.add_argument("--record", type=Path, required=True, help="the file to write the record to")
+    remote.add_argument("--seconds", type=float, default=180, help="the duration of the load; all faults must end within it")
+    remote.add_argument("--max-unarchived-mib", type=int, default=256, help="the cluster's log.max_unarchived_mib")
+    remote.set_defaults(run=audit_remote_cluster)
+
+    check = commands.add_parser("check", help="check a saved record")
+    check.add_argument("record", type=Path)
+    check.set_defaults(run=lambda arguments: print_report(load_events(arguments.record)))
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    # The record has millions of objects and no cycles, and a collection would pause every worker.
+    gc.disable()
+    parsed_arguments = parse_arguments()
+    sys.exit(0 if parsed_arguments.run(parsed_arguments) else 1)

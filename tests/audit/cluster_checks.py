@@ -1,0 +1,69 @@
+"""Checks of quorums, the archive, availability, tokens and deployments."""
+
+from history import Assertions, History
+from ledger_checks import WRITES
+from record import NOT_APPLIED, OK, UNKNOWN, Event
+
+
+def check_quorum(history: History) -> Assertions:
+    requests = [event for event in history.select_events(*WRITES, "quorum_read") if not event.has_key]
+    for fault in history.select_events("fault"):
+        for event in requests if fault.result else []:
+            if event.node in fault.result and fault.start < event.start and event.end < fault.end:
+                yield event.outcome != OK, event, f"a node without a quorum answered during {fault.id}"
+    for event in history.select_successes("backlog"):
+        if event.result is not None:
+            yield event.result <= event.arguments, event, "the unarchived bytes exceed their bound"
+
+
+def check_archive(history: History) -> Assertions:
+    for event in history.select_events("archive_verify"):
+        yield event.outcome == OK, event, "pindb archive verify failed"
+    for event in history.select_events("archive_export"):
+        is_equal = event.outcome == OK and event.result["entries"] == history.final_entries.get(event.entity)
+        yield is_equal and not event.result["damage"], event, "the bucket alone does not hold the final state"
+
+
+def check_availability(history: History) -> Assertions:
+    for event in history.select_events("availability"):
+        yield event.outcome == OK, event, "not served after the faults ended"
+    for event in history.events:
+        if event.code:
+            is_expected = event.code == "sql_error" and event.kind == "failing_sql"
+            is_permanent = event.code.lower() in ("internal", "sql_error", "migration_failed", "unknown_class", "unknown_method")
+            yield is_expected or not is_permanent, event, "a fault caused an error that is not transient"
+
+
+def is_in_force(history: History, change: Event, use: Event) -> bool:
+    """Returns whether the node of `use` must have applied `change` by then."""
+    if change.outcome != OK or change.end > use.start:
+        return False
+    return use.node not in change.result["pending_nodes"] or use.start > history.settled_time
+
+
+def check_tokens(history: History) -> Assertions:
+    creations = {event.id: event for event in history.select_events("token_create")}
+    revocations = {event.id: event for event in history.select_events("token_revoke") if event.outcome != NOT_APPLIED}
+    for event in history.select_events("token_use"):
+        revocation = revocations.get(event.id)
+        if revocation and is_in_force(history, revocation, event):
+            yield event.outcome != OK, event, f"accepted after the revocation that returned {revocation.result} at {revocation.end:.3f}"
+        elif (revocation is None or revocation.start > event.end) and is_in_force(history, creations[event.id], event):
+            yield event.code != "unauthorized", event, "a valid token was refused"
+
+
+def check_deployments(history: History) -> Assertions:
+    deployments = history.select_successes("deploy")
+    # A deployment with an unknown outcome may take effect after a later one.
+    unknown_versions = {event.arguments for event in history.select_events("deploy") if event.outcome == UNKNOWN}
+    confirmations = [(history.settled_time if event.result["pending_nodes"] else event.end, event.arguments) for event in deployments]
+    versions = {event.arguments for event in deployments}
+    for event in history.events:
+        if event.version is not None and not event.has_key and event.version not in unknown_versions:
+            expected = next((version for time, version in reversed(confirmations) if time < event.start), 0)
+            yield event.version >= expected and event.version in versions, event, f"expected a deployed version of at least {expected}"
+    for event in history.select_successes("final_export", "export"):
+        runs = event.result["migrations"]
+        yield runs == list(range(1, len(runs) + 1)), event, f"the migrations ran as {runs}"
+        if event.kind == "final_export":
+            yield len(runs) >= max(versions) or len(runs) in unknown_versions, event, f"only {len(runs)} migrations ran"

@@ -1,0 +1,92 @@
+"""Changes a real record in ways that each break one promise, to show that its check can fail."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from history import History
+from record import NOT_APPLIED, OK, UNKNOWN, Event
+
+# The promise, the forged fault, and a function that returns the doctored events.
+Forgery = tuple[str, str, Callable[[], list[Event]]]
+
+
+class Forger:
+    """Its methods raise LookupError if the record has no suitable event."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+
+    def find_event(self, kind: str, is_suitable: Callable[[Event], Any] = lambda event: event.outcome == OK) -> Event:
+        events = list(filter(is_suitable, self.history.select_events(kind)))
+        return events[len(events) // 2]
+
+    def change_event(self, original: Event, **changes: Any) -> list[Event]:
+        return [replace(event, **changes) if event is original else event for event in self.history.events]
+
+    def add_copy(self, original: Event, **changes: Any) -> list[Event]:
+        return [*self.history.events, replace(original, **changes)]
+
+    def repeat_at_end(self, original: Event) -> list[Event]:
+        return self.add_copy(original, start=self.history.settled_time + 1000, end=self.history.settled_time + 1001)
+
+    def change_export(self, entity: str, **changes: Any) -> list[Event]:
+        export = self.find_event("final_export", lambda event: event.entity == entity and event.outcome == OK)
+        return self.change_event(export, result=export.result | changes)
+
+    def add_row(self, event: Event, suffix: str) -> list[Event]:
+        entries = self.history.final_entries[event.entity]
+        return self.change_export(event.entity, entries=[*entries, [len(entries) + 1, event.id + suffix, 0, entries[-1][2], None]])
+
+    def lose_row(self, entity: str, row_id: str) -> list[Event]:
+        """Keeps all other rows at their positions, so that only a check of this very row can notice."""
+        entries = [[entry[0], "lost", *entry[2:]] if entry[1] == row_id else entry for entry in self.history.final_entries[entity]]
+        return self.change_export(entity, entries=entries)
+
+    def lose_returned_row(self, kind: str) -> list[Event]:
+        event = self.find_event(kind, lambda event: event.rows)
+        return self.lose_row(event.entity, event.rows[0][1])
+
+    def lose_alarm(self) -> list[Event]:
+        cancelled = {event.entity for event in self.history.select_events("cancel")}
+        event = self.find_event("schedule", lambda event: event.outcome == OK and event.entity not in cancelled)
+        return self.lose_row(f"Ledger/{event.arguments[1]}", f"{event.id}.alarm")
+
+    def acknowledge_twice(self) -> list[Event]:
+        event = self.find_event("append")
+        return self.add_copy(event, rows=[[position, row_id, nonce + 1] for position, row_id, nonce in event.rows])
+
+    def acknowledge_without_quorum(self) -> list[Event]:
+        fault = self.find_event("fault", lambda event: event.result)
+        return self.add_copy(self.find_event("quorum_read"), node=fault.result[0], start=fault.start + 1, end=fault.start + 2)
+
+    def accept_revoked_token(self) -> list[Event]:
+        return self.repeat_at_end(replace(self.find_event("token_revoke"), kind="token_use"))
+
+    def list_forgeries(self) -> Iterator[Forgery]:
+        find = self.find_event
+        yield "P1", "lost write", lambda: self.lose_returned_row("append")
+        yield "P2", "stale read", lambda: self.repeat_at_end(find("read"))
+        yield "P3", "two writes at one position", self.acknowledge_twice
+        yield "P4", "read of a lost write", lambda: self.lose_returned_row("query")
+        yield "P5", "answer without a quorum", self.acknowledge_without_quorum
+        yield "P5", "unbounded backlog", lambda: self.change_event(find("backlog"), result=1e12)
+        yield "archive", "missing commits", lambda: self.change_event(find("archive_export"), result={"entries": [], "damage": []})
+        yield "availability", "unserved entity", lambda: self.change_event(find("availability"), outcome=UNKNOWN)
+        yield "not_applied", "applied refusal", lambda: self.change_event(find("socket_write"), outcome=NOT_APPLIED)
+        yield "idempotency", "second application", lambda: self.add_row(find("sql"), ".0")
+        yield "idempotency", "different result", self.acknowledge_twice
+        yield "transactions", "half of a batch", lambda: self.lose_returned_row("sql")
+        yield "hrana", "half of a transaction", lambda: self.lose_returned_row("hrana_commit")
+        yield "rollback", "kept write", lambda: self.add_row(find("throwAfterTimer", lambda event: event.code), ".never")
+        yield "entity_calls", "revealed lost write", lambda: self.lose_returned_row("appendAroundCall")
+        yield "web_sockets", "revealed lost write", lambda: self.lose_returned_row("socket_message")
+        yield "web_sockets", "repeated message", lambda: self.repeat_at_end(find("socket_message"))
+        yield "alarms", "lost alarm", self.lose_alarm
+        yield "data_tools", "fork of another state", lambda: self.change_event(find("fork"), arguments=["other"])
+        yield "data_tools", "applied refusal", lambda: self.change_event(find("fork"), outcome=NOT_APPLIED)
+        yield "data_tools", "stale export", lambda: self.repeat_at_end(find("export"))
+        yield "listing", "omitted entities", lambda: self.change_event(find("listing", lambda event: event.result[9:]), result=[])
+        yield "tokens", "accepted revoked token", self.accept_revoked_token
+        yield "deployments", "old code", lambda: self.repeat_at_end(find("read", lambda event: event.version == 0))
+        yield "deployments", "repeated migration", lambda: self.change_export(find("read").entity, migrations=[1, 1])

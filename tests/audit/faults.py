@@ -1,0 +1,255 @@
+"""The faults of a local audit. Each is aimed at the owner of the busiest entity and at its relays.
+
+A fault is a generator: it injects, yields the nodes that cannot reach a quorum meanwhile, and then repairs.
+"""
+
+import random
+import resource
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from urllib.error import HTTPError
+
+from ledger_workload import LEDGER_NAMES
+from lifecycle_workload import DOCUMENTS
+from local_cluster import OBJECT_STORE, LocalCluster, wait_until
+from record import UNKNOWN, Event, Recorder
+
+FAULT_SECONDS = 3.0
+BUSIEST_ENTITY = f"Ledger/{LEDGER_NAMES[0]}"
+Fault = Iterator[list[str]]
+
+
+@dataclass
+class Victims:
+    owner: str
+    relays: list[str]
+
+    @property
+    def owner_and_two_relays(self) -> list[str]:
+        return [self.owner, *self.relays[:2]]
+
+    def choose_two_disks(self) -> list[str]:
+        """The owner is a relay of other logs, so a third lost disk would exceed what P1 promises for those."""
+        return random.choice([self.relays[:2], self.relays[:2], [self.owner, self.relays[0]]])
+
+
+def kill_owner(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.stop_processes([victims.owner])
+    yield []
+    cluster.start_processes([victims.owner])
+
+
+def kill_all_processes(cluster: LocalCluster, _victims: Victims) -> Fault:
+    cluster.stop_processes([OBJECT_STORE, *cluster.nodes])
+    cluster.start_processes([OBJECT_STORE, *cluster.nodes])
+    yield []
+
+
+def kill_fastest_replicas(cluster: LocalCluster, victims: Victims) -> None:
+    """Cuts off two relays first, so that the latest acknowledged writes survive on one relay only."""
+    cluster.set_node_faults([victims.owner], blocked_nodes=victims.relays[3:])
+    time.sleep(0.3)
+    cluster.stop_processes(victims.owner_and_two_relays)
+    cluster.set_node_faults([victims.owner])
+
+
+def restart_with_empty_disks(cluster: LocalCluster, victims: Victims) -> Fault:
+    kill_fastest_replicas(cluster, victims)
+    for node in victims.choose_two_disks():
+        shutil.rmtree(cluster.get_data_directory(node))
+    cluster.start_processes(victims.owner_and_two_relays)
+    yield []
+
+
+def restart_with_old_disks(cluster: LocalCluster, victims: Victims) -> Fault:
+    directories = [cluster.get_data_directory(node) for node in victims.choose_two_disks()]
+    for directory in directories:
+        # A running node may delete a file during the copy, which still copies all other files.
+        with suppress(shutil.Error):
+            shutil.copytree(directory, directory.with_suffix(".old"))
+    time.sleep(1)
+    kill_fastest_replicas(cluster, victims)
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".old").rename(directory)
+    cluster.start_processes(victims.owner_and_two_relays)
+    yield []
+
+
+def restart_with_corrupt_disks(cluster: LocalCluster, victims: Victims) -> Fault:
+    kill_fastest_replicas(cluster, victims)
+    for node in victims.relays[:2]:
+        for path in cluster.get_data_directory(node).glob("relay/data-*"):
+            with path.open("r+b") as file:
+                for _ in range(8):
+                    file.seek(random.randint(0, max(0, path.stat().st_size - 16)))
+                    file.write(random.randbytes(16))
+    cluster.start_processes(victims.owner_and_two_relays)
+    yield []
+
+
+def kill_owner_and_two_relays(cluster: LocalCluster, victims: Victims) -> Fault:
+    kill_fastest_replicas(cluster, victims)
+    yield []
+    cluster.start_processes(victims.owner_and_two_relays)
+
+
+def pause_owner(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.send_signal([victims.owner], signal.SIGSTOP)
+    yield []
+    cluster.send_signal([victims.owner], signal.SIGCONT)
+
+
+def pause_three_relays(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.send_signal(victims.relays[:3], signal.SIGSTOP)
+    yield []
+    cluster.send_signal(victims.relays[:3], signal.SIGCONT)
+
+
+def isolate_owner_with_slow_clock(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_node_faults([victims.owner], isolated=True, wall_clock_offset_ms=-600_000)
+    yield [victims.owner]
+    cluster.set_node_faults([victims.owner])
+
+
+def partition_owner_with_two_relays(cluster: LocalCluster, victims: Victims) -> Fault:
+    minority = victims.owner_and_two_relays
+    cluster.set_node_faults(minority, blocked_nodes=[node for node in cluster.nodes if node not in minority])
+    yield minority
+    cluster.set_node_faults(minority)
+
+
+def delay_outgoing_messages(cluster: LocalCluster, victims: Victims) -> Fault:
+    """A one-way partition: the owner hears the others, and its own messages arrive only after the failover."""
+    cluster.set_node_faults([victims.owner], delay_ms=int(FAULT_SECONDS * 1000))
+    yield []
+    cluster.set_node_faults([victims.owner])
+
+
+def skew_clocks(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_node_faults([victims.owner], wall_clock_offset_ms=-3_600_000)
+    cluster.set_node_faults(victims.relays[:2], wall_clock_offset_ms=20_000)
+    yield []
+    cluster.set_node_faults(victims.owner_and_two_relays)
+
+
+def refuse_disk_writes(cluster: LocalCluster, victims: Victims) -> Fault:
+    """Every file write fails, as on a full copy-on-write file system. A relay needs a restart after that."""
+    for node in victims.owner_and_two_relays:
+        resource.prlimit(cluster.processes[node]["pid"], resource.RLIMIT_FSIZE, (0, 0))
+    yield []
+    cluster.stop_processes(victims.owner_and_two_relays)
+    cluster.start_processes(victims.owner_and_two_relays)
+
+
+def stall_three_disks(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_node_faults(victims.relays[:3], fsync_delay_ms=1500)
+    time.sleep(1)
+    yield from kill_owner(cluster, victims)
+    cluster.set_node_faults(victims.relays[:3])
+
+
+def drain_owner(cluster: LocalCluster, victims: Victims) -> Fault:
+    url = f"{cluster.target.urls[victims.relays[0]]}/v1/nodes/{victims.owner}/drain"
+    cluster.send_request("PUT", url)
+    yield []
+    cluster.send_request("DELETE", url)
+
+
+def restart_owner_gracefully(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.stop_processes([victims.owner], signal.SIGTERM)
+    cluster.start_processes([victims.owner])
+    yield []
+
+
+def move_entities(cluster: LocalCluster, victims: Victims) -> Fault:
+    for entity in [BUSIEST_ENTITY, *random.sample(DOCUMENTS, 2)]:
+        # A refused move breaks no promise.
+        with suppress(HTTPError):
+            url = f"{cluster.target.urls[victims.owner]}/v1/entities/{entity}/pin"
+            cluster.send_request("PUT", url, {"node": random.choice(victims.relays)})
+            cluster.send_request("DELETE", url)
+    yield []
+
+
+def kill_owner_during_store_errors(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_object_store_faults(error_fraction=0.15, lost_response_fraction=0.2, latency_ms=10, latency_p99_ms=300)
+    time.sleep(2)
+    yield from kill_owner(cluster, victims)
+    cluster.set_object_store_faults()
+
+
+def drain_owner_during_store_errors(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_object_store_faults(lost_response_fraction=0.3)
+    yield from drain_owner(cluster, victims)
+    cluster.set_object_store_faults()
+
+
+def kill_owner_during_store_outage(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.stop_processes([OBJECT_STORE])
+    time.sleep(2)
+    yield from kill_owner(cluster, victims)
+    cluster.start_processes([OBJECT_STORE])
+
+
+FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
+    fault.__name__: fault
+    for fault in (
+        kill_owner,
+        kill_owner_and_two_relays,
+        kill_all_processes,
+        restart_with_empty_disks,
+        restart_with_old_disks,
+        restart_with_corrupt_disks,
+        pause_owner,
+        pause_three_relays,
+        isolate_owner_with_slow_clock,
+        partition_owner_with_two_relays,
+        delay_outgoing_messages,
+        skew_clocks,
+        refuse_disk_writes,
+        stall_three_disks,
+        drain_owner,
+        restart_owner_gracefully,
+        move_entities,
+        kill_owner_during_store_errors,
+        drain_owner_during_store_errors,
+        kill_owner_during_store_outage,
+    )
+}
+
+
+def is_healthy(cluster: LocalCluster) -> bool:
+    """Returns whether every node is ready and has five relays, so that two faults never add up to a third lost disk."""
+    try:
+        for url in cluster.target.urls.values():
+            cluster.send_request("GET", f"{url}/readyz")
+        status = cluster.send_request("GET", f"{cluster.target.urls[random.choice(cluster.nodes)]}/v1/status")
+    except OSError:
+        return False
+    return not status["unowned_partition_count"] and all(node["state"] == "active" and len(node["relays"]) == 5 for node in status["nodes"])
+
+
+def inject_faults(cluster: LocalCluster, recorder: Recorder, names: list[str]) -> None:
+    """Injects the faults of `names` in order. Stops, and records that, if the cluster does not recover from one."""
+    for name in names:
+        time.sleep(1.5)
+        start = time.monotonic()
+        try:
+            location = cluster.send_request("GET", f"{cluster.target.urls[cluster.nodes[0]]}/v1/entities/{BUSIEST_ENTITY}/location")
+            victims = Victims(location["owner"], random.sample(location["relays"], len(location["relays"])))
+            for nodes_without_quorum in FAULTS[name](cluster, victims):
+                event = Event("fault", id=name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum)
+                time.sleep(FAULT_SECONDS)
+                event.end = time.monotonic()
+                recorder.add_event(event)
+            wait_until(lambda: is_healthy(cluster), "a healthy cluster")
+        except OSError as error:
+            message = f"after {name}: {error}; exited nodes: {list(filter(cluster.has_exited, cluster.nodes))}"
+            recorder.add_event(Event("availability", start=start, end=time.monotonic(), outcome=UNKNOWN, message=message))
+            return
+        print(f"{start:.1f} {name} on {victims.owner}: healthy after {time.monotonic() - start:.1f} s", flush=True)

@@ -1,0 +1,61 @@
+"""The record of an audit: one event for each request, received message, fault and final state."""
+
+import itertools
+import json
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+OK = "ok"
+NOT_APPLIED = "not_applied"
+UNKNOWN = "unknown"
+
+
+@dataclass
+class Event:
+    """`start` and `end` are seconds on the client's monotonic clock. Each of `rows` is [position, id, nonce]."""
+
+    kind: str
+    entity: str = ""
+    id: str = ""
+    node: str = ""
+    start: float = 0.0
+    end: float = 0.0
+    outcome: str = OK
+    code: str = ""
+    message: str = ""
+    sequence: int | None = None
+    version: int | None = None
+    has_key: bool = False
+    arguments: Any = None
+    result: Any = None
+    rows: list[list[Any]] = field(default_factory=list)
+
+
+class Recorder:
+    """Collects events from many threads and issues unique request ids."""
+
+    def __init__(self) -> None:
+        self.events: list[Event] = []
+        self._counter = itertools.count(1)
+        self._lock = threading.Lock()
+
+    def create_id(self) -> str:
+        with self._lock:
+            return f"r{next(self._counter):07}"
+
+    def add_event(self, event: Event) -> Event:
+        with self._lock:
+            self.events.append(event)
+        return event
+
+
+def save_events(events: list[Event], path: Path) -> None:
+    with path.open("w") as file:
+        file.writelines(json.dumps(vars(event)) + "\n" for event in events)
+
+
+def load_events(path: Path) -> list[Event]:
+    with path.open() as file:
+        return [Event(**json.loads(line)) for line in file]

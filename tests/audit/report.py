@@ -1,0 +1,89 @@
+"""Checks a record against each promise and prints the result."""
+
+from collections import Counter
+from collections.abc import Callable
+
+import cluster_checks
+import ledger_checks
+import lifecycle_checks
+from doctoring import Forger
+from history import Assertions, History, group_events
+from record import NOT_APPLIED, OK, UNKNOWN, Event
+
+MAX_PRINTED_VIOLATIONS = 4
+PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
+    "P1": (ledger_checks.check_durability, "Every acknowledged write survives"),
+    "P2": (ledger_checks.check_linearizability, "Each entity is linearizable"),
+    "P3": (ledger_checks.check_single_owner, "An entity has one acknowledging owner"),
+    "P4": (ledger_checks.check_prefix, "Every state that was read is a prefix of the final one"),
+    "P5": (cluster_checks.check_quorum, "No acknowledgement without a quorum; the backlog is bounded"),
+    "archive": (cluster_checks.check_archive, "The bucket alone holds every write in the end"),
+    "availability": (cluster_checks.check_availability, "Faults cause only transient errors"),
+    "not_applied": (ledger_checks.check_not_applied, "A request with this outcome never has an effect"),
+    "idempotency": (ledger_checks.check_idempotency, "A request applies at most once; a retry gets the first result"),
+    "transactions": (ledger_checks.check_transactions, "A turn or SQL batch is atomic and isolated"),
+    "hrana": (ledger_checks.check_hrana, "An interactive transaction is atomic and isolated"),
+    "rollback": (ledger_checks.check_rollback, "An exception discards the writes and calls since the last await"),
+    "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
+    "web_sockets": (ledger_checks.check_web_sockets, "Messages reveal only durable writes, in order and without gaps"),
+    "alarms": (lifecycle_checks.check_alarms, "An alarm fires without a request, unless it was deleted"),
+    "data_tools": (lifecycle_checks.check_data_tools, "Delete, import, export, restore and fork are atomic and durable"),
+    "listing": (lifecycle_checks.check_listings, "A listing is complete and ordered, or fails"),
+    "tokens": (cluster_checks.check_tokens, "A token change holds on every node that is not reported as pending"),
+    "deployments": (cluster_checks.check_deployments, "A deploy switches every host; each migration runs once"),
+}
+
+
+def format_event(event: Event) -> str:
+    return " ".join(f"{name}={str(value)[:200]}" for name, value in vars(event).items() if value)
+
+
+def print_traffic(history: History) -> None:
+    calls = [event for event in history.events if event.node and event.kind not in ("socket_message", "socket_close")]
+    print(f"\n{'call':<24}{OK:>9}{NOT_APPLIED:>13}{UNKNOWN:>9}")
+    for kind, events in [*sorted(group_events(calls, lambda event: event.kind).items()), ("all calls", calls)]:
+        counts = Counter(event.outcome for event in events)
+        print(f"{kind:<24}{counts[OK]:>9}{counts[NOT_APPLIED]:>13}{counts[UNKNOWN]:>9}")
+    print(f"\nWebSocket messages received: {len(history.select_events('socket_message'))}")
+    print(f"Errors: {dict(Counter(event.code for event in calls if event.code).most_common())}")
+    faults = Counter(event.id for event in history.select_events("fault"))
+    print(f"Faults injected: {faults.total()} {dict(faults)}")
+
+
+def check_promises(history: History) -> bool:
+    violations = []
+    print(f"\n{'promise':<14}{'assertions':>11}{'violations':>12}")
+    for name, (check, description) in PROMISES.items():
+        assertions = list(check(history))
+        failures = [(event, message) for holds, event, message in assertions if not holds]
+        print(f"{name:<14}{len(assertions):>11}{len(failures) if assertions else 'unchecked':>12}  {description}")
+        violations += [f"VIOLATION of {name}: {message}\n  {format_event(event)}" for event, message in failures[:MAX_PRINTED_VIOLATIONS]]
+    print("", *violations, sep="\n")
+    return not violations
+
+
+def count_violations(name: str, history: History) -> int:
+    return sum(not holds for holds, _, _ in PROMISES[name][0](history))
+
+
+def check_forgeries(history: History) -> bool:
+    counts: Counter[str] = Counter()
+    for name, description, forge in Forger(history).list_forgeries():
+        try:
+            events = forge()
+        except LookupError:
+            verdict = "not applicable"
+        else:
+            verdict = "detected" if count_violations(name, History(events)) > count_violations(name, history) else "missed"
+        counts[verdict] += 1
+        if verdict != "detected":
+            print(f"Doctored record for {name} ({description}): {verdict}")
+    print(f"Doctored records: {dict(counts)}")
+    return counts["detected"] > 0 and not counts["missed"]
+
+
+def print_report(events: list[Event]) -> bool:
+    """Returns whether every promise held and every doctored record was detected."""
+    history = History(events)
+    print_traffic(history)
+    return all([check_promises(history), check_forgeries(history)])

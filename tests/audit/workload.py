@@ -1,0 +1,105 @@
+"""Runs all workers while faults are injected, and then records the final state."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import admin_workload as admin
+import ledger_workload as ledger
+import lifecycle_workload as lifecycle
+from client import Client, Target
+from record import OK, Event, Recorder
+
+RECOVERY_TIMEOUT_SECONDS = 30
+# The longest alarm delay is 8 s, and a handler that failed during a fault is retried at doubling intervals.
+ALARM_TIMEOUT_SECONDS = 45
+
+
+def retry_until_ok(send: Callable[[], Event]) -> Event:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while (event := send()).outcome != OK and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return event
+
+
+def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) -> list[ledger.Worker]:
+    create_client = partial(Client, target, recorder)
+    workers = [admin.run_backlog_samples(create_client(), max_unarchived_mib)]
+    for node in target.urls:
+        workers += [ledger.run_mixed_requests(create_client(), node) for _ in range(2)]
+        workers += [ledger.run_owner_requests(create_client(), node, should_write) for should_write in (False, True)]
+    workers += [ledger.run_web_socket(create_client(), ledger.LEDGER_NAMES[index]) for index in (0, 0, 1, 2, 3, 4)]
+    for run_worker, count in [
+        (ledger.run_idempotent_writes, 8),
+        (ledger.run_large_writes, 1),
+        (ledger.run_hrana_transactions, 5),
+        (lifecycle.run_document_calls, 3),
+        (lifecycle.run_document_replacements, 5),
+        (lifecycle.run_listings, 3),
+        (lifecycle.run_alarms, 3),
+        (admin.run_deployments, 1),
+        (admin.run_tokens, 2),
+        (admin.run_locations, 1),
+    ]:
+        workers += [run_worker(create_client()) for _ in range(count)]
+    return workers
+
+
+def run_workload(target: Target, recorder: Recorder, max_unarchived_mib: int, inject_faults: Callable[[], None]) -> None:
+    """Keeps the cluster under load until `inject_faults` returns."""
+    deployment = retry_until_ok(partial(admin.deploy_application, Client(target, recorder), 0))
+    if deployment.outcome != OK:
+        raise RuntimeError(f"the first deployment failed with {deployment.code}: {deployment.message}")
+    stop = threading.Event()
+
+    def run_worker(worker: ledger.Worker) -> None:
+        while not stop.wait(next(worker)):
+            pass
+
+    workers = create_workers(target, recorder, max_unarchived_mib)
+    with ThreadPoolExecutor(len(workers)) as executor:
+        futures = [executor.submit(run_worker, worker) for worker in workers]
+        try:
+            inject_faults()
+        finally:
+            stop.set()
+    for future in futures:
+        future.result()
+    workers.clear()
+    record_final_state(target, recorder)
+
+
+def wait_for_alarms(client: Client) -> None:
+    """Uses the listing, which opens no entity. The checker reports the alarms that did not fire."""
+    deadline = time.monotonic() + ALARM_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        time.sleep(1)
+        items = lifecycle.list_entities(client, "class=Timer&limit=10000")
+        if items is not None and all(item["alarm_time_ms"] is None for item in items):
+            return
+
+
+def record_final_state(target: Target, recorder: Recorder) -> None:
+    client = Client(target, recorder)
+    wait_for_alarms(client)
+    recorder.add_event(Event("settled", start=time.monotonic(), end=time.monotonic()))
+    for creation in [event for event in recorder.events if event.kind == "token_create" and event.outcome == OK]:
+        for node in client.nodes:
+            admin.use_token(client, creation, node)
+
+    def record_entity(entity: str) -> None:
+        client = Client(target, recorder)
+        class_name, name = entity.split("/")
+        if class_name == "Document":
+            event = retry_until_ok(partial(lifecycle.read_document, client, entity))
+        else:
+            event = retry_until_ok(lambda: ledger.send_write(client, ledger.create_write(client, "append", name), random.choice(client.nodes)))
+            retry_until_ok(partial(lifecycle.export_database, client, "final_export", entity))
+        recorder.add_event(Event("availability", entity, start=event.start, end=event.end, outcome=event.outcome, message=event.message))
+
+    documents = {event.entity for event in recorder.events if event.entity.startswith("Document/")}
+    with ThreadPoolExecutor(24) as executor:
+        list(executor.map(record_entity, [*(f"Ledger/{name}" for name in ledger.LEDGER_NAMES), *documents]))
