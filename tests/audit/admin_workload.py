@@ -3,21 +3,30 @@
 import itertools
 import random
 import re
+import subprocess
+import tempfile
+import time
+from pathlib import Path
 
 from client import Client
 from database_file import APPLICATION_SOURCE
 from ledger_workload import Worker, choose_name
 from lifecycle_workload import create_event
-from record import OK, Event
+from record import OK, UNKNOWN, Event
 
 
 def deploy_application(client: Client, version: int) -> Event:
-    source = APPLICATION_SOURCE.replace("const VERSION = 0;", f"const VERSION = {version};")
-    module = {"source": source, "imports": {"pindb:runtime": "pindb:runtime"}}
-    bundle = {"format_version": 1, "main": "application.js", "modules": {"application.js": module}}
+    """Runs `pindb deploy`, because only the binary can bundle an application."""
     event = create_event(client, "deploy")
-    event.arguments = version
-    return client.send_request(event, "POST", "/v1/deployments", bundle, timeout_ms=10000)
+    event.arguments, event.start = version, time.monotonic()
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "pindb.toml").write_text('main = "application.js"')
+        Path(directory, "application.js").write_text(APPLICATION_SOURCE.replace("VERSION = 0;", f"VERSION = {version};"))
+        environment = {"PINDB_URL": client.target.urls[event.node], "PINDB_TOKEN": client.target.token}
+        process = subprocess.run([client.target.binary, "deploy", directory], env=environment, capture_output=True, text=True, check=False)
+    event.end, event.outcome, event.message = time.monotonic(), UNKNOWN if process.returncode else OK, process.stderr
+    event.result = {"pending_nodes": re.findall(r"node (\S+) has not applied", process.stderr)}
+    return client.recorder.add_event(event)
 
 
 def run_deployments(client: Client) -> Worker:

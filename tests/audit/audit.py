@@ -75,7 +75,7 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
 
 
 def audit_remote_cluster(arguments: argparse.Namespace) -> bool:
-    target = Target(dict(node.split("=", 1) for node in arguments.nodes), arguments.token_file.read_text().strip())
+    target = Target(dict(node.split("=", 1) for node in arguments.nodes), arguments.token_file.read_text().strip(), arguments.binary.resolve())
     recorder = Recorder()
     run_workload(target, recorder, arguments.max_unarchived_mib, lambda: time.sleep(arguments.seconds))
     save_events(recorder.events, arguments.record)
@@ -95,6 +95,7 @@ def parse_arguments() -> argparse.Namespace:
     local.set_defaults(run=audit_local_cluster)
 
     remote = commands.add_parser("remote", help="replace the application of an empty test cluster and load it while you inject faults")
+    remote.add_argument("binary", type=Path, help="the pindb binary")
     remote.add_argument("nodes", nargs="+", metavar="ID=URL", help="each node's id and plain HTTP URL")
     remote.add_argument("--token-file", type=Path, required=True, help="a file with an admin token")
     remote.add_argument("--record", type=Path, required=True, help="the file to write the record to")

@@ -4,6 +4,7 @@ import http.client
 import json
 import time
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -16,6 +17,7 @@ class Target:
 
     urls: dict[str, str]
     token: str
+    binary: Path
 
 
 class Client:

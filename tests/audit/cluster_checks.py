@@ -4,11 +4,17 @@ from history import Assertions, History
 from ledger_checks import WRITES
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
+DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
+PERMANENT_ERRORS = ("internal", "sql_error", "migration_failed", "schema_too_new", "unknown_class", "unknown_method", "bad_request")
+
 
 def check_quorum(history: History) -> Assertions:
     requests = [event for event in history.select_events(*WRITES, "quorum_read") if not event.has_key]
     for fault in history.select_events("fault"):
         for event in requests if fault.result else []:
+            if event.kind == "socket_write" and (event.entity, event.node) != (fault.entity, fault.arguments["owner"]):
+                # Any other node passes a WebSocket to the owner's client port, which is not cut.
+                continue
             if event.node in fault.result and fault.start < event.start and event.end < fault.end:
                 yield event.outcome != OK, event, f"a node without a quorum answered during {fault.id}"
     for event in history.select_successes("backlog"):
@@ -30,8 +36,7 @@ def check_availability(history: History) -> Assertions:
     for event in history.events:
         if event.code:
             is_expected = event.code == "sql_error" and event.kind == "failing_sql"
-            is_permanent = event.code.lower() in ("internal", "sql_error", "migration_failed", "unknown_class", "unknown_method")
-            yield is_expected or not is_permanent, event, "a fault caused an error that is not transient"
+            yield is_expected or event.code.lower() not in PERMANENT_ERRORS, event, "a fault caused an error that is not transient"
 
 
 def is_in_force(history: History, change: Event, use: Event) -> bool:
@@ -52,6 +57,17 @@ def check_tokens(history: History) -> Assertions:
             yield event.code != "unauthorized", event, "a valid token was refused"
 
 
+def may_await_entity_call(history: History, request: Event, deployment_time: float) -> bool:
+    """Returns whether code from before `deployment_time` may still have awaited an entity call in `request.entity`."""
+    for event in history.select_events("readOther", "appendAroundCall", "throwAfterCall"):
+        caller = event.result["caller"] if event.kind == "readOther" else event.entity
+        is_answered = event.outcome != UNKNOWN or event.code == "application_error"
+        end = event.end if is_answered else deployment_time + DEPLOY_DRAIN_TIMEOUT_SECONDS
+        if caller == request.entity and event.start < deployment_time and request.start < end:
+            return True
+    return False
+
+
 def check_deployments(history: History) -> Assertions:
     deployments = history.select_successes("deploy")
     # A deployment with an unknown outcome may take effect after a later one.
@@ -60,8 +76,10 @@ def check_deployments(history: History) -> Assertions:
     versions = {event.arguments for event in deployments}
     for event in history.events:
         if event.version is not None and not event.has_key and event.version not in unknown_versions:
-            expected = next((version for time, version in reversed(confirmations) if time < event.start), 0)
-            yield event.version >= expected and event.version in versions, event, f"expected a deployed version of at least {expected}"
+            time, expected = next((item for item in reversed(confirmations) if item[0] < event.start), (0.0, 0))
+            # Old code that awaits another entity goes on taking calls from entities, which it may depend on.
+            is_current = event.version >= expected or (event.kind == "readOther" and may_await_entity_call(history, event, time))
+            yield is_current and event.version in versions, event, f"expected a deployed version of at least {expected}"
     for event in history.select_successes("final_export", "export"):
         runs = event.result["migrations"]
         yield runs == list(range(1, len(runs) + 1)), event, f"the migrations ran as {runs}"

@@ -89,4 +89,5 @@ class Forger:
         yield "listing", "omitted entities", lambda: self.change_event(find("listing", lambda event: event.result[9:]), result=[])
         yield "tokens", "accepted revoked token", self.accept_revoked_token
         yield "deployments", "old code", lambda: self.repeat_at_end(find("read", lambda event: event.version == 0))
+        yield "deployments", "old callee", lambda: self.repeat_at_end(find("readOther", lambda event: event.version == 0))
         yield "deployments", "repeated migration", lambda: self.change_export(find("read").entity, migrations=[1, 1])

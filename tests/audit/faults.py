@@ -124,10 +124,23 @@ def partition_owner_with_two_relays(cluster: LocalCluster, victims: Victims) -> 
 
 
 def delay_outgoing_messages(cluster: LocalCluster, victims: Victims) -> Fault:
-    """A one-way partition: the owner hears the others, and its own messages arrive only after the failover."""
+    """The owner's messages arrive only after the failover."""
     cluster.set_node_faults([victims.owner], delay_ms=int(FAULT_SECONDS * 1000))
     yield []
     cluster.set_node_faults([victims.owner])
+
+
+def drop_outgoing_messages(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_node_faults([victims.owner], blocked_recipients=[node for node in cluster.nodes if node != victims.owner])
+    yield [victims.owner]
+    cluster.set_node_faults([victims.owner])
+
+
+def drop_incoming_messages(cluster: LocalCluster, victims: Victims) -> Fault:
+    other_nodes = [node for node in cluster.nodes if node != victims.owner]
+    cluster.set_node_faults(other_nodes, blocked_recipients=[victims.owner])
+    yield [victims.owner]
+    cluster.set_node_faults(other_nodes)
 
 
 def skew_clocks(cluster: LocalCluster, victims: Victims) -> Fault:
@@ -210,6 +223,8 @@ FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
         isolate_owner_with_slow_clock,
         partition_owner_with_two_relays,
         delay_outgoing_messages,
+        drop_outgoing_messages,
+        drop_incoming_messages,
         skew_clocks,
         refuse_disk_writes,
         stall_three_disks,
@@ -243,7 +258,7 @@ def inject_faults(cluster: LocalCluster, recorder: Recorder, names: list[str]) -
             location = cluster.send_request("GET", f"{cluster.target.urls[cluster.nodes[0]]}/v1/entities/{BUSIEST_ENTITY}/location")
             victims = Victims(location["owner"], random.sample(location["relays"], len(location["relays"])))
             for nodes_without_quorum in FAULTS[name](cluster, victims):
-                event = Event("fault", id=name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum)
+                event = Event("fault", BUSIEST_ENTITY, name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum)
                 time.sleep(FAULT_SECONDS)
                 event.end = time.monotonic()
                 recorder.add_event(event)

@@ -79,7 +79,7 @@ def run_mixed_requests(client: Client, node: str) -> Worker:
         if random.random() < 0.2:
             name = choose_name()
             event = client.call_method(Event("readOther", f"Ledger/{choose_name()}", node=node), "readOther", [name])
-            event.entity, event.sequence = f"Ledger/{name}", None
+            event.result, event.entity, event.sequence = {"caller": event.entity}, f"Ledger/{name}", None
         yield 0.01
 
 

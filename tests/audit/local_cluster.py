@@ -39,7 +39,7 @@ class LocalCluster:
         except OSError as error:
             self.close()
             raise RuntimeError(f"pindb dev did not start: {(directory / 'dev.log').read_text()}") from error
-        self.target = Target({node["id"]: node["url"] for node in description["nodes"]}, description["token"])
+        self.target = Target({node["id"]: node["url"] for node in description["nodes"]}, description["token"], binary)
         self.nodes = list(self.target.urls)
         self.processes = {node["id"]: node for node in description["nodes"]} | {OBJECT_STORE: description["object_store"]}
         # A pidfd cannot signal an unrelated process that reuses the pid.
