@@ -21,9 +21,13 @@ def deploy_application(client: Client, version: int) -> Event:
     event.arguments, event.start = version, time.monotonic()
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "pindb.toml").write_text('main = "application.js"')
-        Path(directory, "application.js").write_text(APPLICATION_SOURCE.replace("VERSION = 0;", f"VERSION = {version};"))
+        Path(directory, "application.js").write_text(
+            APPLICATION_SOURCE.replace("VERSION = 0;", f"VERSION = {version};")
+        )
         environment = {"PINDB_URL": client.target.urls[event.node], "PINDB_TOKEN": client.target.token}
-        process = subprocess.run([client.target.binary, "deploy", directory], env=environment, capture_output=True, text=True, check=False)
+        process = subprocess.run(
+            [client.target.binary, "deploy", directory], env=environment, capture_output=True, text=True, check=False
+        )
     event.end, event.outcome, event.message = time.monotonic(), UNKNOWN if process.returncode else OK, process.stderr
     event.result = {"pending_nodes": re.findall(r"node (\S+) has not applied", process.stderr)}
     return client.recorder.add_event(event)
@@ -37,7 +41,9 @@ def run_deployments(client: Client) -> Worker:
 
 def use_token(client: Client, creation: Event, node: str) -> None:
     headers = {"Authorization": f"Bearer {creation.result['token']}"}
-    client.send_request(Event("token_use", id=creation.id, node=node), "GET", "/v1/nodes", headers=headers).result = None
+    client.send_request(
+        Event("token_use", id=creation.id, node=node), "GET", "/v1/nodes", headers=headers
+    ).result = None
 
 
 def run_tokens(client: Client) -> Worker:

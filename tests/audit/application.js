@@ -10,7 +10,10 @@ const SCHEMA = `
   CREATE INDEX entries_by_id ON entries (id);
   CREATE TABLE migration_runs (version INTEGER NOT NULL)`;
 
-const MIGRATIONS = [SCHEMA, ...Array.from({ length: VERSION }, (_, index) => `INSERT INTO migration_runs VALUES (${index + 1})`)];
+const MIGRATIONS = [
+  SCHEMA,
+  ...Array.from({ length: VERSION }, (_, index) => `INSERT INTO migration_runs VALUES (${index + 1})`),
+];
 
 // The random nonce distinguishes two executions of one request, and parent_nonce chains each row to the previous one.
 function insertRow(ctx, id, paddingCount = 1, note = null) {
@@ -29,7 +32,9 @@ function insertRow(ctx, id, paddingCount = 1, note = null) {
 }
 
 function selectLastRows(ctx) {
-  return [...ctx.storage.sql.exec("SELECT position, id, nonce FROM entries ORDER BY position DESC LIMIT 1").raw()];
+  return [
+    ...ctx.storage.sql.exec("SELECT position, id, nonce FROM entries ORDER BY position DESC LIMIT 1").raw(),
+  ];
 }
 
 function createResult(rows) {

@@ -43,14 +43,21 @@ def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
     config_option = f"--config={cluster.directory / 'config' / cluster.nodes[0]}.toml"
 
     def run_command(kind: str, *arguments: str) -> None:
-        process = subprocess.run([str(cluster.binary), "archive", *arguments, config_option], capture_output=True, text=True, check=False)
-        recorder.add_event(Event(kind, outcome=UNKNOWN if process.returncode else OK, message=process.stdout + process.stderr))
+        process = subprocess.run(
+            [str(cluster.binary), "archive", *arguments, config_option], capture_output=True, text=True, check=False
+        )
+        recorder.add_event(
+            Event(kind, outcome=UNKNOWN if process.returncode else OK, message=process.stdout + process.stderr)
+        )
 
     export_directory = cluster.directory / "export"
     run_command("archive_verify", "verify")
     run_command("archive_verify", "export-all", str(export_directory), "--class=Ledger")
     catalog = export_directory / "entities.jsonl"
-    files = {item["name"]: item["file"] for item in map(json.loads, catalog.read_text().splitlines() if catalog.exists() else [])}
+    files = {
+        item["name"]: item["file"]
+        for item in map(json.loads, catalog.read_text().splitlines() if catalog.exists() else [])
+    }
     for name in LEDGER_NAMES:
         content = (export_directory / files[name]).read_bytes() if name in files else b""
         recorder.add_event(Event("archive_export", f"Ledger/{name}", result=describe_database(content)))
@@ -60,7 +67,10 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
     directory = Path(tempfile.mkdtemp(prefix="pindb-audit-"))
     names = (arguments.fault or list(FAULTS)) * arguments.rounds
     random.Random(arguments.seed).shuffle(names)
-    print(f"Seed {arguments.seed}. The record and the logs are in {directory}, which is deleted if the audit passes.", flush=True)
+    print(
+        f"Seed {arguments.seed}. The record and the logs are in {directory}, which is deleted if the audit passes.",
+        flush=True,
+    )
     # Restarts use a copy, so that a concurrent build cannot change the binary under audit.
     binary = Path(shutil.copy(arguments.binary, directory / "pindb"))
     recorder = Recorder()
@@ -75,7 +85,11 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
 
 
 def audit_remote_cluster(arguments: argparse.Namespace) -> bool:
-    target = Target(dict(node.split("=", 1) for node in arguments.nodes), arguments.token_file.read_text().strip(), arguments.binary.resolve())
+    target = Target(
+        dict(node.split("=", 1) for node in arguments.nodes),
+        arguments.token_file.read_text().strip(),
+        arguments.binary.resolve(),
+    )
     recorder = Recorder()
     run_workload(target, recorder, arguments.max_unarchived_mib, lambda: time.sleep(arguments.seconds))
     save_events(recorder.events, arguments.record)
@@ -94,12 +108,16 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
     local.set_defaults(run=audit_local_cluster)
 
-    remote = commands.add_parser("remote", help="replace the application of an empty test cluster and load it while you inject faults")
+    remote = commands.add_parser(
+        "remote", help="replace the application of an empty test cluster and load it while you inject faults"
+    )
     remote.add_argument("binary", type=Path, help="the pindb binary")
     remote.add_argument("nodes", nargs="+", metavar="ID=URL", help="each node's id and plain HTTP URL")
     remote.add_argument("--token-file", type=Path, required=True, help="a file with an admin token")
     remote.add_argument("--record", type=Path, required=True, help="the file to write the record to")
-    remote.add_argument("--seconds", type=float, default=180, help="the duration of the load; all faults must end within it")
+    remote.add_argument(
+        "--seconds", type=float, default=180, help="the duration of the load; all faults must end within it"
+    )
     remote.add_argument("--max-unarchived-mib", type=int, default=256, help="the cluster's log.max_unarchived_mib")
     remote.set_defaults(run=audit_remote_cluster)
 

@@ -39,7 +39,11 @@ class Client:
         timeout_ms: int = 1500,
     ) -> Event:
         """Sends one request to `event.node`, and records `event` with the response."""
-        headers = {"Authorization": f"Bearer {self.target.token}", "Pindb-Timeout-Ms": str(timeout_ms), **(headers or {})}
+        headers = {
+            "Authorization": f"Bearer {self.target.token}",
+            "Pindb-Timeout-Ms": str(timeout_ms),
+            **(headers or {}),
+        }
         if event.has_key:
             headers["Idempotency-Key"] = event.id
         payload = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()

@@ -5,7 +5,15 @@ from ledger_checks import WRITES
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
 DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
-PERMANENT_ERRORS = ("internal", "sql_error", "migration_failed", "schema_too_new", "unknown_class", "unknown_method", "bad_request")
+PERMANENT_ERRORS = (
+    "internal",
+    "sql_error",
+    "migration_failed",
+    "schema_too_new",
+    "unknown_class",
+    "unknown_method",
+    "bad_request",
+)
 
 
 def check_quorum(history: History) -> Assertions:
@@ -36,7 +44,11 @@ def check_availability(history: History) -> Assertions:
     for event in history.events:
         if event.code:
             is_expected = event.code == "sql_error" and event.kind == "failing_sql"
-            yield is_expected or event.code.lower() not in PERMANENT_ERRORS, event, "a fault caused an error that is not transient"
+            yield (
+                is_expected or event.code.lower() not in PERMANENT_ERRORS,
+                event,
+                "a fault caused an error that is not transient",
+            )
 
 
 def is_in_force(history: History, change: Event, use: Event) -> bool:
@@ -52,7 +64,11 @@ def check_tokens(history: History) -> Assertions:
     for event in history.select_events("token_use"):
         revocation = revocations.get(event.id)
         if revocation and is_in_force(history, revocation, event):
-            yield event.outcome != OK, event, f"accepted after the revocation that returned {revocation.result} at {revocation.end:.3f}"
+            yield (
+                event.outcome != OK,
+                event,
+                f"accepted after the revocation that returned {revocation.result} at {revocation.end:.3f}",
+            )
         elif (revocation is None or revocation.start > event.end) and is_in_force(history, creations[event.id], event):
             yield event.code != "unauthorized", event, "a valid token was refused"
 
@@ -72,13 +88,17 @@ def check_deployments(history: History) -> Assertions:
     deployments = history.select_successes("deploy")
     # A deployment with an unknown outcome may take effect after a later one.
     unknown_versions = {event.arguments for event in history.select_events("deploy") if event.outcome == UNKNOWN}
-    confirmations = [(history.settled_time if event.result["pending_nodes"] else event.end, event.arguments) for event in deployments]
+    confirmations = [
+        (history.settled_time if event.result["pending_nodes"] else event.end, event.arguments) for event in deployments
+    ]
     versions = {event.arguments for event in deployments}
     for event in history.events:
         if event.version is not None and not event.has_key and event.version not in unknown_versions:
             time, expected = next((item for item in reversed(confirmations) if item[0] < event.start), (0.0, 0))
             # Old code that awaits another entity goes on taking calls from entities, which it may depend on.
-            is_current = event.version >= expected or (event.kind == "readOther" and may_await_entity_call(history, event, time))
+            is_current = event.version >= expected or (
+                event.kind == "readOther" and may_await_entity_call(history, event, time)
+            )
             yield is_current and event.version in versions, event, f"expected a deployed version of at least {expected}"
     for event in history.select_successes("final_export", "export"):
         runs = event.result["migrations"]

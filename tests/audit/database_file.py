@@ -31,7 +31,9 @@ def describe_database(content: bytes) -> dict[str, Any]:
                 return [row[0] for row in connection.execute(sql)]
 
             try:
-                entries = connection.execute("SELECT position, id, nonce, parent_nonce, note FROM entries ORDER BY position")
+                entries = connection.execute(
+                    "SELECT position, id, nonce, parent_nonce, note FROM entries ORDER BY position"
+                )
                 return {
                     "entries": [list(row) for row in entries],
                     "migrations": select_column("SELECT version FROM migration_runs ORDER BY rowid"),

@@ -36,11 +36,16 @@ class Forger:
 
     def add_row(self, event: Event, suffix: str) -> list[Event]:
         entries = self.history.final_entries[event.entity]
-        return self.change_export(event.entity, entries=[*entries, [len(entries) + 1, event.id + suffix, 0, entries[-1][2], None]])
+        return self.change_export(
+            event.entity, entries=[*entries, [len(entries) + 1, event.id + suffix, 0, entries[-1][2], None]]
+        )
 
     def lose_row(self, entity: str, row_id: str) -> list[Event]:
         """Keeps all other rows at their positions, so that only a check of this very row can notice."""
-        entries = [[entry[0], "lost", *entry[2:]] if entry[1] == row_id else entry for entry in self.history.final_entries[entity]]
+        entries = [
+            [entry[0], "lost", *entry[2:]] if entry[1] == row_id else entry
+            for entry in self.history.final_entries[entity]
+        ]
         return self.change_export(entity, entries=entries)
 
     def lose_returned_row(self, kind: str) -> list[Event]:
@@ -58,7 +63,9 @@ class Forger:
 
     def acknowledge_without_quorum(self) -> list[Event]:
         fault = self.find_event("fault", lambda event: event.result)
-        return self.add_copy(self.find_event("quorum_read"), node=fault.result[0], start=fault.start + 1, end=fault.start + 2)
+        return self.add_copy(
+            self.find_event("quorum_read"), node=fault.result[0], start=fault.start + 1, end=fault.start + 2
+        )
 
     def accept_revoked_token(self) -> list[Event]:
         return self.repeat_at_end(replace(self.find_event("token_revoke"), kind="token_use"))
@@ -71,14 +78,22 @@ class Forger:
         yield "P4", "read of a lost write", lambda: self.lose_returned_row("query")
         yield "P5", "answer without a quorum", self.acknowledge_without_quorum
         yield "P5", "unbounded backlog", lambda: self.change_event(find("backlog"), result=1e12)
-        yield "archive", "missing commits", lambda: self.change_event(find("archive_export"), result={"entries": [], "damage": []})
+        yield (
+            "archive",
+            "missing commits",
+            lambda: self.change_event(find("archive_export"), result={"entries": [], "damage": []}),
+        )
         yield "availability", "unserved entity", lambda: self.change_event(find("availability"), outcome=UNKNOWN)
         yield "not_applied", "applied refusal", lambda: self.change_event(find("socket_write"), outcome=NOT_APPLIED)
         yield "idempotency", "second application", lambda: self.add_row(find("sql"), ".0")
         yield "idempotency", "different result", self.acknowledge_twice
         yield "transactions", "half of a batch", lambda: self.lose_returned_row("sql")
         yield "hrana", "half of a transaction", lambda: self.lose_returned_row("hrana_commit")
-        yield "rollback", "kept write", lambda: self.add_row(find("throwAfterTimer", lambda event: event.code), ".never")
+        yield (
+            "rollback",
+            "kept write",
+            lambda: self.add_row(find("throwAfterTimer", lambda event: event.code), ".never"),
+        )
         yield "entity_calls", "revealed lost write", lambda: self.lose_returned_row("appendAroundCall")
         yield "web_sockets", "revealed lost write", lambda: self.lose_returned_row("socket_message")
         yield "web_sockets", "repeated message", lambda: self.repeat_at_end(find("socket_message"))
@@ -86,8 +101,16 @@ class Forger:
         yield "data_tools", "fork of another state", lambda: self.change_event(find("fork"), arguments=["other"])
         yield "data_tools", "applied refusal", lambda: self.change_event(find("fork"), outcome=NOT_APPLIED)
         yield "data_tools", "stale export", lambda: self.repeat_at_end(find("export"))
-        yield "listing", "omitted entities", lambda: self.change_event(find("listing", lambda event: event.result[9:]), result=[])
+        yield (
+            "listing",
+            "omitted entities",
+            lambda: self.change_event(find("listing", lambda event: event.result[9:]), result=[]),
+        )
         yield "tokens", "accepted revoked token", self.accept_revoked_token
         yield "deployments", "old code", lambda: self.repeat_at_end(find("read", lambda event: event.version == 0))
-        yield "deployments", "old callee", lambda: self.repeat_at_end(find("readOther", lambda event: event.version == 0))
+        yield (
+            "deployments",
+            "old callee",
+            lambda: self.repeat_at_end(find("readOther", lambda event: event.version == 0)),
+        )
         yield "deployments", "repeated migration", lambda: self.change_export(find("read").entity, migrations=[1, 1])

@@ -131,7 +131,9 @@ def delay_outgoing_messages(cluster: LocalCluster, victims: Victims) -> Fault:
 
 
 def drop_outgoing_messages(cluster: LocalCluster, victims: Victims) -> Fault:
-    cluster.set_node_faults([victims.owner], blocked_recipients=[node for node in cluster.nodes if node != victims.owner])
+    cluster.set_node_faults(
+        [victims.owner], blocked_recipients=[node for node in cluster.nodes if node != victims.owner]
+    )
     yield [victims.owner]
     cluster.set_node_faults([victims.owner])
 
@@ -246,7 +248,9 @@ def is_healthy(cluster: LocalCluster) -> bool:
         status = cluster.send_request("GET", f"{cluster.target.urls[random.choice(cluster.nodes)]}/v1/status")
     except OSError:
         return False
-    return not status["unowned_partition_count"] and all(node["state"] == "active" and len(node["relays"]) == 5 for node in status["nodes"])
+    return not status["unowned_partition_count"] and all(
+        node["state"] == "active" and len(node["relays"]) == 5 for node in status["nodes"]
+    )
 
 
 def inject_faults(cluster: LocalCluster, recorder: Recorder, names: list[str]) -> None:
@@ -255,16 +259,27 @@ def inject_faults(cluster: LocalCluster, recorder: Recorder, names: list[str]) -
         time.sleep(1.5)
         start = time.monotonic()
         try:
-            location = cluster.send_request("GET", f"{cluster.target.urls[cluster.nodes[0]]}/v1/entities/{BUSIEST_ENTITY}/location")
+            location = cluster.send_request(
+                "GET", f"{cluster.target.urls[cluster.nodes[0]]}/v1/entities/{BUSIEST_ENTITY}/location"
+            )
             victims = Victims(location["owner"], random.sample(location["relays"], len(location["relays"])))
             for nodes_without_quorum in FAULTS[name](cluster, victims):
-                event = Event("fault", BUSIEST_ENTITY, name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum)
+                event = Event(
+                    "fault",
+                    BUSIEST_ENTITY,
+                    name,
+                    start=time.monotonic(),
+                    arguments=vars(victims),
+                    result=nodes_without_quorum,
+                )
                 time.sleep(FAULT_SECONDS)
                 event.end = time.monotonic()
                 recorder.add_event(event)
             wait_until(lambda: is_healthy(cluster), "a healthy cluster")
         except OSError as error:
             message = f"after {name}: {error}; exited nodes: {list(filter(cluster.has_exited, cluster.nodes))}"
-            recorder.add_event(Event("availability", start=start, end=time.monotonic(), outcome=UNKNOWN, message=message))
+            recorder.add_event(
+                Event("availability", start=start, end=time.monotonic(), outcome=UNKNOWN, message=message)
+            )
             return
         print(f"{start:.1f} {name} on {victims.owner}: healthy after {time.monotonic() - start:.1f} s", flush=True)

@@ -46,7 +46,13 @@ def create_write(client: Client, kind: str, name: str, has_key: bool = False) ->
         "appendAroundAwait": [random.choice([0, 5, 100])],
         "appendAroundCall": [name, choose_name()],
     }
-    return Event(kind, f"Ledger/{name}", request_id, has_key=has_key, arguments=[request_id, *arguments.get(kind, [choose_name()])])
+    return Event(
+        kind,
+        f"Ledger/{name}",
+        request_id,
+        has_key=has_key,
+        arguments=[request_id, *arguments.get(kind, [choose_name()])],
+    )
 
 
 def send_write(client: Client, write: Event, node: str, **options: Any) -> Event:
@@ -90,7 +96,9 @@ def run_owner_requests(client: Client, node: str, should_write: bool) -> Worker:
         for name in LEDGER_NAMES:
             for _ in range(200):
                 if should_write:
-                    event = send_write(client, create_write(client, "append", name), node, headers=headers, timeout_ms=500)
+                    event = send_write(
+                        client, create_write(client, "append", name), node, headers=headers, timeout_ms=500
+                    )
                 else:
                     event = send_read(client, name, node, headers)
                 yield 0.02
@@ -104,7 +112,9 @@ def run_idempotent_writes(client: Client) -> Worker:
     """Retries each write with its key on random nodes, and repeats an earlier write."""
     writes = []
     while True:
-        writes.append(create_write(client, random.choice([*WRITE_KINDS, "throwAfterTimer"]), choose_name(), has_key=True))
+        writes.append(
+            create_write(client, random.choice([*WRITE_KINDS, "throwAfterTimer"]), choose_name(), has_key=True)
+        )
         for timeout_ms in (random.choice([5, 20, 1000]), 1000, 1000, 3000):
             event = send_write(client, writes[-1], random.choice(client.nodes), timeout_ms=timeout_ms)
             if event.outcome == OK or event.code in ("application_error", "call_interrupted"):
@@ -134,14 +144,18 @@ def run_hrana_transactions(client: Client) -> Worker:
             time.sleep(random.choice([0, 0.02, 0.2]))
             node = random.choice([begin.node, random.choice(client.nodes)])
             end = Event("hrana_commit" if should_commit else "hrana_rollback", entity, request_id, node)
-            _, last_rows = send_pipeline(client, end, baton, [format_insert(second_id), "COMMIT" if should_commit else "ROLLBACK"])
+            _, last_rows = send_pipeline(
+                client, end, baton, [format_insert(second_id), "COMMIT" if should_commit else "ROLLBACK"]
+            )
             end.start = begin.start
             if end.outcome == OK and should_commit:
                 end.rows, end.result = rows[2] + last_rows[0], {"read_rows": begin.rows}
         yield 0.02
 
 
-def send_pipeline(client: Client, event: Event, baton: str | None, statements: list[str]) -> tuple[str | None, list[Any]]:
+def send_pipeline(
+    client: Client, event: Event, baton: str | None, statements: list[str]
+) -> tuple[str | None, list[Any]]:
     """Returns the next baton and each statement's rows. `event` gets the outcome of the last statement that failed."""
     requests = [{"type": "execute", "stmt": {"sql": sql}} for sql in statements]
     client.send_entity_request(event, "POST", "/v2/pipeline", {"baton": baton, "requests": requests})
@@ -152,7 +166,9 @@ def send_pipeline(client: Client, event: Event, baton: str | None, statements: l
         event.outcome, event.code, event.result = errors[-1].get("outcome", UNKNOWN), errors[-1]["code"], document
         return None, []
     tables = [result["response"]["result"]["rows"] for result in document["results"]]
-    return document["baton"], [[[int(row[0]["value"]), row[1]["value"], int(row[2]["value"])] for row in rows] for rows in tables]
+    return document["baton"], [
+        [[int(row[0]["value"]), row[1]["value"], int(row[2]["value"])] for row in rows] for rows in tables
+    ]
 
 
 def run_web_socket(client: Client, name: str) -> Worker:
@@ -165,17 +181,23 @@ def run_web_socket(client: Client, name: str) -> Worker:
                 web_socket.upgrade_connection(f"/v1/entities/{entity}/websocket", client.target.token)
                 while True:
                     request_id, now = client.recorder.create_id(), time.monotonic()
-                    write = client.recorder.add_event(Event("socket_write", entity, request_id, node, now, now, UNKNOWN))
+                    write = client.recorder.add_event(
+                        Event("socket_write", entity, request_id, node, now, now, UNKNOWN)
+                    )
                     web_socket.send_text(request_id)
                     own_rows: list[list[Any]] = []
                     while len(own_rows) < 2:
                         row = json.loads(web_socket.receive_text())
-                        client.recorder.add_event(Event("socket_message", entity, connection_id, node, start, time.monotonic(), rows=[row]))
+                        client.recorder.add_event(
+                            Event("socket_message", entity, connection_id, node, start, time.monotonic(), rows=[row])
+                        )
                         if row[1].startswith(request_id):
                             own_rows.append(row)
                         yield 0
                     write.outcome, write.rows, write.end = OK, own_rows, time.monotonic()
                     yield 0.05
         except OSError as error:
-            client.recorder.add_event(Event("socket_close", entity, connection_id, node, start, time.monotonic(), UNKNOWN, message=str(error)))
+            client.recorder.add_event(
+                Event("socket_close", entity, connection_id, node, start, time.monotonic(), UNKNOWN, message=str(error))
+            )
         yield 0.1

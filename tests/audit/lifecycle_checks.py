@@ -21,7 +21,9 @@ def is_read_only(event: Event) -> bool:
 def explain_change(before: list[str], after: list[str], candidates: list[Event]) -> list[Event] | None:
     """Returns the fewest of `candidates` that turn `before` into `after`: at most one replacement, then appends."""
     appends = {event.id: event for event in candidates if event.kind == "document_append"}
-    bases = [(before, list[Event]())] + [(event.arguments, [event]) for event in candidates if event.kind in REPLACEMENTS]
+    bases = [(before, list[Event]())] + [
+        (event.arguments, [event]) for event in candidates if event.kind in REPLACEMENTS
+    ]
     explanations = [
         events + [appends[row_id] for row_id in after[len(base) :]]
         for base, events in bases
@@ -32,10 +34,14 @@ def explain_change(before: list[str], after: list[str], candidates: list[Event])
 
 def check_document(events: list[Event]) -> Assertions:
     """Replays one Document's responses in the order of their sequences, which must also agree with real time."""
-    successes = sorted((event for event in events if event.outcome == OK), key=lambda event: (event.sequence, is_read_only(event)))
+    successes = sorted(
+        (event for event in events if event.outcome == OK), key=lambda event: (event.sequence, is_read_only(event))
+    )
     for event, earlier_sequence in pair_with_earlier_maximum(successes, lambda event: event.sequence or 0):
         yield (event.sequence or 0) >= earlier_sequence, event, f"sequence {earlier_sequence} was visible before"
-    unresolved = {event.id: event for event in sorted(events, key=lambda event: event.start) if event.outcome == UNKNOWN}
+    unresolved = {
+        event.id: event for event in sorted(events, key=lambda event: event.start) if event.outcome == UNKNOWN
+    }
     state: list[str] = []
     sequence = 0
     for event in successes:
@@ -43,9 +49,19 @@ def check_document(events: list[Event]) -> Assertions:
         if event.kind == "document_append" or is_read_only(event):
             own_ids = [] if is_read_only(event) else [event.id]
             observed = new_state[: len(new_state) - len(own_ids)]
-            causes = explain_change(state, observed, [other for other in unresolved.values() if other.start < event.end])
-            is_valid = causes is not None and observed + own_ids == new_state and len(causes) + len(own_ids) <= new_sequence - sequence
-            yield is_valid, event, f"no request explains the change from {len(state)} ids, ending {state[-3:]}, at sequence {sequence}"
+            causes = explain_change(
+                state, observed, [other for other in unresolved.values() if other.start < event.end]
+            )
+            is_valid = (
+                causes is not None
+                and observed + own_ids == new_state
+                and len(causes) + len(own_ids) <= new_sequence - sequence
+            )
+            yield (
+                is_valid,
+                event,
+                f"no request explains the change from {len(state)} ids, ending {state[-3:]}, at sequence {sequence}",
+            )
             for cause in causes or []:
                 del unresolved[cause.id]
         else:
@@ -54,24 +70,38 @@ def check_document(events: list[Event]) -> Assertions:
 
 
 def check_data_tools(history: History) -> Assertions:
-    for events in group_events(history.select_events(*REPLACEMENTS, *DOCUMENT_READS, "document_append"), lambda event: event.entity).values():
+    for events in group_events(
+        history.select_events(*REPLACEMENTS, *DOCUMENT_READS, "document_append"), lambda event: event.entity
+    ).values():
         yield from check_document(events)
     for event in history.select_successes("export"):
         yield not event.result["damage"], event, f"the export is damaged: {event.result['damage'][:3]}"
     for event in history.select_events("restore", "fork"):
-        yield event.code not in ("not_found", "bad_request", "already_exists"), event, "a valid request was refused for good"
+        yield (
+            event.code not in ("not_found", "bad_request", "already_exists"),
+            event,
+            "a valid request was refused for good",
+        )
 
 
 def check_listings(history: History) -> Assertions:
-    changes = group_events(history.select_events("document_append", "delete"), lambda event: event.entity.rstrip("0123456789"))
+    changes = group_events(
+        history.select_events("document_append", "delete"), lambda event: event.entity.rstrip("0123456789")
+    )
     for listing in history.select_events("listing"):
         names = [name for name, _ in listing.result]
         yield names == sorted(set(names)), listing, "the names are repeated or out of order"
         events_by_entity = group_events(changes[f"Document/{listing.arguments}"], lambda event: event.entity)
         # Each listed Document is written once, before any of its deletions is sent.
         for entity in {*events_by_entity, *names}:
-            possible = {event.kind for event in events_by_entity[entity] if event.outcome != NOT_APPLIED and event.start < listing.end}
-            certain = {event.kind for event in events_by_entity[entity] if event.outcome == OK and event.end < listing.start}
+            possible = {
+                event.kind
+                for event in events_by_entity[entity]
+                if event.outcome != NOT_APPLIED and event.start < listing.end
+            }
+            certain = {
+                event.kind for event in events_by_entity[entity] if event.outcome == OK and event.end < listing.start
+            }
             if "document_append" in certain and "delete" not in possible:
                 yield entity in names, listing, f"{entity} is omitted"
             elif "document_append" not in possible or certain == {"document_append", "delete"}:

@@ -82,7 +82,9 @@ def run_document_replacements(client: Client) -> Worker:
 def list_entities(client: Client, query: str) -> list[dict[str, Any]] | None:
     """Returns the items of all pages, or None if a page fails."""
     items, cursor = [], ""
-    while (page := client.send_request(create_event(client, "listing_page"), "GET", f"/v1/entities?{query}{cursor}")).outcome == OK:
+    while (
+        page := client.send_request(create_event(client, "listing_page"), "GET", f"/v1/entities?{query}{cursor}")
+    ).outcome == OK:
         items += page.result.pop("entities")
         if page.result["next_cursor"] is None:
             return items
@@ -94,7 +96,9 @@ def list_documents(client: Client, prefix: str) -> None:
     start = time.monotonic()
     if (items := list_entities(client, f"class=Document&prefix={prefix}&limit=25")) is not None:
         entities = [[f"Document/{item['name']}", item["sequence"]] for item in items]
-        client.recorder.add_event(Event("listing", start=start, end=time.monotonic(), arguments=prefix, result=entities))
+        client.recorder.add_event(
+            Event("listing", start=start, end=time.monotonic(), arguments=prefix, result=entities)
+        )
 
 
 def run_listings(client: Client) -> Worker:

@@ -41,7 +41,9 @@ class LocalCluster:
             raise RuntimeError(f"pindb dev did not start: {(directory / 'dev.log').read_text()}") from error
         self.target = Target({node["id"]: node["url"] for node in description["nodes"]}, description["token"], binary)
         self.nodes = list(self.target.urls)
-        self.processes = {node["id"]: node for node in description["nodes"]} | {OBJECT_STORE: description["object_store"]}
+        self.processes = {node["id"]: node for node in description["nodes"]} | {
+            OBJECT_STORE: description["object_store"]
+        }
         # A pidfd cannot signal an unrelated process that reuses the pid.
         self._pidfds = {name: os.pidfd_open(process["pid"]) for name, process in self.processes.items()}
         self._fault_url = description["fault_url"]
@@ -49,7 +51,9 @@ class LocalCluster:
     def _spawn_process(self, command: list[str], log_path: Path) -> int:
         with log_path.open("ab") as log:
             # The child inherits Python's ignored SIGXFSZ, so a write past RLIMIT_FSIZE fails instead of killing it.
-            self._children.append(subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, restore_signals=False))
+            self._children.append(
+                subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, restore_signals=False)
+            )
         return self._children[-1].pid
 
     def start_processes(self, names: list[str]) -> None:
@@ -78,7 +82,9 @@ class LocalCluster:
 
     def send_request(self, method: str, url: str, body: Any = None) -> Any:
         headers = {"Authorization": f"Bearer {self.target.token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(url, None if body is None else json.dumps(body).encode(), headers, method=method)
+        request = urllib.request.Request(
+            url, None if body is None else json.dumps(body).encode(), headers, method=method
+        )
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=35) as response:
             return json.load(response) if "json" in response.headers.get("Content-Type", "") else None
 

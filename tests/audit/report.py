@@ -27,7 +27,10 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
     "web_sockets": (ledger_checks.check_web_sockets, "Messages reveal only durable writes, in order and without gaps"),
     "alarms": (lifecycle_checks.check_alarms, "An alarm fires without a request, unless it was deleted"),
-    "data_tools": (lifecycle_checks.check_data_tools, "Delete, import, export, restore and fork are atomic and durable"),
+    "data_tools": (
+        lifecycle_checks.check_data_tools,
+        "Delete, import, export, restore and fork are atomic and durable",
+    ),
     "listing": (lifecycle_checks.check_listings, "A listing is complete and ordered, or fails"),
     "tokens": (cluster_checks.check_tokens, "A token change holds on every node that is not reported as pending"),
     "deployments": (cluster_checks.check_deployments, "A deploy switches every host; each migration runs once"),
@@ -57,7 +60,10 @@ def check_promises(history: History) -> bool:
         assertions = list(check(history))
         failures = [(event, message) for holds, event, message in assertions if not holds]
         print(f"{name:<14}{len(assertions):>11}{len(failures) if assertions else 'unchecked':>12}  {description}")
-        violations += [f"VIOLATION of {name}: {message}\n  {format_event(event)}" for event, message in failures[:MAX_PRINTED_VIOLATIONS]]
+        violations += [
+            f"VIOLATION of {name}: {message}\n  {format_event(event)}"
+            for event, message in failures[:MAX_PRINTED_VIOLATIONS]
+        ]
     print("", *violations, sep="\n")
     return not violations
 
@@ -74,7 +80,9 @@ def check_forgeries(history: History) -> bool:
         except LookupError:
             verdict = "not applicable"
         else:
-            verdict = "detected" if count_violations(name, History(events)) > count_violations(name, history) else "missed"
+            verdict = (
+                "detected" if count_violations(name, History(events)) > count_violations(name, history) else "missed"
+            )
         counts[verdict] += 1
         if verdict != "detected":
             print(f"Doctored record for {name} ({description}): {verdict}")

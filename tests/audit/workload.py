@@ -48,7 +48,9 @@ def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) 
     return workers
 
 
-def run_workload(target: Target, recorder: Recorder, max_unarchived_mib: int, inject_faults: Callable[[], None]) -> None:
+def run_workload(
+    target: Target, recorder: Recorder, max_unarchived_mib: int, inject_faults: Callable[[], None]
+) -> None:
     """Keeps the cluster under load until `inject_faults` returns."""
     deployment = retry_until_ok(partial(admin.deploy_application, Client(target, recorder), 0))
     if deployment.outcome != OK:
@@ -96,9 +98,17 @@ def record_final_state(target: Target, recorder: Recorder) -> None:
         if class_name == "Document":
             event = retry_until_ok(partial(lifecycle.read_document, client, entity))
         else:
-            event = retry_until_ok(lambda: ledger.send_write(client, ledger.create_write(client, "append", name), random.choice(client.nodes)))
+            event = retry_until_ok(
+                lambda: ledger.send_write(
+                    client, ledger.create_write(client, "append", name), random.choice(client.nodes)
+                )
+            )
             retry_until_ok(partial(lifecycle.export_database, client, "final_export", entity))
-        recorder.add_event(Event("availability", entity, start=event.start, end=event.end, outcome=event.outcome, message=event.message))
+        recorder.add_event(
+            Event(
+                "availability", entity, start=event.start, end=event.end, outcome=event.outcome, message=event.message
+            )
+        )
 
     documents = {event.entity for event in recorder.events if event.entity.startswith("Document/")}
     with ThreadPoolExecutor(24) as executor:
