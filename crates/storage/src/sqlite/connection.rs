@@ -22,6 +22,7 @@ use rusqlite::{PrepFlags, ffi};
 
 use super::counters::CounterBaseline;
 use super::guard::{Guard, describe_reserved_name};
+use super::math::install_math_functions;
 use super::random::install_random_functions;
 use super::statement::{CompiledStatement, StatementCache};
 use super::{
@@ -74,6 +75,8 @@ pub(crate) struct EntityConnection {
     /// The database version to which SQLite's cached pages belong.
     cached_version: Cell<Option<DatabaseVersion>>,
     has_run_schema_statement: Cell<bool>,
+    /// Never cleared, because a connection whose settings changed is not reused.
+    needs_foreign_key_check: Cell<bool>,
 }
 
 impl EntityConnection {
@@ -82,6 +85,7 @@ impl EntityConnection {
         let mut inner = VfsConnection::open(cache, TemporaryFile::new(cache))?;
         inner.sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
         install_random_functions(&inner.sqlite)?;
+        install_math_functions(&inner.sqlite)?;
         let guard = Arc::new(Guard::default());
         let interrupt_check = Arc::new(Mutex::new(None::<InterruptCheck>));
         let authorize = {
@@ -110,6 +114,7 @@ impl EntityConnection {
             is_reusable: Cell::new(false),
             cached_version: Cell::new(None),
             has_run_schema_statement: Cell::new(false),
+            needs_foreign_key_check: Cell::new(false),
         }))
     }
 
@@ -186,7 +191,7 @@ impl EntityConnection {
             None if self.has_open_statements() => {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
-            None => self.execute_internal("COMMIT"),
+            None => self.check_foreign_keys().and_then(|()| self.execute_internal("COMMIT")),
         };
         // SQLite ignores the errors of a few file operations.
         if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
@@ -203,6 +208,21 @@ impl EntityConnection {
                 Ok(None)
             }
         }
+    }
+
+    /// Scans for violations, if the transaction wrote and a pragma has kept SQLite from counting them.
+    fn check_foreign_keys(self: &Rc<Self>) -> Result<()> {
+        if !(self.needs_foreign_key_check.get() && self.has_writes()) {
+            return Ok(());
+        }
+        // As an application statement, the scan can be interrupted.
+        let mut check = Statement::new(self, self.get_or_compile("PRAGMA foreign_key_check", false)?, false);
+        let mut violations = check.query([])?;
+        let Some(violation) = violations.next()? else { return Ok(()) };
+        let (child, parent): (String, String) = (violation.get("table")?, violation.get("parent")?);
+        Err(StorageError::Sql(format!(
+            "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
+        )))
     }
 
     /// Records that the latest commit did not change the schema.
@@ -353,6 +373,14 @@ impl EntityConnection {
             Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),
             None if traits.changes_rows && !traits.changes_schema => self.counters.clear_changes(),
             None => {}
+        }
+        if traits.hides_foreign_key_violations {
+            self.needs_foreign_key_check.set(true);
+        }
+        if let Some(is_enforced) = traits.enforces_foreign_keys {
+            // Without this, the `DROP TABLE` of a table rebuild would cascade and delete every child row.
+            let result = self.inner.sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, is_enforced);
+            result.expect("SQLite accepted this option when the connection was opened");
         }
         if traits.changes_schema {
             self.has_run_schema_statement.set(true);

@@ -96,6 +96,10 @@ pub(super) struct StatementTraits {
     pub changes_schema: bool,
     /// Whether the result columns of other statements can change.
     pub invalidates_statements: bool,
+    /// The argument of `PRAGMA foreign_keys`.
+    pub enforces_foreign_keys: Option<bool>,
+    /// Whether SQLite's count of foreign key violations is incomplete after the statement.
+    pub hides_foreign_key_violations: bool,
 }
 
 /// The authorizer of one connection. One thread at a time uses it.
@@ -103,7 +107,7 @@ pub(super) struct StatementTraits {
 pub(super) struct Guard {
     /// Whether the statement that is being compiled or run is internal.
     pub is_internal: AtomicBool,
-    /// Set by `defer_foreign_keys`. Statements compiled under it stay different after SQLite has reset it.
+    /// Set by the foreign key pragmas. Statements compiled under one stay different after it is reset.
     pub has_changed_settings: AtomicBool,
     pub traits: Mutex<StatementTraits>,
     pub denial: Mutex<Option<String>>,
@@ -126,10 +130,15 @@ impl Guard {
         use AuthAction::*;
         let mut traits = self.traits.lock();
         match *action {
-            Pragma { pragma_name, pragma_value: Some(_) }
-                if pragma_name.eq_ignore_ascii_case("defer_foreign_keys") =>
+            Pragma { pragma_name, pragma_value: Some(value) }
+                if contains_name(&["defer_foreign_keys", "foreign_keys"], pragma_name) =>
             {
                 self.has_changed_settings.store(true, Relaxed);
+                let is_on = contains_name(&["1", "on", "true", "yes"], value);
+                // Turning `defer_foreign_keys` off makes SQLite forget the violations that it has deferred.
+                traits.hides_foreign_key_violations = !is_on;
+                traits.enforces_foreign_keys =
+                    pragma_name.eq_ignore_ascii_case("foreign_keys").then_some(is_on);
             }
             Savepoint { operation, .. } => {
                 traits.is_savepoint = true;
@@ -204,7 +213,7 @@ fn check_pragma(name: &str, has_argument: bool) -> Result<Authorization, String>
     if contains_name(UNRESTRICTED_PRAGMAS, name) || (!has_argument && contains_name(READABLE_PRAGMAS, name)) {
         Ok(Authorization::Allow)
     } else if name.eq_ignore_ascii_case("foreign_keys") {
-        // Migration tools emit this. SQLite defines it to do nothing inside a transaction.
+        // SQLite ignores this inside a transaction, so the connection applies it once the statement ends.
         Ok(Authorization::Ignore)
     } else if contains_name(READABLE_PRAGMAS, name) {
         Err(format!("PRAGMA {name} cannot be changed"))

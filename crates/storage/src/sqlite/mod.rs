@@ -5,6 +5,7 @@ mod counters;
 mod guard;
 mod heap;
 mod journal;
+mod math;
 mod pool;
 mod random;
 mod script;

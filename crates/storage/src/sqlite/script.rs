@@ -1,6 +1,7 @@
 //! Splits SQL text into statements in linear time, so that each can be cached by its own text.
 
 use std::ffi::CString;
+use std::ops::Range;
 
 use rusqlite::ffi;
 
@@ -8,6 +9,8 @@ use rusqlite::ffi;
 /// SQLite parses the result again, so a wrong split causes a syntax error and nothing worse.
 pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
     let (mut position, mut start) = (0, None);
+    // The tokens since the latest semicolon in a trigger's body.
+    let mut step: Option<Range<usize>> = None;
     while position < sql.len() {
         let skip_past = |opening_bytes: usize, terminator: &str| {
             let content_start = position + opening_bytes;
@@ -22,8 +25,12 @@ pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
             [0xef, 0xbb, 0xbf, ..] => (position + 3, false),
             [b'\'' | b'"' | b'`', ..] => (skip_past(1, &sql[position..=position]), true),
             [b'[', ..] => (skip_past(1, "]"), true),
-            [b';', ..] => match start {
-                Some(start) if is_complete(&sql[start..=position]) => {
+            [b';', ..] => match (start, step.take()) {
+                // `is_complete` reads the whole statement, so it is not called for every step of a trigger.
+                (Some(start), Some(step))
+                    if (step.start == start || sql.as_bytes()[step.clone()].eq_ignore_ascii_case(b"end"))
+                        && is_complete(&sql[start..=position]) =>
+                {
                     return Some((&sql[start..=position], &sql[position + 1..]));
                 }
                 _ => (position + 1, false),
@@ -32,6 +39,7 @@ pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
         };
         if is_token {
             start.get_or_insert(position);
+            step.get_or_insert(position..end).end = end;
         }
         position = end;
     }
@@ -47,6 +55,12 @@ fn is_complete(sql: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unterminated_trigger_with_a_million_steps_is_one_statement() {
+        let script = format!("CREATE TRIGGER t AFTER INSERT ON a BEGIN {}", "SELECT 1;".repeat(1 << 20));
+        assert!(split_first_statement(&script) == Some((&script, "")));
+    }
 
     #[test]
     fn splits_only_at_the_end_of_a_statement() {

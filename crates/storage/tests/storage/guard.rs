@@ -5,6 +5,8 @@ use pindb_storage::SqlPermissions;
 use crate::support::*;
 
 const INTERNAL_QUERY: &str = "SELECT value FROM _pindb_secrets";
+const PARENT_AND_CHILD: &str = "CREATE TABLE parent (id PRIMARY KEY); INSERT INTO parent VALUES (1);
+    CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)";
 
 fn create_entity() -> TestEntity {
     let entity =
@@ -141,10 +143,45 @@ fn connection_state_cannot_be_changed() {
 }
 
 #[test]
-fn foreign_keys_stay_on() {
-    let sql = "PRAGMA foreign_keys = OFF; CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c (id REFERENCES p);
-               INSERT INTO c VALUES (1)";
-    assert_refused("FOREIGN KEY", &[sql]);
+fn no_pragma_lets_a_foreign_key_violation_commit() {
+    let entity = TestEntity::with_sql(&create_storage(8 << 20), PARENT_AND_CHILD);
+    for sql in [
+        "PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (2)",
+        "PRAGMA foreign_keys = OFF; DELETE FROM parent; PRAGMA foreign_keys = ON",
+        "PRAGMA foreign_keys = OFF; DROP TABLE parent",
+        "PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2); PRAGMA defer_foreign_keys = OFF",
+        "INSERT INTO child VALUES (2)",
+    ] {
+        let message = entity.execute(sql).expect_err(sql).to_string();
+        assert!(message.contains("FOREIGN KEY"), "{sql}: {message}");
+        assert_eq!(entity.query_integer("SELECT count(*) FROM child, parent"), 1, "{sql}");
+    }
+}
+
+#[test]
+fn table_rebuild_with_foreign_keys_off_keeps_child_rows() {
+    let entity = TestEntity::with_sql(&create_storage(8 << 20), PARENT_AND_CHILD);
+    let rebuild = "PRAGMA foreign_keys=OFF;
+                   CREATE TABLE new_parent (id PRIMARY KEY NOT NULL); INSERT INTO new_parent SELECT id FROM parent;
+                   DROP TABLE parent; ALTER TABLE new_parent RENAME TO parent";
+    entity.execute(rebuild).unwrap();
+    assert_eq!(entity.query_integer("SELECT count(*) FROM child"), 1);
+    entity.execute("DELETE FROM parent").unwrap();
+    assert_eq!(entity.query_integer("SELECT count(*) FROM child"), 0, "the pragma outlived its transaction");
+}
+
+#[test]
+fn math_functions_are_available() {
+    let entity =
+        TestEntity::with_sql(&create_storage(8 << 20), "CREATE TABLE t (area, side AS (sqrt(area)))");
+    for condition in [
+        "sqrt(9) = 3 AND pow(2, ' 10 ') = 1024 AND mod(-7.5, 2) = -1.5 AND degrees(pi()) = 180",
+        "log(1000) = 3 AND log(2, 8) = 3 AND ln(1) = 0",
+        "ceil(1.2) || floor('-1.2') || trunc(9007199254740993) = '2.0-2.09007199254740993'",
+        "coalesce(sqrt(-1), ln(0), log(1, 2), floor('inf'), floor('1x'), floor(x'31'), pow(NULL, 0)) IS NULL",
+    ] {
+        assert_eq!(entity.query_integer(&format!("SELECT {condition}")), 1, "{condition}");
+    }
 }
 
 #[test]
