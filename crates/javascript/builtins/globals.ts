@@ -1,9 +1,9 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
-import { type CallSite, formatStackTrace } from "./errors.ts";
-import { trackRejection } from "./handler.ts";
+import { formatStackTrace } from "./errors.ts";
+import { nativeThen, trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
-import { recordAsyncThrow, recordErrorCreation } from "./transaction.ts";
+import { continueJob, getCurrentJob, recordThrow, trackCallback } from "./transaction.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, writable: true });
@@ -39,17 +39,18 @@ defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
 defineGlobal("process", { env: { NODE_ENV: "production" } });
 
-defineGlobal("__pindbRecordThrow", recordAsyncThrow);
+defineGlobal("__pindbGetJob", getCurrentJob);
+defineGlobal("__pindbContinueJob", continueJob);
+defineGlobal("__pindbRecordThrow", recordThrow);
 defineGlobal("__pindbTrackRejection", trackRejection);
+
+// `catch` and `finally` call this too.
+Promise.prototype.then = function then(this: Promise<unknown>, onFulfilled, onRejected) {
+  return nativeThen.call(this, trackCallback(onFulfilled), trackCallback(onRejected)) as Promise<never>;
+};
 
 // Alarms follow the node's clock, which a fault test can shift.
 const getSystemTime = Date.now;
 Date.now = (): number => host.getTime() ?? getSystemTime();
 
-Object.assign(Error, {
-  stackTraceLimit: 16,
-  prepareStackTrace(error: Error, callSites: CallSite[]): string {
-    recordErrorCreation(error);
-    return formatStackTrace(error, callSites);
-  },
-});
+Object.assign(Error, { stackTraceLimit: 16, prepareStackTrace: formatStackTrace });

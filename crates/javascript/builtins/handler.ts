@@ -3,17 +3,23 @@
 import { describeError } from "./errors.ts";
 import { host } from "./host.ts";
 import {
+  beginHandler,
   endTransaction,
+  getCurrentJob,
   handlerPromises,
   keepTransaction,
   rollBackCurrentJob,
+  rollBackJobThatEnded,
   rollBackJobThatThrew,
 } from "./transaction.ts";
 
 /** A response commits, so it waits until the turn's exceptions have reached their handlers. */
 const responses: [callId: number, isSuccess: boolean, text: string][] = [];
 
-const unhandledRejections = new Map<Promise<unknown>, unknown>();
+const unhandledRejections = new Map<Promise<unknown>, { reason: unknown; handlerId: number }>();
+
+/** `Promise.prototype.then`, before `globals.ts` replaces it. */
+export const nativeThen = Reflect.get(Promise.prototype, "then");
 
 function reportFailure(callId: number | undefined, error: unknown): void {
   if (callId === undefined) host.log("error", `uncaught exception: ${describeError(error)}`);
@@ -26,10 +32,11 @@ export function runHandler(
   handler: () => unknown,
   formatResult?: (result: unknown) => string,
 ): void {
+  const handlerId = beginHandler();
   try {
     const result = handler();
     if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
-      awaitResult(callId, Promise.resolve(result), formatResult);
+      awaitResult(callId, handlerId, Promise.resolve(result), formatResult);
     } else if (callId !== undefined) {
       responses.push([callId, true, formatResult ? formatResult(result) : "null"]);
       keepTransaction();
@@ -42,19 +49,21 @@ export function runHandler(
 
 function awaitResult(
   callId: number | undefined,
+  handlerId: number,
   promise: Promise<unknown>,
   formatResult?: (result: unknown) => string,
 ): void {
   if (host.isRejected(promise)) rollBackCurrentJob();
-  handlerPromises.add(promise);
-  promise.then(
+  handlerPromises.set(handlerId, promise);
+  void nativeThen.call(
+    promise,
     (result) => {
-      handlerPromises.delete(promise);
+      handlerPromises.delete(handlerId);
       runHandler(callId, () => result, formatResult);
     },
     (error: unknown) => {
-      handlerPromises.delete(promise);
-      rollBackJobThatThrew(error);
+      handlerPromises.delete(handlerId);
+      rollBackJobThatThrew(error, handlerId);
       reportFailure(callId, error);
     },
   );
@@ -62,10 +71,19 @@ function awaitResult(
 
 export function trackRejection(promise: Promise<unknown>, reason: unknown, isHandled: boolean): void {
   if (isHandled) unhandledRejections.delete(promise);
-  else unhandledRejections.set(promise, reason);
+  else unhandledRejections.set(promise, { reason, handlerId: getCurrentJob().handlerId });
+}
+
+function reportUnhandledRejections(): void {
+  for (const { reason, handlerId } of unhandledRejections.values()) {
+    rollBackJobThatEnded(reason, handlerId);
+    reportFailure(undefined, reason);
+  }
+  unhandledRejections.clear();
 }
 
 export function sendResponses(): void {
+  if (unhandledRejections.size > 0) reportUnhandledRejections();
   endTransaction();
   for (let index = 0; index < responses.length; index++) {
     // Destructuring would allocate an iterator for each call.
@@ -74,7 +92,4 @@ export function sendResponses(): void {
     else host.fail(response[0], response[2]);
   }
   responses.length = 0;
-  if (unhandledRejections.size === 0) return;
-  for (const reason of unhandledRejections.values()) reportFailure(undefined, reason);
-  unhandledRejections.clear();
 }

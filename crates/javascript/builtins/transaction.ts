@@ -2,12 +2,14 @@
 //
 // A turn runs an event's handler and then promise jobs, which may belong to several calls. In an `Entity` each
 // job is one transaction. It stays open until a later job needs its own, so that an exception that is still on
-// its way up a chain of async functions can roll it back. A failing call never rolls back any other job.
+// its way up a chain of async functions can roll it back. A failing handler never rolls back a job that
+// belongs to another one. `src/instrumentation.rs` inserts the calls that tell whose a job is.
 
 import { host } from "./host.ts";
 import { currentSession, type Session } from "./session.ts";
 
 const NO_JOB = -1;
+const NO_HANDLER = 0;
 
 let jobIndex = 0;
 let transactionJobIndex = NO_JOB;
@@ -16,16 +18,59 @@ let savepointCount = 0;
 /** Counts transactions that ended with a commit. */
 export let commitCount = 0;
 
-const creationJobIndexes = new WeakMap<object, number>();
+/** A promise job, or the synchronous part of a handler. */
+interface Job {
+  index: number;
+  handlerId: number;
+}
 
-/** An error that the open transaction's job created and threw out of an async function. */
-let thrownError: unknown;
+let lastHandlerId = NO_HANDLER;
 
-/** The number of rejected `handlerPromises` just before an async function threw in the current job. */
-let rejectedCountBeforeThrow: number | undefined;
+/** The handler whose work the current job continues. */
+let currentHandlerId = NO_HANDLER;
 
-/** The results of the async handlers that have not been answered yet. */
-export const handlerPromises = new Set<Promise<unknown>>();
+/** The latest exception that left an async function or a promise callback in the open transaction's job. */
+let thrown: { error: unknown; handlerId: number; endedJob: boolean } | undefined;
+
+/** The results of the async handlers that have not been answered yet, by handler id. */
+export const handlerPromises = new Map<number, Promise<unknown>>();
+
+/** Assigns the current job to a new handler, and returns its id. */
+export function beginHandler(): number {
+  return (currentHandlerId = ++lastHandlerId);
+}
+
+export function getCurrentJob(): Job {
+  return { index: jobIndex, handlerId: currentHandlerId };
+}
+
+/** Records that code which started in `origin` runs again, and returns `value`. */
+export function continueJob<T>(origin: Job, value?: T): T | undefined {
+  if (currentHandlerId === NO_HANDLER) currentHandlerId = origin.handlerId;
+  return value;
+}
+
+/** Records that `error` leaves a function that started in `origin` (by default the current job), and returns it. */
+export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unknown {
+  continueJob(origin);
+  if (transactionJobIndex === jobIndex) {
+    thrown = { error, handlerId: currentHandlerId, endedJob: origin.index !== jobIndex };
+  }
+  return error;
+}
+
+/** Gives a callback of `Promise.prototype.then` the tracking that instrumentation gives an async function. */
+export function trackCallback<T>(callback: T): T {
+  if (typeof callback !== "function") return callback;
+  const origin = getCurrentJob();
+  return ((value: unknown) => {
+    try {
+      return (callback as (value: unknown) => unknown)(continueJob(origin, value));
+    } catch (error) {
+      throw recordThrow(error, origin);
+    }
+  }) as T;
+}
 
 /** Precedes each read, write and outgoing message. */
 export function enterTransaction(session: Session): void {
@@ -40,7 +85,7 @@ export function enterTransaction(session: Session): void {
     commitCount++;
   }
   transactionJobIndex = jobIndex;
-  thrownError = undefined;
+  thrown = undefined;
 }
 
 /** Precedes a response and the end of a turn, both of which commit. */
@@ -48,7 +93,7 @@ export function endTransaction(): void {
   if (savepointCount > 0)
     throw new Error("the callback of storage.transaction() may await only storage operations");
   transactionJobIndex = NO_JOB;
-  thrownError = undefined;
+  thrown = undefined;
   commitCount++;
 }
 
@@ -57,14 +102,19 @@ export function rollBackCurrentJob(): void {
   if (transactionJobIndex === jobIndex) rollBackTransaction();
 }
 
-/** Rolls back the open transaction of an `Entity`, if `error` ended its job. */
-export function rollBackJobThatThrew(error: unknown): void {
-  if (thrownError !== undefined && error === thrownError) rollBackTransaction();
+/** Rolls back the open transaction of an `Entity`, if its job threw `error` for the handler that now fails. */
+export function rollBackJobThatThrew(error: unknown, handlerId: number): void {
+  if (thrown?.handlerId === handlerId && Object.is(thrown.error, error)) rollBackTransaction();
+}
+
+/** The same for a rejection that nothing handles. Code that went on after the throw keeps its writes. */
+export function rollBackJobThatEnded(error: unknown, handlerId: number): void {
+  if (thrown?.endedJob) rollBackJobThatThrew(error, handlerId);
 }
 
 /** Exempts the open transaction from `rollBackJobThatThrew`, because a successful response may depend on it. */
 export function keepTransaction(): void {
-  thrownError = undefined;
+  thrown = undefined;
 }
 
 /** The value of `commitCount` at the latest rollback. */
@@ -74,7 +124,7 @@ function rollBackTransaction(): void {
   if (currentSession?.entityClass.isDurableObject || savepointCount > 0) return;
   host.rollBack();
   transactionJobIndex = NO_JOB;
-  thrownError = undefined;
+  thrown = undefined;
   commitCountAtRollback = commitCount;
 }
 
@@ -88,24 +138,6 @@ export function endSavepoint(keepsChanges: boolean): void {
   savepointCount--;
   if (keepsChanges) host.releaseSavepoint();
   else host.rollBackSavepoint();
-}
-
-export function recordErrorCreation(error: object): void {
-  if (transactionJobIndex === jobIndex) creationJobIndexes.set(error, jobIndex);
-}
-
-function countRejectedHandlers(): number {
-  return [...handlerPromises].filter((promise) => host.isRejected(promise)).length;
-}
-
-/** The bundler makes every async function call this when an exception leaves its body. */
-export function recordAsyncThrow(error: unknown): unknown {
-  if (transactionJobIndex === jobIndex) {
-    // An older error may be shared by several calls, so it does not identify the one that ran this job.
-    if (creationJobIndexes.get(error as object) === jobIndex) thrownError = error;
-    rejectedCountBeforeThrow = countRejectedHandlers();
-  }
-  return error;
 }
 
 const emptyQueueWaiters: (() => void)[] = [];
@@ -125,10 +157,11 @@ function resumeEmptyQueueWaiter(): boolean {
 /** Ends the current job, and runs promise jobs until there are none. */
 export function runJobs(): void {
   do {
-    if (rejectedCountBeforeThrow !== undefined) {
-      if (countRejectedHandlers() > rejectedCountBeforeThrow) rollBackCurrentJob();
-      rejectedCountBeforeThrow = undefined;
+    if (thrown !== undefined) {
+      const promise = handlerPromises.get(thrown.handlerId);
+      if (promise !== undefined && host.isRejected(promise)) rollBackCurrentJob();
     }
+    currentHandlerId = NO_HANDLER;
     jobIndex++;
   } while (host.runJob() || resumeEmptyQueueWaiter());
 }

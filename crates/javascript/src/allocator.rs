@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::allocator::{Allocator, RustAllocator};
+
+use crate::interrupt_counter::lower_counter;
 
 /// QuickJS polls for interrupts every 10,000 calls or loop iterations, however long each takes. Those that work
 /// on large values usually allocate one, so the allocator polls too.
@@ -18,6 +20,9 @@ pub(crate) struct HeapUsage {
     byte_count: AtomicUsize,
     is_exhausted: AtomicBool,
     reserve_bytes: AtomicUsize,
+    largest_block_bytes: AtomicUsize,
+    /// Null, or the interrupt counter of the isolate's live context.
+    interrupt_counter: AtomicPtr<i32>,
 }
 
 impl HeapUsage {
@@ -27,6 +32,20 @@ impl HeapUsage {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count.load(Relaxed)
+    }
+
+    /// # Safety
+    /// `counter` must be null, or stay valid until it is replaced.
+    pub unsafe fn set_interrupt_counter(&self, counter: *mut i32) {
+        self.interrupt_counter.store(counter, Relaxed);
+    }
+
+    /// Brings the next poll forward if the heap may hold a value that a built-in takes long to scan.
+    pub fn shorten_poll_interval(&self) {
+        // SAFETY: see `set_interrupt_counter`. QuickJS uses the counter only on this thread.
+        if let Some(counter) = unsafe { self.interrupt_counter.load(Relaxed).as_mut() } {
+            lower_counter(counter, self.largest_block_bytes.load(Relaxed).min(self.get_byte_count()));
+        }
     }
 
     /// Raises the limit by enough for the error that stops the isolate.
@@ -69,6 +88,10 @@ impl LimitedAllocator {
         if !block.is_null() {
             // SAFETY: `RustAllocator` has just returned `block`.
             self.usage.byte_count.store(other_bytes + unsafe { RustAllocator::usable_size(block) }, Relaxed);
+            if new_size >= LARGE_BLOCK_BYTES {
+                self.usage.largest_block_bytes.fetch_max(new_size, Relaxed);
+                self.usage.shorten_poll_interval();
+            }
         }
         block
     }

@@ -41,7 +41,7 @@ pub fn load_application(
     if bundle.format_version != Bundle::FORMAT_VERSION {
         return Err(LoadError::UnsupportedVersion(bundle.format_version));
     }
-    Ok(Arc::new(evaluate_program(Program::new(bundle, config)).map_err(LoadError::Evaluation)?))
+    Ok(Arc::new(Program::new(bundle, config).and_then(evaluate_program).map_err(LoadError::Evaluation)?))
 }
 
 fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityError> {

@@ -9,6 +9,7 @@ use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, V
 use crate::allocator::{HeapUsage, LimitedAllocator};
 use crate::dispatch::call_export;
 use crate::host::{self, Activity};
+use crate::interrupt_counter::locate_counter;
 use crate::module_table::ModuleTable;
 
 const MAX_STACK_BYTES: usize = 1 << 20;
@@ -28,6 +29,8 @@ impl Engine {
         let context = Context::full(&runtime)?;
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
+        // SAFETY: `drop` clears the pointer before the context is freed.
+        unsafe { usage.set_interrupt_counter(locate_counter(context.as_raw())) };
         Ok(Self { context, usage })
     }
 
@@ -51,6 +54,13 @@ impl Engine {
     }
 }
 
+impl Drop for Engine {
+    fn drop(&mut self) {
+        // SAFETY: the pointer is null.
+        unsafe { self.usage.set_interrupt_counter(std::ptr::null_mut()) };
+    }
+}
+
 fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: Value<'js>, is_handled: bool) {
     if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled)).is_err() {
         // The stack or the heap is exhausted, which costs only a log message here.
@@ -69,6 +79,7 @@ impl InterruptHandler {
     /// So this also provides the memory, removes the hook, and makes every further function call fail.
     fn poll_interrupt(&self) -> bool {
         if !host::should_stop() {
+            self.usage.shorten_poll_interval();
             return false;
         }
         self.usage.grant_reserve();

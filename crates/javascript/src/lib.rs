@@ -13,6 +13,8 @@ mod config;
 mod dispatch;
 mod engine;
 mod host;
+mod instrumentation;
+mod interrupt_counter;
 mod isolate;
 mod module_table;
 mod plain_json;

@@ -31,8 +31,8 @@ pub(super) fn convert_file(name: &str, text: &str) -> Result<(BundleModule, Vec<
     {
         "js" | "mjs" | "cjs" => convert_script(name, text, SourceType::unambiguous()),
         "ts" | "mts" => {
-            let (instrumented, all_imports) = convert_script(name, text, SourceType::ts().with_module(true))?;
-            let module = strip_types(name, &instrumented.source)?;
+            let (_, all_imports) = convert_script(name, text, SourceType::ts().with_module(true))?;
+            let module = strip_types(name, text)?;
             // Imports of types are gone now, and their packages need not exist.
             let (_, kept_imports) = convert_script(name, &module.source, SourceType::mjs())?;
             let is_kept =
@@ -62,7 +62,7 @@ fn convert_script(
     let parsed = parse_script(&allocator, name, text, source_type)?;
     let mut analysis = ModuleAnalysis::default();
     analysis.visit_program(&parsed.program);
-    let mut source = analysis.instrument_source(text);
+    let mut source = text.to_owned();
     if source.starts_with("#!") {
         source.replace_range(..2, "//");
     }
@@ -98,7 +98,7 @@ pub(crate) fn strip_types(name: &str, text: &str) -> Result<BundleModule, Bundle
     Ok(BundleModule { source: generated.code, source_map, ..BundleModule::default() })
 }
 
-fn parse_script<'a>(
+pub(crate) fn parse_script<'a>(
     allocator: &'a Allocator,
     name: &str,
     text: &'a str,

@@ -8,7 +8,7 @@ use pindb_runtime::{CallId, EntityError, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::scope::{fail_scope, with_scope, with_turn};
+use super::scope::{count_outgoing_bytes, fail_scope, with_scope, with_turn};
 
 /// Longer `console` messages are truncated.
 const MAX_LOG_MESSAGE_BYTES: usize = 16 << 10;
@@ -38,6 +38,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
 
     host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
+        count_outgoing_bytes(method.len() + json.len());
         with_turn(&ctx, |turn| Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0))
     })?;
     host.define("startTimer", |ctx: Ctx<'js>, delay_ms: f64| {

@@ -8,7 +8,7 @@ use pindb_runtime::TaskOutput;
 use reqwest::redirect::Policy;
 use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
 
-use super::scope::with_turn;
+use super::scope::{count_outgoing_bytes, with_turn};
 use super::{HostObject, copy_bytes};
 use crate::JavaScriptConfig;
 
@@ -51,6 +51,10 @@ pub(super) fn install_functions<'js>(
               follows_redirects: bool| {
             let request =
                 FetchRequest { method, url, headers, body: body.as_ref().map(copy_bytes), follows_redirects };
+            let header_bytes: usize = request.headers.iter().flatten().map(String::len).sum();
+            count_outgoing_bytes(
+                request.url.len() + header_bytes + request.body.as_ref().map_or(0, Vec::len),
+            );
             let client = client.clone();
             let task =
                 async move { Box::<FetchOutput>::new(client.send_request(request).await) as TaskOutput };

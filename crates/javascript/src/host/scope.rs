@@ -9,6 +9,11 @@ use rquickjs::{Ctx, Exception, Result};
 
 use crate::allocator::HeapUsage;
 
+/// The limit on the messages and requests of one turn, which are copies outside the JavaScript heap.
+const MAX_OUTGOING_MIB: usize = 512;
+/// The memory of an outgoing message, beyond its payload.
+const MESSAGE_OVERHEAD_BYTES: usize = 128;
+
 thread_local! {
     static CURRENT_SCOPE: Cell<Option<NonNull<Scope<'static>>>> = const { Cell::new(None) };
 }
@@ -17,6 +22,7 @@ thread_local! {
 pub(super) struct Scope<'a> {
     activity: Activity<'a>,
     heap_usage: &'a HeapUsage,
+    outgoing_bytes: usize,
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,
 }
@@ -57,7 +63,7 @@ pub(crate) fn run_in_scope<'a, T>(
     heap_usage: &'a HeapUsage,
     body: impl FnOnce() -> std::result::Result<T, EntityError>,
 ) -> std::result::Result<T, EntityError> {
-    let mut scope = Scope { activity, heap_usage, failure: None };
+    let mut scope = Scope { activity, heap_usage, outgoing_bytes: 0, failure: None };
     let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));
     let result = body();
     drop(guard);
@@ -77,6 +83,17 @@ pub(super) fn with_scope<T>(body: impl FnOnce(&mut Scope<'_>) -> T) -> Option<T>
 pub(super) fn fail_scope(message: String) {
     with_scope(|scope| {
         scope.failure.get_or_insert(EntityError::new(message));
+    });
+}
+
+/// Counts a message or request that the turn sends. Past the limit, the instance ends.
+pub(super) fn count_outgoing_bytes(payload_bytes: usize) {
+    with_scope(|scope| {
+        scope.outgoing_bytes += payload_bytes + MESSAGE_OVERHEAD_BYTES;
+        if scope.outgoing_bytes > MAX_OUTGOING_MIB << 20 {
+            let message = format!("one turn sent more than {MAX_OUTGOING_MIB} MiB of messages and requests");
+            scope.failure.get_or_insert(EntityError::new(message).with_code(ErrorCode::LimitExceeded));
+        }
     });
 }
 

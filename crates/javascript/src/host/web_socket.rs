@@ -5,7 +5,7 @@ use rquickjs::convert::List;
 use rquickjs::{Ctx, Result, Value};
 
 use super::entity::use_turn;
-use super::scope::with_turn;
+use super::scope::{count_outgoing_bytes, with_turn};
 use super::{HostObject, copy_bytes};
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
@@ -37,9 +37,14 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             Some(text) => WebSocketMessage::Text(text.to_string()?),
             None => WebSocketMessage::Binary(copy_bytes(&data.get()?).into()),
         };
+        count_outgoing_bytes(match &message {
+            WebSocketMessage::Text(text) => text.len(),
+            WebSocketMessage::Binary(bytes) => bytes.len(),
+        });
         use_turn(&ctx, |turn| turn.send_web_socket_message(WebSocketId(socket_id), message))
     })?;
     host.define("closeWebSocket", |ctx: Ctx<'js>, socket_id: u64, code: u16, reason: String| {
+        count_outgoing_bytes(reason.len());
         use_turn(&ctx, |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason))
     })
 }

@@ -41,6 +41,26 @@ async fn endless_computation_hits_the_cpu_limit() {
 }
 
 #[tokio::test]
+async fn loop_over_a_slow_builtin_stops_before_the_default_poll_interval() {
+    // Each loop makes fewer than QuickJS's 10,000 steps between polls, and scans gigabytes.
+    for statement in ["text.indexOf('y')", "list.includes(1)"] {
+        let body = format!(
+            "const text = 'x'.repeat(2e6), list = Array(1e5).fill(0);
+             for (let index = 0; index < 1500; index++) {statement};"
+        );
+        let host_config = HostConfig { max_turn_cpu_ms: 50, ..HostConfig::default() };
+        check_runaway(&body, host_config, ErrorCode::LimitExceeded, "CPU").await;
+    }
+}
+
+#[tokio::test]
+async fn outgoing_requests_of_one_turn_are_limited() {
+    let body = "const method = 'm'.repeat(1 << 20);
+        for (let index = 0; index < 600; index++) void this.env.Test.getByName('b')[method]();";
+    check_runaway(body, HostConfig::default(), ErrorCode::LimitExceeded, "512 MiB").await;
+}
+
+#[tokio::test]
 async fn endless_allocation_hits_the_memory_limit() {
     for body in [
         "const list = []; for (;;) list.push({ length: list.length });",

@@ -144,3 +144,20 @@ async fn embedded_applications_run() {
         TestHost::start(load_application(&bundle_application(directory.path()).unwrap(), &config).unwrap());
     assert_eq!(starter.call_method("Counter", "a", "increment", json!([5])).await.unwrap(), 5);
 }
+
+#[tokio::test]
+async fn instrumentation_does_not_shift_columns() {
+    let helper = "export async function fail() { await null; await null; throw new Error(); }";
+    for name in ["helper.js", "helper.ts"] {
+        let main =
+            format_main_module(&format!("import {{ fail }} from './{name}';"), "run() { return fail(); }");
+        let mut frames = Vec::new();
+        for source in [helper.to_owned(), helper.replace("async", "     ").replace("await", "     ")] {
+            let host = start_files(&[("index.js", &main), (name, &source)]);
+            let message = call_method(&host, "a", "run").await.unwrap_err().message;
+            frames.push(message.lines().nth(1).unwrap().to_owned());
+        }
+        assert_contains(&frames[0], &format!("{name}:1:6"));
+        assert_eq!(frames[0], frames[1]);
+    }
+}

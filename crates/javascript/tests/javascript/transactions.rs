@@ -1,6 +1,6 @@
 //! What an exception rolls back.
 
-use pindb_javascript::JavaScriptConfig;
+use pindb_javascript::{JavaScriptConfig, load_application};
 use pindb_runtime::Outcome::{self, NotApplied, Unknown};
 use pindb_runtime::testing::TestHost;
 use serde_json::{Value, json};
@@ -48,6 +48,75 @@ async fn exception_rolls_back_only_the_code_since_the_last_await() {
         )
         .await;
     }
+}
+
+#[tokio::test]
+async fn exception_rolls_back_wherever_the_call_throws_it() {
+    const HELPERS: &str = "error = new Error('failure');
+        fail() { this.append(1); throw this.error; }
+        async failLater() { await scheduler.wait(1); this.fail(); }
+        async *listOne() { yield 1; }";
+    for body in [
+        "await this.failLater();",
+        "this.error = 'failure'; await null; await this.failLater();",
+        "return scheduler.wait(1).then(() => this.fail());",
+        "await Promise.reject().catch(() => this.fail()).then(() => 1).finally(() => {});",
+        "await scheduler.wait(1).then(() => this.failLater());",
+        "await Promise.all([null, (async () => await this.failLater())()]);",
+        "try { await Promise.reject(); } catch { await this.failLater(); }",
+        "try { await Promise.reject(); } finally{await this.failLater()}",
+        "for await (const _ of this.listOne()) await this.failLater()",
+        "outer: for (;;) for await (const _ of this.listOne()) break outer; await this.failLater();",
+        "const self = this; for await (const _ of (async function* () { await null; self.fail(); })());",
+    ] {
+        check_failure(&format!("{HELPERS} async run() {{{body}}}"), NotApplied, json!([])).await;
+    }
+}
+
+#[tokio::test]
+async fn unhandled_rejection_rolls_back_only_code_that_it_ended() {
+    let host = start_class(
+        "async run() { this.append(1); this.#fail(); this.#failLater(); await this.done.promise; await scheduler.wait(1); }
+         done = Promise.withResolvers();
+         async #fail() { throw new Error('failure'); }
+         async #failLater() { await scheduler.wait(1); this.append(2); this.done.resolve(); throw new Error('failure'); }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]));
+}
+
+#[tokio::test]
+async fn passing_a_caught_error_to_another_call_keeps_the_writes() {
+    for statement in [
+        "try { await this.#fail(); } catch (error) { this.waiter.reject(error); }",
+        "this.#fail().catch(this.waiter.reject);",
+        "this.#fail().catch(() => {}); this.waiter.reject(new Error('failure'));",
+    ] {
+        let host = start_class(&format!(
+            "waiter = Promise.withResolvers();
+             wait() {{ return this.waiter.promise; }}
+             async #fail() {{ throw new Error('failure'); }}
+             async cancel() {{ this.append(1); {statement} await scheduler.wait(1); }}"
+        ));
+        let (waited, cancelled) =
+            tokio::join!(biased; call_method(&host, "a", "wait"), call_method(&host, "a", "cancel"));
+        assert_contains(&waited.unwrap_err().message, "failure");
+        cancelled.unwrap();
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]), "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn bundle_from_another_tool_rolls_back_too() {
+    let source =
+        format_main_module("", "async run() { await null; this.append(1); throw new Error('failure'); }");
+    let bundle =
+        json!({ "format_version": 1, "main": "index.js", "modules": { "index.js": { "source": source } } });
+    let application =
+        load_application(&serde_json::from_value(bundle).unwrap(), &JavaScriptConfig::default());
+    let host = TestHost::start(application.unwrap());
+    assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "failure");
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
 }
 
 #[tokio::test]
