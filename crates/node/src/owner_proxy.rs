@@ -1,42 +1,61 @@
 //! Forwards whole HTTP exchanges to an entity's owner. It serves the routes whose bodies are streams, which
 //! do not fit into the messages of [`crate::call_router`].
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use hyper_util::rt::TokioIo;
+use http_body_util::BodyExt;
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Client, Error as ClientError};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use pindb_transport::ClusterAuthority;
-use reqwest::Certificate;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::Verifier;
 
 use crate::SecurityConfig;
 
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
-pub(crate) struct OwnerProxy(reqwest::Client);
+/// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
+pub(crate) struct OwnerProxy(Client<HttpsConnector<HttpConnector>, Body>);
+
+/// Trusts the cluster's authority and, with a `security.certificate_file`, its authorities and the system's.
+fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<ClientConfig> {
+    let cluster_certificate = CertificateDer::from_pem_slice(authority.get_certificate_pem().as_bytes())?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+    let Some(path) = &config.certificate_file else {
+        let mut roots = RootCertStore::empty();
+        roots.add(cluster_certificate)?;
+        return Ok(builder.with_root_certificates(roots).with_no_client_auth());
+    };
+    let mut certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .context("cannot read security.certificate_file")?;
+    certificates.push(cluster_certificate);
+    let verifier = Arc::new(Verifier::new_with_extra_roots(certificates, provider)?);
+    Ok(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
+}
 
 impl OwnerProxy {
-    /// It trusts the system's authorities, the cluster's, and those in `security.certificate_file`.
     pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
-        let mut certificates = Certificate::from_pem_bundle(authority.get_certificate_pem().as_bytes())?;
+        let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = HttpsConnector::from((connector, create_tls_config(config, authority)?));
         // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
-        let builder = reqwest::Client::builder()
-            .no_proxy()
-            .http1_only()
-            .pool_max_idle_per_host(0)
-            .connect_timeout(CONNECT_TIMEOUT);
-        let builder = match &config.certificate_file {
-            None => builder.tls_certs_only(certificates),
-            Some(path) => {
-                let pem = std::fs::read(path).context("cannot read security.certificate_file")?;
-                certificates.extend(Certificate::from_pem_bundle(&pem)?);
-                builder.tls_certs_merge(certificates)
-            }
-        };
-        Ok(Self(builder.build()?))
+        Ok(Self(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector)))
     }
 
     /// The exchange is cut off when `replacement` completes, since a paused owner would never end it.
@@ -53,20 +72,31 @@ impl OwnerProxy {
         }
         parts.headers.insert("pindb-forward", HeaderValue::from_static("false"));
         let url = format!("{owner_url}{}", parts.uri.path_and_query().map_or("/", |path| path.as_str()));
-        let request = self.0.request(parts.method, url).headers(parts.headers);
+        parts.uri = url.parse().map_err(|error| {
+            CallError::not_applied(
+                ErrorCode::NoOwner,
+                format!("the owner's URL {owner_url:?} is invalid: {error}"),
+            )
+        })?;
+        parts.version = Version::HTTP_11;
         let mut replacement = Box::pin(replacement);
         let reply = tokio::select! {
-            reply = request.body(reqwest::Body::wrap_stream(body.into_data_stream())).send() => reply.map_err(convert_error)?,
+            reply = self.0.request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
             () = &mut replacement => return Err(CallError::unknown(ErrorCode::NoOwner, "the owner did not reply")),
         };
         let head = (reply.status(), reply.headers().clone());
         if reply.status() != StatusCode::SWITCHING_PROTOCOLS {
             // The client detects a truncated body by its Content-Length.
-            return Ok((head.0, head.1, Body::from_stream(reply.bytes_stream().take_until(replacement)))
+            return Ok((
+                head.0,
+                head.1,
+                Body::from_stream(reply.into_body().into_data_stream().take_until(replacement)),
+            )
                 .into_response());
         }
         let copy_bytes = async move {
-            let (mut client, mut owner) = (TokioIo::new(client_upgrade.await?), reply.upgrade().await?);
+            let (mut client, mut owner) =
+                (TokioIo::new(client_upgrade.await?), TokioIo::new(hyper::upgrade::on(reply).await?));
             anyhow::Ok(tokio::io::copy_bidirectional(&mut client, &mut owner).await?)
         };
         tokio::spawn(futures::future::select(Box::pin(copy_bytes), replacement));
@@ -74,7 +104,7 @@ impl OwnerProxy {
     }
 }
 
-fn convert_error(error: reqwest::Error) -> CallError {
+fn convert_error(error: ClientError) -> CallError {
     let outcome = if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
     let message = format!("cannot forward the request to the owner: {:#}", anyhow::Error::from(error));
     CallError { outcome, ..CallError::unknown(ErrorCode::NoOwner, message) }
