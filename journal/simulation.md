@@ -1,0 +1,61 @@
+# Simulation and models
+
+## Problem
+
+The promises rest on five crates and on faults that coincide rarely. Tests on real processes cover a few fault
+combinations per minute and cannot be replayed.
+
+## What to simulate
+
+- **The state machines alone.** A hand-written driver runs 46 scenarios in 0.4 s. It stays, as the protocol's unit
+  tests, but it leaves out claims, checkpoints, garbage collection and the disk format.
+- **The async crates on tokio's paused clock**, with an injected network, disk, object store, clock and randomness. The
+  only hook that this added to production code is a gate in `TaskScope`, which pauses a process. A seed covers about 16 s of
+  a cluster's life in about 0.13 s of one core. 3,000 seeds, each run twice, gave identical traces.
+
+The second was chosen. Five of the seven product bugs below were outside the state machines.
+
+Each seed enables a random subset of the fault kinds and draws very small limits and intervals, so that rare mechanisms
+meet. The history checker needs no search: each write makes a unique version, and each answer names the version it saw.
+
+## Checking clients is not enough
+
+The first 3,200 seeds passed, which said little. With five copies, a bug that loses one copy reaches a client only if
+other faults remove the rest. So two more checks were added. One follows appends and acknowledgements on the wire, and
+requires three copies of every confirmed batch in the recorded ensemble at all times. The other cuts the power of a copy of
+a random disk and reads back what that relay has acknowledged.
+
+Sixteen mutations then measured the sensitivity. The subtlest, ignoring boot ids, fails 3 seeds in 1,000, so the 100
+seeds of a test run would miss it. That is why each mutation also has a named scenario.
+
+## What the first large run found
+
+Seeds 0 to 129,999 at e439bbd had 55 failures. Three more bugs came from smaller runs.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1 | **Lost write.** A relay with a failed sync reported an empty tail, beside a wiped disk and an old one. | c67fe63 |
+| 1 | A claimer paused, was superseded, and then restored an entity as empty because its segments were pruned. The output gate hid it. | 13dca7c |
+| 4 | A replaced coordinator's facts were never forwarded, so a node stayed unready. | 13dca7c |
+| 1 | A superseded process looped forever within one poll. | 85c932b, after a wrong first guess |
+| a scenario | The sweep sealed a healthy log right after a partition healed. | 9425e57 |
+| a later run | A counter overflowed after a log ended. Only a build with overflow checks shows it, so large runs now use the dev profile. | afe8187 |
+| a later run | After a change to the directory, a member polled its coordinator in a busy loop. | 1c122e1 |
+| 40 | Simulator: the drawn load exceeded what the drawn fragment window can carry, so calls timed out without any fault. | Liveness is checked under a load that fits. |
+| 7 | Simulator: a breakpoint fired after the faults had ended. | Breakpoints end with the faults. |
+| 1 | Simulator: its host read pages of a database that it had deleted meanwhile. | Only truncated pages are excused. |
+
+The first corrections of the simulator were too lenient, as a review by another model showed: they removed the overload
+during faults too, and excused every error of a read beside a write. Both were narrowed (078df8b).
+
+## Models
+
+Recoveries and messages have no state in the log model. Whatever a relay has replied stays available for ever, and a
+close may use any subset of it, which covers any number of recoveries and all message faults.
+
+The first version distinguished wiped disks, old disks of every age and second processes, and had 345,440 states for one
+batch and one restart. One worst case covers them all: the disk is empty, nobody notices, and the first process keeps
+running. That has 139,488 states. Batches and leases multiply (18 million states for one of each), so the larger bounds
+check them separately.
+
+The models found no flaw in the rules. They do show the limit of P1: three damaged disks lose a commit.
