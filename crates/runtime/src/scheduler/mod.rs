@@ -74,6 +74,18 @@ impl PoolState {
         !self.new_tasks.is_empty() || !self.continuing_tasks.is_empty()
     }
 
+    fn needs_worker(&self) -> bool {
+        self.has_tasks() && self.foreground.iter().all(|worker| worker.slice_start_time.is_some())
+    }
+
+    /// Moves an idle worker to the foreground, and returns the thread to unpark.
+    fn wake_idle_worker(&mut self) -> Option<Thread> {
+        let worker = self.idle.pop()?;
+        self.foreground.push(ForegroundWorker { id: worker.id, slice_start_time: None });
+        worker.is_woken.store(true, Ordering::Release);
+        Some(worker.thread)
+    }
+
     fn pop_task(&mut self) -> Option<Arc<dyn Task>> {
         if self.new_tasks.is_empty() || self.consecutive_new_task_count >= MAX_CONSECUTIVE_NEW_TASKS {
             self.consecutive_new_task_count = 0;
@@ -139,19 +151,18 @@ impl WorkerPool {
     /// Brings one more worker to the foreground if tasks wait. A worker that is still waking up will do so
     /// itself when it takes its task, so a burst of short tasks does not wake a thread for each.
     fn add_worker(self: &Arc<Self>, mut state: MutexGuard<'_, PoolState>) {
-        if !state.has_tasks() || state.foreground.iter().any(|worker| worker.slice_start_time.is_none()) {
+        if !state.needs_worker() {
             return;
         }
         if state.foreground.len() < self.foreground_limit {
-            if let Some(worker) = state.idle.pop() {
-                state.foreground.push(ForegroundWorker { id: worker.id, slice_start_time: None });
-                worker.is_woken.store(true, Ordering::Release);
+            if let Some(thread) = state.wake_idle_worker() {
                 drop(state);
-                worker.thread.unpark();
+                thread.unpark();
                 return;
             }
-            if state.thread_count < self.thread_limit && self.spawn_worker(&mut state) {
-                return;
+            if state.thread_count < self.thread_limit {
+                // A thread inherits its creator's priority, so only the monitor creates them.
+                state.is_monitor_armed = false;
             }
         }
         if !std::mem::replace(&mut state.is_monitor_armed, true) {
@@ -159,17 +170,16 @@ impl WorkerPool {
         }
     }
 
-    fn spawn_worker(self: &Arc<Self>, state: &mut PoolState) -> bool {
+    fn spawn_worker(self: &Arc<Self>, state: &mut PoolState) {
         let (pool, id) = (self.clone(), state.next_worker_id);
         let builder = thread::Builder::new().name("entity-worker".into()).stack_size(WORKER_STACK_BYTES);
         if let Err(error) = builder.spawn(move || abort_on_panic(|| pool.run_worker(id))) {
             tracing::warn!(%error, "cannot start a worker thread");
-            return false;
+            return;
         }
         state.next_worker_id += 1;
         state.thread_count += 1;
         state.foreground.push(ForegroundWorker { id, slice_start_time: None });
-        true
     }
 
     fn leave_foreground(self: &Arc<Self>, worker_id: u64) {
@@ -184,11 +194,16 @@ impl WorkerPool {
         let mut unfinished_task = None;
         loop {
             let mut state = self.state.lock();
-            state.continuing_tasks.extend(unfinished_task.take());
+
             state.foreground.retain(|worker| worker.id != id);
             state.replaced_ids.retain(|replaced_id| *replaced_id != id);
+            // A task stays on the core that has its data cached, unless other tasks need this position.
+            let needed_count = state.foreground.len() + state.new_tasks.len() + state.continuing_tasks.len();
+            let has_spare_worker = needed_count < self.foreground_limit
+                && (!state.idle.is_empty() || state.thread_count < self.thread_limit);
+            state.continuing_tasks.extend(unfinished_task.take_if(|_| !has_spare_worker));
             if state.foreground.len() < self.foreground_limit
-                && let Some(task) = state.pop_task()
+                && let Some(task) = unfinished_task.take().or_else(|| state.pop_task())
             {
                 let start_time = Instant::now();
                 state.foreground.push(ForegroundWorker { id, slice_start_time: Some(start_time) });
@@ -235,8 +250,14 @@ impl WorkerPool {
                 let worker = state.foreground.swap_remove(index);
                 state.replaced_ids.push(worker.id);
             }
-            self.add_worker(state);
-            thread::sleep(LONG_SLICE_DURATION);
+            if state.needs_worker() && state.foreground.len() < self.foreground_limit {
+                match state.wake_idle_worker() {
+                    Some(thread) => thread.unpark(),
+                    None if state.thread_count < self.thread_limit => self.spawn_worker(&mut state),
+                    None => {}
+                }
+            }
+            self.monitor_wakeup.wait_for(&mut state, LONG_SLICE_DURATION);
         }
     }
 }
