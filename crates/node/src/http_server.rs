@@ -11,19 +11,24 @@ use axum::http::{HeaderName, HeaderValue, Request, Uri};
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use pindb_runtime::observe_refusals;
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use self::overload_threads::OverloadThreads;
 use crate::api::LoggedError;
 use crate::http_threads::HttpThreads;
 use crate::{HttpConfig, SecurityConfig};
+
+mod overload_threads;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
@@ -37,6 +42,7 @@ pub(crate) struct HttpServer {
     tls_acceptor: Option<TlsAcceptor>,
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
+    overload_threads: OverloadThreads,
     shutdown: CancellationToken,
 }
 
@@ -93,7 +99,15 @@ impl HttpServer {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .initial_connection_window_size(8 << 20);
         let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
-        let server = Arc::new(Self { router, config, tls_acceptor, builder, connections, shutdown });
+        let server = Arc::new(Self {
+            router,
+            config,
+            tls_acceptor,
+            builder,
+            connections,
+            overload_threads: OverloadThreads::new(),
+            shutdown,
+        });
         tokio::spawn(server.clone().accept_connections(listener));
         server
     }
@@ -125,20 +139,29 @@ impl HttpServer {
             return Ok(());
         }
         let runtime = threads.select_runtime()?;
-        let (serve, thread_reference) = (self.clone().serve_socket(socket.into_std()?), runtime.clone());
-        self.connections.spawn_on(serve.map(|_| drop(thread_reference)), &runtime);
+        let (server, thread_reference, refusals) = (self.clone(), runtime.clone(), Arc::new(Notify::new()));
+        let connection = self.clone().serve_socket(socket.into_std()?, refusals.clone()).map(drop).boxed();
+        let serve = async move {
+            server.overload_threads.run_connection(connection, refusals).await;
+            drop(thread_reference);
+        };
+        self.connections.spawn_on(serve, &runtime);
         Ok(())
     }
 
-    async fn serve_socket(self: Arc<Self>, socket: std::net::TcpStream) -> std::io::Result<()> {
+    async fn serve_socket(
+        self: Arc<Self>,
+        socket: std::net::TcpStream,
+        refusals: Arc<Notify>,
+    ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         let read_timeout = Duration::from_millis(self.config.read_timeout_ms);
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, read_timeout).await,
+            None => self.serve_connection(socket, read_timeout, &refusals).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), read_timeout).await;
+                self.serve_connection(Box::new(stream), read_timeout, &refusals).await;
             }
         }
         Ok(())
@@ -148,18 +171,21 @@ impl HttpServer {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         read_timeout: Duration,
+        refusals: &Arc<Notify>,
     ) {
         let has_request = AtomicBool::new(false);
         let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
             has_request.store(true, Ordering::Relaxed);
             let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-            self.router.clone().call(request).map_ok(move |mut response| {
-                if let Some(error) = response.extensions().get::<LoggedError>() {
-                    error.write_log(&request_id, uri.path());
-                }
-                response.headers_mut().insert(REQUEST_ID, request_id);
-                response
-            })
+            observe_refusals(refusals.clone(), self.router.clone().call(request)).map_ok(
+                move |mut response| {
+                    if let Some(error) = response.extensions().get::<LoggedError>() {
+                        error.write_log(&request_id, uri.path());
+                    }
+                    response.headers_mut().insert(REQUEST_ID, request_id);
+                    response
+                },
+            )
         });
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {

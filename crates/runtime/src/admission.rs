@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use tokio::sync::Notify;
+
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode};
 
@@ -14,6 +16,16 @@ const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
 const REFUSAL_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
+
+tokio::task_local! {
+    static REFUSALS: Arc<Notify>;
+}
+
+/// Notifies `refusals` as soon as a request that `future` makes is refused for overload. The refusal itself may be
+/// delayed.
+pub fn observe_refusals<F: Future>(refusals: Arc<Notify>, future: F) -> impl Future<Output = F::Output> {
+    REFUSALS.scope(refusals, future)
+}
 
 #[derive(Default)]
 pub(crate) struct HostLoad {
@@ -51,15 +63,18 @@ impl AdmissionPermit {
         let request_limit = host.config.max_requests / if is_light { 1 } else { 2 };
         let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
         let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
-        let message = if host_requests >= request_limit || host_bytes >= byte_limit {
+        let is_host_full = host_requests >= request_limit || host_bytes >= byte_limit;
+        if !is_host_full && queued_count < host.config.max_queued_requests_per_entity {
+            return Ok(permit);
+        }
+        host.metrics.refused_requests.increment(1);
+        _ = REFUSALS.try_with(|refusals| refusals.notify_one());
+        let message = if is_host_full {
             "the host has too many unanswered requests"
-        } else if queued_count >= host.config.max_queued_requests_per_entity {
+        } else {
             permit.delay_refusal(timeout).await;
             "the entity has too many waiting requests"
-        } else {
-            return Ok(permit);
         };
-        host.metrics.refused_requests.increment(1);
         Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(RETRY_AFTER_MS))
     }
 

@@ -42,6 +42,7 @@ mod web_socket;
 pub use administration::{
     DatabaseExport, EntityDescription, EntityListing, ImportOptions, ListQuery, SchemaObject,
 };
+pub use admission::observe_refusals;
 pub use application::{Application, ClassDefinition};
 pub use config::HostConfig;
 pub use entity::*;
