@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, select};
-use pindb_transport::{TaskScope, shorten_time_slice};
+use pindb_transport::TaskScope;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::Errno;
 
@@ -95,7 +95,6 @@ impl Disk for LocalDisk {
     fn spawn_worker(&self, name: &str, tasks: &TaskScope, worker: BoxFuture<'static, ()>) -> io::Result<()> {
         let tasks = tasks.clone();
         let run_worker = move || {
-            shorten_time_slice();
             futures::executor::block_on(select(pin!(tasks.wait_until_cancelled()), worker));
         };
         std::thread::Builder::new().name(name.into()).spawn(run_worker).map(drop)

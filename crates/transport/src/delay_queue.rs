@@ -53,7 +53,6 @@ impl Drop for DelayQueue {
 }
 
 fn run_actions(schedule: &Mutex<Schedule>, changed: &Condvar) {
-    crate::shorten_time_slice();
     // A failure leaves the default slack of 50 µs.
     let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(10_000));
     let mut schedule = schedule.lock();
