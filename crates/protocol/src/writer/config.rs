@@ -53,7 +53,7 @@ impl Default for LogWriterConfig {
             relay_stall_timeout_ms: 2000,
             relay_selection_interval_ms: 2000,
             batch_interval_us: 500,
-            max_batch_interval_us: 500,
+            max_batch_interval_us: 2000,
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,

@@ -25,14 +25,16 @@ impl<T> LogWriter<T> {
             return None;
         }
         let last_index = self.tail.get_last_index();
-        let previous_time =
-            self.tail.get_creation_time(last_index).filter(|_| self.commit_index < last_index);
-        let interval_us = if self.queue.get_queued_bytes() < self.config.max_batch_kib << 10 {
-            self.pacer.get_interval_us(&self.config)
-        } else {
-            self.config.batch_interval_us
-        };
-        Some(previous_time.map_or(Duration::ZERO, |time| time + Duration::from_micros(interval_us)))
+        let base_us = self.config.batch_interval_us;
+        let is_full = self.queue.get_queued_bytes() >= self.config.max_batch_kib << 10;
+        let paced_us = if is_full { base_us } else { self.pacer.get_interval_us(&self.config) };
+        // With a short round trip even a busy log is often idle, so it still waits for what its load adds.
+        let interval_us = if self.commit_index < last_index { paced_us } else { paced_us - base_us };
+        Some(
+            self.tail
+                .get_creation_time(last_index)
+                .map_or(Duration::ZERO, |time| time + Duration::from_micros(interval_us)),
+        )
     }
 
     pub(super) fn get_catch_up_time(&self) -> Option<Duration> {

@@ -58,15 +58,17 @@ fn acknowledgements_from_outside_the_ensemble_do_not_count() {
 
 #[test]
 fn high_rate_is_batched_within_the_batch_interval() {
-    let mut harness =
-        Harness::start_with_config(5, LogWriterConfig { max_batch_interval_us: 500, ..Default::default() });
-    for _ in 0..20_000 {
-        harness.try_append("hot", 900).unwrap();
-        harness.run_for(Duration::from_micros(50));
+    for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 800)] {
+        let config = pindb_protocol::LogWriterConfig { max_batch_interval_us, ..Default::default() };
+        let mut harness = Harness::start_with_config(5, config);
+        for _ in 0..20_000 {
+            harness.try_append("hot", 900).unwrap();
+            harness.run_for(Duration::from_micros(50));
+        }
+        harness.run_for(ms(20));
+        assert!(harness.writer.get_status().last_index <= BatchIndex(max_batch_count));
+        assert!(harness.get_max_latency("hot") <= get_floor() + Duration::from_micros(max_batch_interval_us));
     }
-    harness.run_for(ms(20));
-    assert!(harness.writer.get_status().last_index <= BatchIndex(2001));
-    assert!(harness.get_max_latency("hot") <= get_floor() + Duration::from_micros(500));
 }
 
 #[test]
