@@ -58,7 +58,8 @@ fn acknowledgements_from_outside_the_ensemble_do_not_count() {
 
 #[test]
 fn high_rate_is_batched_within_the_batch_interval() {
-    for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 800)] {
+    // A growing interval gives 616 batches in its first 600 ms, and then 50 in each 100 ms.
+    for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 820)] {
         let config = pindb_protocol::LogWriterConfig { max_batch_interval_us, ..Default::default() };
         let mut harness = Harness::start_with_config(5, config);
         for _ in 0..20_000 {
