@@ -92,6 +92,7 @@ pub(crate) async fn run_recovery(
     let mut decisions = OperatorDecisions::default();
     let mut recovery =
         Recovery::new(RecoveryConfig::default(), log_id, decisions.get_recovery_options(log_id));
+    let (mut until_tail_read, mut until_tail_uploaded) = (Duration::ZERO, Duration::ZERO);
     let mut known_manifest = Some(manifest);
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
@@ -123,12 +124,18 @@ pub(crate) async fn run_recovery(
                         )
                     }));
                 }
-                RecoveryAction::UploadSegment { id, batches } => pending.push(Box::pin(async move {
-                    Completion::SegmentUploaded(id, upload_segment(archive, log_id, &batches).await)
-                })),
-                RecoveryAction::ChangeManifest(change) => pending.push(Box::pin(async move {
-                    Completion::ManifestChanged(change_manifest(archive, log_id, &change).await)
-                })),
+                RecoveryAction::UploadSegment { id, batches } => {
+                    until_tail_read = get_time() - start_time;
+                    pending.push(Box::pin(async move {
+                        Completion::SegmentUploaded(id, upload_segment(archive, log_id, &batches).await)
+                    }));
+                }
+                RecoveryAction::ChangeManifest(change) => {
+                    until_tail_uploaded = get_time() - start_time;
+                    pending.push(Box::pin(async move {
+                        Completion::ManifestChanged(change_manifest(archive, log_id, &change).await)
+                    }));
+                }
                 RecoveryAction::Send { recipients, message } => {
                     send_to_relays(context, &recipients, &message)
                 }
@@ -143,7 +150,11 @@ pub(crate) async fn run_recovery(
                 }
                 RecoveryAction::Finished(manifest) => {
                     let elapsed = get_time() - start_time;
-                    tracing::info!(%log_id, end_index = %manifest.archived_index, ?elapsed, "recovered a log");
+                    tracing::info!(
+                        %log_id, end_index = %manifest.archived_index,
+                        ?until_tail_read, ?until_tail_uploaded, ?elapsed,
+                        "recovered a log"
+                    );
                     metrics::histogram!("pindb_recovery_duration_seconds").record(elapsed);
                     return Ok(manifest);
                 }
