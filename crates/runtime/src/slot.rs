@@ -81,10 +81,11 @@ impl Slot {
     pub async fn submit_action(
         self: &Arc<Self>,
         timeout_ms: Option<u64>,
+        read_policy: ReadPolicy,
         action: impl FnOnce(&mut EntityState, &Arc<Self>, Responder) + Send + 'static,
     ) -> CallResult {
         let create_job = |responder| Job::Action(Box::new(action), responder);
-        self.submit_request(0, timeout_ms, ReadPolicy::default(), create_job).await
+        self.submit_request(0, timeout_ms, read_policy, create_job).await
     }
 
     pub fn enqueue_at(self: &Arc<Self>, time: Instant, job: Job) -> JoinHandle<Option<()>> {

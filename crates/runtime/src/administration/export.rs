@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use pindb_protocol::{EntityKey, EntityMetadata};
+use pindb_protocol::EntityMetadata;
 use pindb_storage::Snapshot;
 use tokio::sync::oneshot;
 
+use crate::gate::ReadPolicy;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
-use crate::{CallError, ErrorCode, Response, Runtime};
+use crate::{CallError, ErrorCode, Request, Response, Runtime};
 
 pub struct DatabaseExport {
     /// The confirmed commit that the file shows.
@@ -30,11 +31,13 @@ fn create_snapshot(slot: &Slot, stored: &StoredEntity) -> Result<Snapshot, CallE
 }
 
 impl Runtime {
-    /// Exports an entity that this host owns.
-    pub async fn export_database(&self, key: &EntityKey) -> Result<DatabaseExport, CallError> {
+    /// Exports the entity of `request`, which this host owns, with the request's timeout and kind of read.
+    pub async fn export_database(&self, request: &Request) -> Result<DatabaseExport, CallError> {
         let (snapshot_sender, snapshot_receiver) = oneshot::channel();
-        let slot = self.get_slot(key)?;
-        let confirmation = slot.submit_action(None, move |state, slot, responder| {
+        let slot = self.get_slot(&request.key)?;
+        let &Request { timeout_ms, is_quorum_read, sender_time_ms, .. } = request;
+        let read_policy = ReadPolicy { is_quorum_read, sender_time_ms };
+        let confirmation = slot.submit_action(timeout_ms, read_policy, move |state, slot, responder| {
             let metadata = state.get_stored().metadata;
             let result = create_snapshot(slot, state.get_stored()).map(|snapshot| {
                 _ = snapshot_sender.send((snapshot, metadata));

@@ -132,7 +132,7 @@ impl Runtime {
         let snapshot = self.host.pool.run_closure(prepare).await?;
         let slot = self.get_slot(key)?;
         let timeout_ms = Some(self.host.config.max_timeout_ms);
-        slot.submit_action(timeout_ms, move |state, slot, responder| {
+        slot.submit_action(timeout_ms, Default::default(), move |state, slot, responder| {
             state.begin_replacement(slot, snapshot, options, responder)
         })
         .await

@@ -20,6 +20,8 @@ use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode};
 
 const MAX_UNCONFIRMED_COMMITS: usize = 4;
+/// The delay that the log suggests is meant for many clients. One segment upload usually frees space much sooner.
+const MAX_BACKLOG_DELAY_MS: u64 = 50;
 
 pub(crate) struct Replacement {
     session: Session,
@@ -114,12 +116,10 @@ impl EntityState {
                 slot.send_output(sequence, true, Output::Task(task.boxed()));
             }
             Err(CallError { code: ErrorCode::ArchiveBacklog, retry_after_ms: Some(delay_ms), .. }) => {
-                drop(
-                    slot.enqueue_at(
-                        Instant::now() + Duration::from_millis(delay_ms),
-                        Job::ContinueReplacement,
-                    ),
-                );
+                drop(slot.enqueue_at(
+                    Instant::now() + Duration::from_millis(delay_ms.min(MAX_BACKLOG_DELAY_MS)),
+                    Job::ContinueReplacement,
+                ));
             }
             Err(error) => return self.send_response(slot, replacement.responder, Err(error)),
         }

@@ -6,8 +6,19 @@ use crate::fixtures::*;
 
 const CREATE_LARGE_TABLE: &str = "CREATE TABLE large AS SELECT randomblob(8000000) AS data";
 
+fn create_export_request(name: &str) -> Request {
+    Request::new(create_key(name), Operation::Inspect)
+}
+
 async fn export_file(host: &TestHost, name: &str) -> Vec<Bytes> {
-    host.runtime.export_database(&create_key(name)).await.unwrap().chunks.try_collect().await.unwrap()
+    host.runtime
+        .export_database(&create_export_request(name))
+        .await
+        .unwrap()
+        .chunks
+        .try_collect()
+        .await
+        .unwrap()
 }
 
 fn import_file(
@@ -25,7 +36,7 @@ async fn an_export_is_a_snapshot_and_its_import_is_a_fork() {
     let mut host = start_host();
     host.execute_json(with_key(create_call("add", json!([1])), "key")).await.unwrap();
     host.run_sql("Counter", "a", CREATE_LARGE_TABLE).await.unwrap();
-    let export = host.runtime.export_database(&create_key("a")).await.unwrap();
+    let export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
     call_counter(&host, "add", json!([10])).await.unwrap();
     let chunks: Vec<Bytes> = export.chunks.try_collect().await.unwrap();
     assert_eq!((export.metadata.sequence.0, chunks.concat().len() as u64), (2, export.size_bytes));
@@ -41,6 +52,17 @@ async fn an_export_is_a_snapshot_and_its_import_is_a_fork() {
         2
     );
     assert_eq!(get_value(&host, "Counter", "a").await, 11);
+}
+
+#[tokio::test]
+async fn an_export_can_be_a_quorum_read() {
+    let host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.log.set_paused(true);
+    assert!(!export_file(&host, "a").await.is_empty());
+    let mut request = create_export_request("a");
+    (request.is_quorum_read, request.timeout_ms) = (true, Some(200));
+    assert!(host.runtime.export_database(&request).await.is_err());
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use crate::Database;
 use crate::cache::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::{PAGE_COUNT_OFFSET, SQLITE_MAGIC, read_header_field};
-use crate::sqlite::{HeapLimit, MainFile, TemporaryFile, VfsConnection, VirtualFile};
+use crate::sqlite::{HeapLimit, MainFile, TemporaryFile, VfsConnection, VirtualFile, install_math_functions};
 
 /// The file format's write and read versions: 1 for a rollback journal, 2 for a write-ahead log.
 const JOURNAL_VERSIONS_OFFSET: usize = 18;
@@ -65,11 +65,13 @@ impl Import {
         let _heap_limit = HeapLimit::new(self.cache.config.max_statement_memory_bytes);
         let source = VfsConnection::open(&self.cache, self.file).map_err(convert_to_import_error)?;
         let explain_error = |error| convert_to_import_error(source.get_files().explain_error(error));
+        install_math_functions(&source.sqlite)?;
         validation::validate_database(&source.sqlite).map_err(explain_error)?;
         if page_bytes == PAGE_BYTES as u64 && has_entity_format(&header, size_bytes) {
             return extract_database(&source);
         }
         let destination = VfsConnection::open(&self.cache, TemporaryFile::new(&self.cache))?;
+        install_math_functions(&destination.sqlite)?;
         conversion::copy_database(&source.sqlite, &destination.sqlite)
             .map_err(|error| explain_error(destination.get_files().explain_error(error)))?;
         extract_database(&destination)

@@ -72,7 +72,7 @@ fn read_real(context: &Context<'_>, index: usize) -> Option<f64> {
     }
 }
 
-pub(super) fn install_math_functions(connection: &Connection) -> rusqlite::Result<()> {
+pub(crate) fn install_math_functions(connection: &Connection) -> rusqlite::Result<()> {
     let flags =
         FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     for &(name, function) in ROUNDING_FUNCTIONS {

@@ -20,6 +20,7 @@ pub(crate) use counters::ChangeCounters;
 pub use guard::SqlPermissions;
 pub(crate) use guard::{find_internal_name, is_internal_name};
 pub(crate) use heap::{HeapLimit, configure_library};
+pub(crate) use math::install_math_functions;
 pub(crate) use pool::ConnectionPool;
 pub use script::split_first_statement;
 pub use statement::Statement;

@@ -150,3 +150,11 @@ fn a_mutated_file_is_rejected_or_fully_usable() {
         }
     });
 }
+
+#[test]
+fn schema_may_use_math_functions() {
+    let storage = create_storage(8 << 20);
+    let sql = "CREATE TABLE t (area); CREATE INDEX sides ON t (sqrt(area)); INSERT INTO t VALUES (9)";
+    let entity = import_file(&storage, &TestEntity::with_sql(&storage, sql).export()).unwrap();
+    assert_eq!(entity.query_integer("SELECT area FROM t WHERE sqrt(area) = 3"), 9);
+}
