@@ -87,6 +87,29 @@ async fn deployments_are_validated_and_drop_no_call() {
 }
 
 #[tokio::test]
+async fn host_that_missed_a_deployment_loads_it_for_a_migrated_entity() {
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    deploy_source(&cluster, &create_source(2, "'CREATE TABLE notes (note)'")).await.expect_success();
+    let (owner, deploying_node) = (&cluster.file.nodes[0], &cluster.file.nodes[4]);
+    let path = format!("/v1/entities/Counter/site:{}:c/call/addEvent", owner.site);
+    let add_event = async || send_request(cluster.build_request(&owner.id, Method::POST, &path)).await.1;
+    assert_eq!(add_event().await["result"]["version"], 2);
+    cluster.run_command(&["rollback", "1", "--force"]).await.expect_success();
+    assert_eq!(add_event().await["error"]["code"], "schema_too_new");
+
+    // The deploying node reaches the object store, but cannot announce the deployment.
+    let other_ids: Vec<_> = cluster.file.nodes[..4].iter().map(|node| &node.id).collect();
+    cluster.set_node_faults(&deploying_node.id, json!({ "blocked_nodes": other_ids })).await;
+    let redeployment =
+        cluster.build_request(&deploying_node.id, Method::POST, "/v1/deployments/rollback?id=2");
+    let (_, body) = send_request(redeployment).await;
+    assert!(body["pending_nodes"].get(&owner.id).is_some(), "{body}");
+
+    assert_eq!(add_event().await["error"]["code"], "unavailable");
+    assert_eq!(add_event().await["result"], json!({ "count": 2, "version": 2 }));
+}
+
+#[tokio::test]
 async fn secrets_reach_every_host_and_are_stored_encrypted() {
     const SECRET: &str = "secret-value-81f3a0";
     let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;

@@ -12,6 +12,8 @@ use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Respon
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::deployments::Deployments;
+
 const MESSAGE_VERSION: u8 = 1;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
@@ -37,6 +39,7 @@ pub(crate) struct CallRouter {
     context: NodeContext,
     cluster: Arc<Cluster>,
     runtime: Option<Arc<Runtime>>,
+    deployments: Arc<Deployments>,
     default_timeout_ms: u64,
     forwarded_count: metrics::Counter,
 }
@@ -46,10 +49,12 @@ impl CallRouter {
         context: NodeContext,
         cluster: Arc<Cluster>,
         runtime: Option<Arc<Runtime>>,
+        deployments: Arc<Deployments>,
         default_timeout_ms: u64,
     ) -> Arc<Self> {
         let forwarded_count = metrics::counter!("pindb_forwarded_requests_total");
-        let router = Arc::new(Self { context, cluster, runtime, default_timeout_ms, forwarded_count });
+        let router =
+            Arc::new(Self { context, cluster, runtime, deployments, default_timeout_ms, forwarded_count });
         let receiver = router.clone();
         let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
             if let Some(responder) = responder {
@@ -137,9 +142,18 @@ impl CallRouter {
     }
 
     async fn execute_locally(&self, request: Request) -> CallResult {
-        match &self.runtime {
-            Some(runtime) => runtime.execute(request).await,
-            None => Err(create_not_owner_error(&request.key)),
+        let Some(runtime) = &self.runtime else {
+            return Err(create_not_owner_error(&request.key));
+        };
+        let (deployment_id, timeout_ms) = (self.deployments.get_loaded_id(), request.timeout_ms);
+        match runtime.execute(request).await {
+            // The entity's previous owner may have had a deployment that this host has not loaded yet.
+            Err(error) if error.code == ErrorCode::SchemaTooNew => {
+                let deadline = self.compute_deadline(timeout_ms);
+                Box::pin(self.deployments.confirm_current(deployment_id, deadline)).await?;
+                Err(error)
+            }
+            result => result,
         }
     }
 

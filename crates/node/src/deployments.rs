@@ -12,6 +12,7 @@ use pindb_javascript::{Bundle, JavaScriptConfig, load_application};
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime, validate_migrations};
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::shared_manifest::{SharedManifest, convert_read_error};
 use crate::{NodeConfig, Secret};
@@ -91,7 +92,25 @@ impl Deployments {
     }
 
     pub fn has_application(&self) -> bool {
-        self.is_native || self.loaded_id.load(Ordering::Acquire) > 0
+        self.is_native || self.get_loaded_id() > 0
+    }
+
+    pub fn get_loaded_id(&self) -> u64 {
+        self.loaded_id.load(Ordering::Acquire)
+    }
+
+    /// Loads the current deployment, and fails with a retryable error unless its id is `deployment_id`.
+    pub async fn confirm_current(&self, deployment_id: u64, deadline: Instant) -> Result<(), CallError> {
+        match tokio::time::timeout_at(deadline, self.load_current()).await {
+            Ok(Ok(_)) if self.get_loaded_id() == deployment_id => Ok(()),
+            Ok(Err(error)) => Err(error),
+            _ => Err(CallError::not_applied(
+                ErrorCode::Unavailable,
+                format!(
+                    "the entity needs a later deployment than {deployment_id}, which its owner had loaded"
+                ),
+            )),
+        }
     }
 
     pub async fn read_manifest(&self) -> Result<DeploymentManifest, CallError> {

@@ -45,7 +45,7 @@ pub(crate) struct Node {
     pub runtime: Option<Arc<Runtime>>,
     pub router: Arc<CallRouter>,
     pub owner_proxy: OwnerProxy,
-    pub deployments: Deployments,
+    pub deployments: Arc<Deployments>,
     pub tokens: TokenCache,
     pub query_handlers: QueryHandlers,
     /// One permit for each byte of `http.max_buffered_mib`.
@@ -123,8 +123,13 @@ impl Node {
         let runtime = has_role(Role::Host)
             .then(|| Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone()));
         let runtime = runtime.transpose().context("cannot start the host")?;
-        let deployments =
-            Deployments::new(context.clone(), archive.clone(), &config, runtime.clone(), native_application);
+        let deployments = Arc::new(Deployments::new(
+            context.clone(),
+            archive.clone(),
+            &config,
+            runtime.clone(),
+            native_application,
+        ));
         let tokens = TokenCache::new(&config.security.admin_token);
         // A host must not claim partitions before it can serve them.
         wait_for_object_store(|| async {
@@ -147,6 +152,7 @@ impl Node {
             context.clone(),
             cluster.clone(),
             runtime.clone(),
+            deployments.clone(),
             config.http.default_timeout_ms,
         );
         let node = Arc::new(Self {
