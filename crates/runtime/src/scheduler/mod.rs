@@ -43,7 +43,14 @@ impl<F: FnOnce() + Send + 'static> Task for ClosureTask<F> {
     }
 }
 
+/// Only compared, as a hint. A reused address costs at most a cold cache.
+fn get_task_address(task: &Arc<dyn Task>) -> usize {
+    Arc::as_ptr(task).addr()
+}
+
 struct IdleWorker {
+    /// The task that the worker has run at least twice in a row.
+    repeated_task_address: Option<usize>,
     id: u64,
     thread: Thread,
     is_woken: Arc<AtomicBool>,
@@ -78,9 +85,14 @@ impl PoolState {
         self.has_tasks() && self.foreground.iter().all(|worker| worker.slice_start_time.is_some())
     }
 
-    /// Moves an idle worker to the foreground, and returns the thread to unpark.
+    /// Moves an idle worker to the foreground, and returns the thread to unpark. A busy task gets the worker
+    /// whose core has its data cached, and other tasks leave that worker alone.
     fn wake_idle_worker(&mut self) -> Option<Thread> {
-        let worker = self.idle.pop()?;
+        let address = self.new_tasks.front().or(self.continuing_tasks.front()).map(get_task_address);
+        let find_worker =
+            |address| self.idle.iter().rposition(|worker| worker.repeated_task_address == address);
+        let index = find_worker(address).or_else(|| find_worker(None)).unwrap_or(0);
+        let worker = (index < self.idle.len()).then(|| self.idle.remove(index))?;
         self.foreground.push(ForegroundWorker { id: worker.id, slice_start_time: None });
         worker.is_woken.store(true, Ordering::Release);
         Some(worker.thread)
@@ -191,7 +203,7 @@ impl WorkerPool {
     fn run_worker(self: Arc<Self>, id: u64) {
         preemption::register_worker(self.clone(), id);
         let is_woken = Arc::new(AtomicBool::new(false));
-        let mut unfinished_task = None;
+        let (mut unfinished_task, mut last_task_address, mut repeated_task_address) = (None, None, None);
         loop {
             let mut state = self.state.lock();
 
@@ -205,6 +217,9 @@ impl WorkerPool {
             if state.foreground.len() < self.foreground_limit
                 && let Some(task) = unfinished_task.take().or_else(|| state.pop_task())
             {
+                let address = get_task_address(&task);
+                repeated_task_address =
+                    last_task_address.replace(address).filter(|last_address| *last_address == address);
                 let start_time = Instant::now();
                 state.foreground.push(ForegroundWorker { id, slice_start_time: Some(start_time) });
                 self.add_worker(state);
@@ -213,7 +228,12 @@ impl WorkerPool {
                 continue;
             }
             is_woken.store(false, Ordering::Relaxed);
-            state.idle.push(IdleWorker { id, thread: thread::current(), is_woken: is_woken.clone() });
+            state.idle.push(IdleWorker {
+                repeated_task_address,
+                id,
+                thread: thread::current(),
+                is_woken: is_woken.clone(),
+            });
             let is_stopped = state.is_stopped;
             self.add_worker(state);
             if !is_stopped {
