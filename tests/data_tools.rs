@@ -7,6 +7,7 @@ use pindb_client::Method;
 use pindb_test_support::{TestCluster, send_request, write_application};
 use rusqlite::Connection;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const APPLICATION: &str = r#"
 import { Entity } from "pindb:runtime";
@@ -189,4 +190,37 @@ async fn a_class_is_listed_and_migrated_and_its_logs_are_collected() {
     let output = cluster.run_command(&["migrate", "Notebook", "--rate", "500"]).await;
     assert_eq!(output.stdout, "49 migrated, 1 already current, 1 failed\n");
     output.expect_failure("n07");
+}
+
+/// Sends the whole request before it reads, and leaves the path as it is.
+async fn send_raw_request(url: &str, token: &str, method_and_path: &str, body: &[u8]) -> String {
+    let mut socket = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let head = format!(
+        "{method_and_path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\nConnection: close\r\n\
+         Content-Length: {}\r\n\r\n",
+        body.len()
+    );
+    socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+    let mut response = Vec::new();
+    socket.read_to_end(&mut response).await.unwrap();
+    String::from_utf8_lossy(&response).into_owned()
+}
+
+#[tokio::test]
+async fn every_node_keeps_dot_names_and_delivers_early_refusals() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let (token, large_body) = (cluster.file.token.as_str(), vec![b'x'; 32 << 20]);
+    for (token, method_and_path, body, expected) in [
+        (token, "POST /v1/entities/Notebook/%2E/call/addNote", &b"[1]"[..], "200 OK"),
+        (token, "GET /v1/entities/Notebook/%2E/database", b"", "SQLite format 3"),
+        (token, "GET /v1/entities/Notebook/%2E%2E/database", b"", "Notebook/.. does not exist"),
+        (token, "PUT /v1/entities/Notebook/a/database", &large_body, "not a SQLite 3 database"),
+        (token, "PUT /v1/entities/Absent/a/database", &large_body, "unknown_class"),
+        ("invalid", "POST /v1/entities/Notebook/a/sql", &large_body, "unauthorized"),
+    ] {
+        for node in &cluster.file.nodes {
+            let response = send_raw_request(&node.url, token, method_and_path, body).await;
+            assert!(response.contains(expected), "{method_and_path} on {}: {response}", node.id);
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! `pindb dev`: its processes, files, fault endpoint and reloading.
 
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use pindb_test_support::{
     Signal, TestCluster, create_command, run_command, send_request, wait_until, write_application,
@@ -131,4 +133,21 @@ async fn bad_arguments_are_named() {
             .await
             .expect_failure(expected_message);
     }
+}
+
+#[tokio::test]
+async fn node_waits_for_the_port_and_the_lock_of_its_killed_predecessor() {
+    let cluster = TestCluster::start(&["--nodes", "5"]).await;
+    cluster.stop_process("node-1", Signal::KILL).await;
+    let node = cluster.get_node("node-1");
+    let listener = std::net::TcpListener::bind(node.url.trim_start_matches("http://")).unwrap();
+    let directory = std::fs::File::open(&node.data_directory).unwrap();
+    directory.lock().unwrap();
+    cluster.start_process("node-1");
+    for descriptor in [OwnedFd::from(directory), OwnedFd::from(listener)] {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        drop(descriptor);
+    }
+    assert!(!cluster.has_exited("node-1"));
+    cluster.wait_until_ready("node-1").await;
 }

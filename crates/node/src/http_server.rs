@@ -25,6 +25,7 @@ use tower_service::Service;
 
 use self::overload_threads::OverloadThreads;
 use crate::api::LoggedError;
+use crate::draining_body::DrainingBody;
 use crate::http_threads::HttpThreads;
 use crate::{HttpConfig, SecurityConfig};
 
@@ -97,6 +98,7 @@ impl HttpServer {
             .keep_alive_interval(idle_timeout)
             .max_header_list_size(MAX_HEADER_BYTES as u32)
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .initial_connection_window_size(8 << 20);
         let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
         let server = Arc::new(Self {
@@ -177,15 +179,14 @@ impl HttpServer {
         let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
             has_request.store(true, Ordering::Relaxed);
             let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-            observe_refusals(refusals.clone(), self.router.clone().call(request)).map_ok(
-                move |mut response| {
+            observe_refusals(refusals.clone(), self.router.clone().call(DrainingBody::wrap_request(request)))
+                .map_ok(move |mut response| {
                     if let Some(error) = response.extensions().get::<LoggedError>() {
                         error.write_log(&request_id, uri.path());
                     }
                     response.headers_mut().insert(REQUEST_ID, request_id);
                     response
-                },
-            )
+                })
         });
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {

@@ -21,6 +21,7 @@ const ENTITY_THREAD_PREFIX: &str = "entity";
 ///
 /// With a `native_application` the node serves those classes instead of the deployed JavaScript.
 pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Application>>) -> anyhow::Result<()> {
+    crate::predecessor::wait_for_predecessor(&config);
     let _lock = identity::lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
     let thread_count = match config.node.io_threads {

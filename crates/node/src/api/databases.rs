@@ -35,7 +35,8 @@ pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
 
 async fn export_database(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::SqlRead)?;
-    let export = get_runtime(&node, &target)?.export_database(&target.create_request(Operation::Inspect)).await?;
+    let export =
+        get_runtime(&node, &target)?.export_database(&target.create_request(Operation::Inspect)).await?;
     let headers = [
         ("content-type", "application/vnd.sqlite3".into()),
         ("content-length", export.size_bytes.to_string()),

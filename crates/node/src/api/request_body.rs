@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
-use axum::http::header;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use pindb_runtime::ErrorCode;
@@ -17,7 +16,6 @@ use crate::node::Node;
 
 /// The memory of a request in progress, beyond its body.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct RequestBody {
     pub bytes: Bytes,
@@ -29,7 +27,6 @@ impl FromRequest<Arc<Node>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> ApiResult<Self> {
-        let expects_continue = request.headers().contains_key(header::EXPECT);
         let mut body = request.into_body();
         let timeout_ms = node.config.http.read_timeout_ms;
         let Ok(result) =
@@ -40,12 +37,6 @@ impl FromRequest<Arc<Node>> for RequestBody {
                 format!("the request body did not arrive within {timeout_ms} ms"),
             ));
         };
-        if result.is_err() && !expects_continue {
-            // Closing a socket with unread data resets it, and a client that is still sending would never
-            // see the error.
-            let discard_body = async move { while let Some(Ok(_)) = body.frame().await {} };
-            tokio::spawn(tokio::time::timeout(DISCARD_TIMEOUT, discard_body));
-        }
         result
     }
 }

@@ -1,0 +1,65 @@
+//! A request body that is read to its end even if the request is refused first.
+//!
+//! Closing a socket with unread data resets it, and a client that is still sending never sees the response.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::{Request, header};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct DrainingBody {
+    /// `None` once the body has ended or failed.
+    inner: Option<Incoming>,
+    /// Whether the client waits for `100 Continue`, which the first read sends.
+    is_withheld: bool,
+}
+
+impl DrainingBody {
+    pub fn wrap_request(request: Request<Incoming>) -> Request<Self> {
+        let is_withheld = request.headers().contains_key(header::EXPECT);
+        request.map(|body| Self { inner: Some(body), is_withheld })
+    }
+}
+
+impl Body for DrainingBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.is_withheld = false;
+        let Some(inner) = &mut self.inner else { return Poll::Ready(None) };
+        let frame = ready!(Pin::new(inner).poll_frame(context));
+        if !matches!(frame, Some(Ok(_))) {
+            self.inner = None;
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.inner.as_ref().is_none_or(Incoming::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.inner.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+    }
+}
+
+impl Drop for DrainingBody {
+    fn drop(&mut self) {
+        if let Some(mut body) = self.inner.take_if(|body| !self.is_withheld && !body.is_end_stream())
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let drain_body = async move { while let Some(Ok(_)) = body.frame().await {} };
+            runtime.spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain_body));
+        }
+    }
+}
