@@ -16,7 +16,7 @@ use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
 
-const DECODE_THREAD_COUNT: usize = 6;
+const DECODE_THREAD_COUNT: usize = 4;
 pub(crate) const CONCURRENT_CHECKPOINTS: u32 = 3;
 const CONCURRENT_RANGE_READS: usize = 128;
 const CONCURRENT_REQUESTS: usize = 64;

@@ -4,7 +4,7 @@ use std::io;
 
 use pindb_transport::TaskScope;
 
-const THREAD_COUNT: usize = 4;
+const THREAD_COUNT: usize = 2;
 
 /// Starts a runtime that ends with `parent`. Signing or receiving an object occupies a thread for
 /// milliseconds, which would delay calls and heartbeats on the node's I/O threads.

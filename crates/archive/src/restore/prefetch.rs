@@ -7,23 +7,15 @@ use pindb_protocol::{EntityKey, PAGE_BYTES, RestoredEntity};
 
 use super::entities::is_restored_completely;
 use super::pieces::collect_addresses;
-use super::reader::{ArchivedEntity, PartitionReader};
+use super::reader::PartitionReader;
 use super::run::BlockAddress;
 use crate::error::Result;
 use crate::format::run::get_sort_key;
 use crate::store::read_cache::{ReadMode, Region};
 
 const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
-/// An entity with this many commits since its last checkpoint is hot.
-const HOT_COMMIT_COUNT: u64 = 256;
 const CONCURRENT_GROUPS: usize = 4;
 const CONCURRENT_EXTENT_READS: usize = 16;
-
-/// A hot entity has calls waiting, and one that is paged in on demand needs further reads for its first call.
-fn is_urgent(entity: &ArchivedEntity) -> bool {
-    entity.metadata.sequence.0 - entity.layer_sequence.0 >= HOT_COMMIT_COUNT
-        || !is_restored_completely(&entity.metadata)
-}
 
 impl PartitionReader {
     /// Restores all entities, at the pace at which the stream is polled.
@@ -66,15 +58,16 @@ impl PartitionReader {
             .await;
     }
 
-    /// All keys, in groups that are restored together: each urgent entity, then the others in stored order.
+    /// All keys, in groups that are restored together. Databases that are paged in on demand come first, since
+    /// their first calls need further reads. The others follow in stored order.
     pub fn group_keys(&self) -> Vec<Vec<EntityKey>> {
         let mut entities: Vec<_> =
-            self.state.read().entities.iter().map(|(key, entity)| (key.clone(), *entity)).collect();
+            self.state.read().entities.iter().map(|(key, entity)| (key.clone(), entity.metadata)).collect();
         entities.sort_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
-        entities.sort_by_key(|(_, entity)| !is_urgent(entity));
+        entities.sort_by_key(|(_, metadata)| is_restored_completely(metadata));
         let mut groups: Vec<Vec<EntityKey>> = Vec::new();
         let mut group_pages = 0;
-        for (key, entity) in entities {
+        for (key, metadata) in entities {
             match groups.last_mut() {
                 Some(group) if group_pages < GROUP_PAGES => group.push(key),
                 _ => {
@@ -82,11 +75,7 @@ impl PartitionReader {
                     group_pages = 0;
                 }
             }
-            group_pages += if is_urgent(&entity) {
-                GROUP_PAGES
-            } else {
-                entity.metadata.page_count.clamp(1, GROUP_PAGES)
-            };
+            group_pages += metadata.page_count.clamp(1, GROUP_PAGES);
         }
         groups
     }
