@@ -10,7 +10,7 @@ use super::frame::{decode_value, encode_frame, encode_value};
 const FORMAT_VERSION: u8 = 1;
 /// A block ends between two entities once it has this size, so a restore decompresses little of other entities.
 const MIN_BLOCK_BYTES: usize = 16 << 10;
-/// A block ends within an entity once it has this size.
+/// Only a block with a single piece is larger than this.
 const LARGE_BLOCK_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub(crate) struct IndexedEntity {
     pub spans: Vec<BlockSpan>,
 }
 
-/// The chunks of one entity that a block holds. Fragments count as chunk 0.
+/// Consecutive chunks of one entity that a block holds. Fragments count as chunk 0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockSpan {
     pub block_index: u32,
@@ -85,7 +85,9 @@ impl RunWriter {
                 spans: Vec::new(),
             });
         }
-        if self.block_content.len() >= if is_new_entity { MIN_BLOCK_BYTES } else { LARGE_BLOCK_BYTES } {
+        let is_block_full = is_new_entity && self.block_content.len() >= MIN_BLOCK_BYTES
+            || self.block_content.len() + piece.data.len() > LARGE_BLOCK_BYTES;
+        if is_block_full && !self.block_content.is_empty() {
             self.finish_block();
         }
         piece.append_to(&mut self.block_content);
@@ -93,7 +95,9 @@ impl RunWriter {
         let entity = self.index.entities.last_mut().expect("the entity was added above");
         let (block_index, chunk) = (self.index.blocks.len() as u32, piece.get_chunk_index().unwrap_or(0));
         match entity.spans.last_mut() {
-            Some(span) if span.block_index == block_index => span.last_chunk = chunk,
+            Some(span) if span.block_index == block_index && chunk - span.last_chunk <= 1 => {
+                span.last_chunk = chunk
+            }
             _ => entity.spans.push(BlockSpan { block_index, first_chunk: chunk, last_chunk: chunk }),
         }
         let (is_first, is_last) = match piece.kind {

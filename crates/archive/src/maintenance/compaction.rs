@@ -7,7 +7,7 @@ use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
 use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities};
-use crate::Archive;
+
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
@@ -17,6 +17,9 @@ use crate::restore::replay::{Replay, check_totals};
 use crate::restore::run::Run;
 
 const MIN_MERGED_LAYERS: usize = 4;
+/// With more layers than this, checkpoints are followed by compactions of up to `MAX_INLINE_BYTES`.
+const MAX_LAYERS: usize = 12;
+const MAX_INLINE_BYTES: u64 = 1 << 30;
 const CHUNKS_PER_QUERY: u32 = 8;
 /// An upper bound on the size of a piece without its data.
 const MAX_PIECE_HEADER_BYTES: u64 = 1024;
@@ -25,9 +28,27 @@ const MAX_PIECE_HEADER_BYTES: u64 = 1024;
 ///
 /// A layer is merged once the newer ones outweigh it. Sizes therefore fall geometrically, and both the number
 /// of layers and the number of times that a byte is rewritten are logarithmic in the partition's size.
-pub(crate) fn select_layers(archive: &Archive, state: &ReaderState) -> Option<usize> {
+///
+/// A compaction of gigabytes runs for minutes. So that layers do not accumulate meanwhile, the task that writes
+/// checkpoints merges the newest ones itself once there are many; its output has the kind `Checkpoint`.
+pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind: LayerKind) -> Option<usize> {
+    let archive = &reader.archive;
     let (oldest, newer) = state.view.layers.split_first()?;
     let sizes: Vec<u64> = state.view.layers.iter().map(|layer| layer.summary.content_bytes).collect();
+
+    let is_input = |id| reader.compaction_inputs.lock().values().any(|inputs| inputs.contains(id));
+    let last_input = state.view.manifest.body.checkpoint.layers.iter().rposition(|layer| is_input(&layer.id));
+    let mut first_index = last_input.map_or(0, |index| index + 1);
+    if kind == LayerKind::Checkpoint {
+        if sizes.len() <= MAX_LAYERS {
+            return None;
+        }
+        first_index = (first_index..sizes.len())
+            .find(|&index| sizes[index..].iter().sum::<u64>() <= MAX_INLINE_BYTES)?;
+    }
+    if kind == LayerKind::Checkpoint || last_input.is_some() {
+        return Some(first_index + find_outweighed_layer(&sizes[first_index..])?);
+    }
 
     // Deletions, truncations and splits leave data in old layers that only a full compaction removes.
     let entity_sizes =
@@ -40,6 +61,10 @@ pub(crate) fn select_layers(archive: &Archive, state: &ReaderState) -> Option<us
     if sizes.iter().any(|&size| size > live_bytes / 2 * 3) || has_old_deletions {
         return Some(0);
     }
+    find_outweighed_layer(&sizes)
+}
+
+fn find_outweighed_layer(sizes: &[u64]) -> Option<usize> {
     (0..=sizes.len().checked_sub(MIN_MERGED_LAYERS)?)
         .find(|&index| sizes[index] <= sizes[index + 1..].iter().sum())
 }
@@ -118,17 +143,25 @@ impl PieceTransform for LayerMerger {
     }
 }
 
-pub(crate) async fn compact_layers(reader: &PartitionReader) -> MaintenanceResult {
+pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) -> MaintenanceResult {
     let archive = &reader.archive;
-    let (view, first_index, entities) = {
-        let state = reader.state.read();
-        let Some(first_index) = select_layers(archive, &state) else { return Ok(()) };
-        (state.view.clone(), first_index, find_entities(&state, &state.view.layers[first_index..]))
+    let (view, first_index, replaced, entities) = {
+        // An upgradable lock excludes the other compaction until the inputs are registered.
+        let state = reader.state.upgradable_read();
+        let Some(first_index) = select_layers(reader, &state, kind) else { return Ok(()) };
+        let inputs = &state.view.manifest.body.checkpoint.layers[first_index..];
+        let replaced: Vec<_> = inputs.iter().map(|layer| layer.id).collect();
+        reader.compaction_inputs.lock().insert(kind, replaced.clone());
+        (state.view.clone(), first_index, replaced, find_entities(&state, &state.view.layers[first_index..]))
     };
-    let manifest = &view.manifest.body;
-    let id = manifest.create_layer_id(LayerKind::Compaction, archive.generate_random());
+    let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
-    let layer = archive.write_layer(id, Box::new(queries), LayerMerger::default()).await?;
-    let replaced = manifest.checkpoint.layers[first_index..].iter().map(|layer| layer.id).collect();
-    reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+    let result = match archive.write_layer(id, Box::new(queries), LayerMerger::default()).await {
+        Ok(layer) => {
+            reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+        }
+        Err(error) => Err(error.into()),
+    };
+    reader.compaction_inputs.lock().remove(&kind);
+    result
 }

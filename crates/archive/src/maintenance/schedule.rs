@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::partition_manifest::PartitionRejection;
+use pindb_protocol::partition_manifest::{LayerKind, PartitionRejection};
 use tokio::time::{sleep, timeout};
 
 use super::checkpoint::{compute_replay_bytes, has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
@@ -76,6 +76,9 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
             {
                 result = Box::pin(write_checkpoint(reader)).await;
             }
+            if result.is_ok() {
+                result = Box::pin(compact_layers(reader, LayerKind::Checkpoint)).await;
+            }
             drop(guard);
             if !handle_result(reader, "checkpoint", result).await {
                 return;
@@ -89,9 +92,9 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
 async fn run_compactions(reader: &Arc<PartitionReader>) {
     loop {
         let changed = reader.changed.notified();
-        if select_layers(&reader.archive, &reader.state.read()).is_some() {
+        if select_layers(reader, &reader.state.read(), LayerKind::Compaction).is_some() {
             let guard = reader.archive.shared.compaction_lock.lock().await;
-            let result = Box::pin(compact_layers(reader)).await;
+            let result = Box::pin(compact_layers(reader, LayerKind::Compaction)).await;
             drop(guard);
             if !handle_result(reader, "compaction", result).await {
                 return;

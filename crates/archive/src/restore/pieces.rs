@@ -33,7 +33,7 @@ impl PieceQuery {
     ) -> Self {
         let mut blocks: Vec<_> =
             runs.into_iter().flat_map(|run| run.find_blocks(key, chunks.clone())).collect();
-        // Two keys with the same fingerprint can share a block.
+        // Several spans can name the same block.
         blocks.dedup();
         Self { key: key.clone(), chunks, blocks }
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use parking_lot::{Mutex, RwLock};
+use pindb_protocol::partition_manifest::{LayerId, LayerKind, Ownership, PartitionManifest};
 use pindb_protocol::{EntityKey, EntityMetadata, Epoch, PartitionId, Sequence};
 
 use super::replay::ChunkDeltas;
@@ -20,6 +20,8 @@ pub(crate) struct PartitionReader {
     pub state: RwLock<ReaderState>,
     /// Notified after each change of `state.view`.
     pub changed: tokio::sync::Notify,
+    /// The inputs of the running compactions, by the kind of layer that each writes.
+    pub compaction_inputs: Mutex<BTreeMap<LayerKind, Vec<LayerId>>>,
     update_lock: tokio::sync::Mutex<()>,
 }
 
@@ -65,6 +67,7 @@ impl PartitionReader {
             epoch,
             state: RwLock::new(ReaderState { view, entities: BTreeMap::new(), overlays: BTreeMap::new() }),
             changed: tokio::sync::Notify::new(),
+            compaction_inputs: Mutex::default(),
             update_lock: tokio::sync::Mutex::new(()),
         };
         let manifest = Versioned { version: 0, body: manifest.clone() };

@@ -31,6 +31,8 @@ pub struct StoreState {
     pub next_put_faults: VecDeque<PutFault>,
     /// Requests for paths with this prefix pause: a get before it is served, and a put after.
     pub slow_prefix: Option<&'static str>,
+    /// Puts of compacted layers fail after this long.
+    pub compaction_failure_delay: Option<Duration>,
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
@@ -97,6 +99,13 @@ impl fmt::Display for FaultyStore {
 #[async_trait]
 impl ObjectStore for FaultyStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        let failure_delay = self.state.lock().compaction_failure_delay;
+        if let Some(delay) = failure_delay
+            && path.extension() == Some("compaction")
+        {
+            tokio::time::sleep(delay).await;
+            return Err(create_error());
+        }
         let scripted_fault = {
             let mut state = self.state.lock();
             state.put_count += 1;

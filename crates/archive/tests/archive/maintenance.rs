@@ -1,10 +1,11 @@
 //! The bounds that checkpoints, merges and garbage collection keep.
 
 use pindb_archive::ArchiveConfig;
+use pindb_protocol::RestoredPages;
 use rand::RngExt;
 
 use crate::faulty_store::{FaultyStore, StoreState};
-use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::host::{LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
 use crate::model::{Model, create_key};
 
 #[tokio::test(start_paused = true)]
@@ -84,4 +85,30 @@ async fn a_bulk_load_does_not_outrun_checkpoints() {
     store.state.lock().slow_prefix = None;
     let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
     assert!(manifest.checkpoint.replay_start.batch.0 > 20, "{:?}", manifest.checkpoint);
+}
+
+#[tokio::test(start_paused = true)]
+async fn layers_and_reads_per_page_stay_few_during_a_long_compaction() {
+    let store = FaultyStore::new(1);
+    store.state.lock().compaction_failure_delay = Some(std::time::Duration::from_secs(9));
+    let cluster = TestCluster::new(store.clone(), create_eager_config(0), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    for index in 0..60 {
+        host.append_commit(&mut model, &key, LARGE_PAGE_COUNT + index * 300);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+    }
+    let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    assert!(manifest.checkpoint_count >= 60 && manifest.checkpoint.layers.len() <= 20);
+
+    let source = cluster.create_archive().open_partition(&manifest, &[]).await.unwrap();
+    source.stop();
+    drop(host);
+    let restored = pindb_protocol::PartitionSource::restore_entity(&*source, &key).await.unwrap();
+    let RestoredPages::OnDemand(pages) = &restored.pages else { panic!("the database is restored whole") };
+    sleep_seconds(60).await;
+    store.state.lock().get_count = 0;
+    pages.read_pages(5000).await.unwrap();
+    assert!(store.state.lock().get_count <= 3);
+    model.assert_current(&restored).await;
 }
