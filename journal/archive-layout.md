@@ -67,6 +67,23 @@ minutes of retention.
 
 Restoring all 32 partitions on one host took 1,655 GETs after one hour and 1,710 after eight.
 
+On real processes, with a development build of 81ef606 on a loaded machine, one run each:
+
+- `pindb bench archive --local --nodes 6 --max-size-kb 50 --duration 2400 --retry`: 1.35 PUTs per 1,000 writes. The
+  owner of the 30,000 entities ended at 973 MiB.
+- `pindb bench memory --local --nodes 5 --duration 25 --set host.cache_mib=32`: 1,414, 417 and 801 bytes per added
+  entity in three rounds of 30,000, 880 on average, and no added file descriptor.
+- A soak of 35 minutes at 509 writes/s, with 120 s of retention, a collection every 60 s and a 64 MiB cache, in which
+  the entities grew from 3,000 to 24,215. All 1,071,221 writes and the archive were verified.
+
+| Minute of the soak | 5 | 10 | 15 | 20 | 25 | 30 | 35 |
+|---|---|---|---|---|---|---|---|
+| Owner's memory, MiB | 434 | 427 | 444 | 457 | 458 | 473 | 466 |
+| Another node's directory, MiB | 28 | 28 | 28 | 28 | 28 | 28 | 28 |
+| Bucket, MiB (1,266 uploaded) | 96 | 153 | 175 | 204 | 196 | 228 | 194 |
+
+The effect of checkpoints on p99 latency was not measured by itself.
+
 ## Checks
 
 The randomized test passed 1,500 seeds, and each of four decoder fuzzers 2 million cases (493a91e). Of six defects that
