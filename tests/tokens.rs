@@ -1,7 +1,7 @@
 //! Tokens, scopes and revocation.
 
 use pindb_client::Method;
-use pindb_test_support::{TestCluster, send_request};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::json;
 
 const APPLICATION: &str = r#"
@@ -80,4 +80,24 @@ async fn a_token_allows_only_its_scopes_and_entities_until_it_is_revoked() {
         .run_command(&["token", "create", "t", "--scope", "admin", "--class", "Account"])
         .await
         .expect_failure("every entity");
+}
+
+#[tokio::test]
+async fn revocation_reports_the_nodes_that_a_restarted_node_has_not_heard_of() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    cluster.run_command(&["token", "create", "service", "--scope", "call"]).await.expect_success();
+    let node_ids: Vec<_> = cluster.file.nodes.iter().map(|node| &node.id).collect();
+    let (restarted_id, other_ids) = node_ids.split_first().unwrap();
+    cluster.set_node_faults(restarted_id, json!({ "blocked_nodes": other_ids })).await;
+    cluster.stop_process(restarted_id, Signal::KILL).await;
+    cluster.start_process(restarted_id);
+    let check_health =
+        async || cluster.build_request(restarted_id, Method::GET, "/healthz").send().await.ok();
+    wait_until("the restarted node answers", check_health).await;
+
+    let (status, body) =
+        send_request(cluster.build_request(restarted_id, Method::DELETE, "/v1/tokens/service")).await;
+
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(body["pending_nodes"].as_object().unwrap().keys().collect::<Vec<_>>(), other_ids);
 }

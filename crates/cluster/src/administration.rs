@@ -1,5 +1,6 @@
 //! The operator's commands: drain a node, remove a node, pin an entity.
 
+use futures::future::try_join_all;
 use pindb_archive::{ArchiveError, UpdateError};
 use pindb_protocol::{BootId, EntityKey, NodeId, PlacementGroup, SiteId};
 use std::sync::Arc;
@@ -85,6 +86,28 @@ impl Cluster {
             membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
         }
         Ok(())
+    }
+
+    /// Waits up to one node timeout until [`Self::list_nodes`] has every node that is registered in the object
+    /// store, and returns those that it still lacks. It is incomplete after a start and during a partition.
+    pub async fn wait_for_registered_nodes(&self) -> Result<Vec<NodeId>, ArchiveError> {
+        let prefix = format_registration_path(&NodeId::from(""));
+        let is_unknown = |node_id: &NodeId| self.membership.read_directory().get_node(node_id).is_none();
+        let paths = self.archive.list_paths(prefix.trim_end_matches('/')).await?;
+        let node_ids = paths.iter().filter_map(|path| path.rsplit('/').next()).map(NodeId::from);
+        let reads = node_ids.filter(is_unknown).map(|node_id| async move {
+            let registration: Option<Registration> =
+                self.archive.read_manifest(&format_registration_path(&node_id)).await?;
+            Ok::<_, ArchiveError>(registration.is_some_and(|current| !current.is_removed).then_some(node_id))
+        });
+        let mut unknown_ids: Vec<NodeId> = try_join_all(reads).await?.into_iter().flatten().collect();
+        let has_all = |directory: &Directory| {
+            unknown_ids.iter().all(|node_id| directory.get_node(node_id).is_some()).then_some(())
+        };
+        let timeout = self.membership.config.get_node_timeout();
+        let _ = tokio::time::timeout(timeout, self.membership.wait_for_directory(has_all)).await;
+        unknown_ids.retain(is_unknown);
+        Ok(unknown_ids)
     }
 
     async fn change_registration(

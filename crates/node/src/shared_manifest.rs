@@ -75,13 +75,23 @@ impl SharedManifest {
         }
     }
 
-    /// Makes every node load the current version.
-    pub async fn propagate_change(self, node: &Arc<Node>) -> QueryReplies<u64> {
-        let replies = node.query_all_nodes(&self).await;
+    /// Makes every node load the current version. A registered node that this one has not heard of is a failure.
+    pub async fn propagate_change(self, node: &Arc<Node>) -> Result<QueryReplies<u64>, CallError> {
+        let unknown_ids = node.cluster.wait_for_registered_nodes().await;
+        let mut replies = node.query_all_nodes(&self).await;
         if let Some(&version) = replies.replies.values().max() {
             node.cluster.publish_version(self.get_path(), version);
         }
-        replies
+        let create_error = |error| {
+            let message = format!("cannot tell which nodes have applied the change: {error}");
+            CallError::unknown(ErrorCode::Unavailable, message)
+        };
+        for node_id in unknown_ids.map_err(create_error)? {
+            if !replies.replies.contains_key(&node_id) {
+                replies.failures.insert(node_id.clone(), format!("node {node_id} is unreachable"));
+            }
+        }
+        Ok(replies)
     }
 
     pub async fn follow_changes(self, node: Arc<Node>) {

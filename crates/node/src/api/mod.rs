@@ -81,7 +81,7 @@ async fn apply_shared_change(
         if let Err(error @ CallError { outcome: Outcome::NotApplied, .. }) = result {
             return Err(error.into());
         }
-        let pending_nodes = manifest.propagate_change(&node).await.failures;
+        let pending_nodes = manifest.propagate_change(&node).await?.failures;
         let mut body = result?;
         body["pending_nodes"] = json!(pending_nodes);
         Ok(Json(body))
