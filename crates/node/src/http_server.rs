@@ -1,5 +1,6 @@
 //! Accepts client connections: TLS, HTTP/1.1 and HTTP/2, connection limits and graceful shutdown.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,7 +8,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{HeaderName, HeaderValue, Request, Uri};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderName, HeaderValue, Method, Request, Uri};
+use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -24,10 +28,11 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use self::overload_threads::OverloadThreads;
-use crate::api::LoggedError;
+use crate::SecurityConfig;
+use crate::api::{LoggedError, call_method, split_call_path};
 use crate::draining_body::DrainingBody;
 use crate::http_threads::HttpThreads;
-use crate::{HttpConfig, SecurityConfig};
+use crate::node::Node;
 
 mod overload_threads;
 
@@ -39,7 +44,7 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct HttpServer {
     router: Router,
-    config: HttpConfig,
+    node: Arc<Node>,
     tls_acceptor: Option<TlsAcceptor>,
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
@@ -83,9 +88,9 @@ impl HttpServer {
         listener: TcpListener,
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
-        config: HttpConfig,
+        node: Arc<Node>,
     ) -> Arc<Self> {
-        let idle_timeout = Duration::from_millis(config.idle_timeout_ms);
+        let idle_timeout = Duration::from_millis(node.config.http.idle_timeout_ms);
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
             .http1()
@@ -103,7 +108,7 @@ impl HttpServer {
         let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
         let server = Arc::new(Self {
             router,
-            config,
+            node,
             tls_acceptor,
             builder,
             connections,
@@ -136,7 +141,7 @@ impl HttpServer {
         socket: TcpStream,
         threads: &mut HttpThreads,
     ) -> std::io::Result<()> {
-        if self.connections.len() >= self.config.max_connections {
+        if self.connections.len() >= self.node.config.http.max_connections {
             metrics::counter!("pindb_http_refused_connections_total").increment(1);
             return Ok(());
         }
@@ -158,7 +163,7 @@ impl HttpServer {
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let read_timeout = Duration::from_millis(self.config.read_timeout_ms);
+        let read_timeout = Duration::from_millis(self.node.config.http.read_timeout_ms);
         match &self.tls_acceptor {
             None => self.serve_connection(socket, read_timeout, &refusals).await,
             Some(acceptor) => {
@@ -167,6 +172,20 @@ impl HttpServer {
             }
         }
         Ok(())
+    }
+
+    /// Calls bypass the router, which would box their futures and copy their path segments.
+    fn route_request(
+        &self,
+        request: Request<Body>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        if request.method() == Method::POST && split_call_path(request.uri().path()).is_some() {
+            call_method(State(self.node.clone()), request)
+                .map(|result| Ok(result.into_response()))
+                .left_future()
+        } else {
+            self.router.clone().call(request).right_future()
+        }
     }
 
     async fn serve_connection(
@@ -179,14 +198,17 @@ impl HttpServer {
         let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
             has_request.store(true, Ordering::Relaxed);
             let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-            observe_refusals(refusals.clone(), self.router.clone().call(DrainingBody::wrap_request(request)))
-                .map_ok(move |mut response| {
-                    if let Some(error) = response.extensions().get::<LoggedError>() {
-                        error.write_log(&request_id, uri.path());
-                    }
-                    response.headers_mut().insert(REQUEST_ID, request_id);
-                    response
-                })
+            observe_refusals(
+                refusals.clone(),
+                self.route_request(DrainingBody::wrap_request(request).map(Body::new)),
+            )
+            .map_ok(move |mut response| {
+                if let Some(error) = response.extensions().get::<LoggedError>() {
+                    error.write_log(&request_id, uri.path());
+                }
+                response.headers_mut().insert(REQUEST_ID, request_id);
+                response
+            })
         });
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {

@@ -5,19 +5,19 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
 use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode, Operation};
-use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::error::{ApiError, ApiResult, OwnerLocation};
-use super::extractors::{EntityTarget, PathParameters};
+use super::extractors::{Caller, EntityTarget};
 use super::request_body::RequestBody;
 use crate::Scope;
 use crate::node::Node;
@@ -34,17 +34,33 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route("/v1/entities/{class}/{name}", get(inspect_entity).delete(delete_entity))
 }
 
-#[derive(Deserialize)]
-struct MethodPath {
-    method: String,
+/// The encoded class, name and method in the path of a call.
+pub(crate) fn split_call_path(path: &str) -> Option<[&str; 3]> {
+    let (class, rest) = path.strip_prefix("/v1/entities/")?.split_once('/')?;
+    let (name, rest) = rest.split_once('/')?;
+    let method = rest.strip_prefix("call/").filter(|method| !method.is_empty() && !method.contains('/'))?;
+    Some([class, name, method])
 }
 
-async fn call_method(
-    State(node): State<Arc<Node>>,
-    target: EntityTarget,
-    PathParameters(MethodPath { method }): PathParameters<MethodPath>,
-    body: RequestBody,
-) -> ApiResult<Response> {
+fn parse_call(node: &Node, request: &Request) -> ApiResult<(EntityTarget, String)> {
+    let caller = Caller::authenticate(request.headers(), node)?;
+    let segments = split_call_path(request.uri().path()).unwrap_or_default();
+    let [Ok(class), Ok(name), Ok(method)] = segments.map(|segment| percent_decode_str(segment).decode_utf8())
+    else {
+        return Err(ApiError::new(
+            ErrorCode::BadRequest,
+            "the class, name and method must be percent-encoded UTF-8",
+        ));
+    };
+    Ok((EntityTarget::new(caller, &class, &name, request.headers())?, method.into_owned()))
+}
+
+/// It uses no extractor that needs the router, so the server can call it directly.
+pub(crate) async fn call_method(State(node): State<Arc<Node>>, request: Request) -> ApiResult<Response> {
+    let (target, method) = parse_call(&node, &request)?;
+    // The headers refer to the connection's read buffer, which a waiting call must not keep alive.
+    let (_, body) = request.into_parts();
+    let body = RequestBody::read(body, &node).await?;
     target.permissions.require_scope(Scope::Call)?;
     let operation = Operation::Call { method, arguments: body.bytes.clone() };
     respond_with_operation(&node, &target, operation, "result").await

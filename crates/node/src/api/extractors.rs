@@ -26,7 +26,13 @@ impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
-        let Some(token) = find_token(&parts.headers) else {
+        Self::authenticate(&parts.headers, node)
+    }
+}
+
+impl Caller {
+    pub fn authenticate(headers: &HeaderMap, node: &Node) -> ApiResult<Self> {
+        let Some(token) = find_token(headers) else {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
                 "the request needs the header `Authorization: Bearer <token>`",
@@ -107,6 +113,25 @@ pub(crate) struct EntityTarget {
 }
 
 impl EntityTarget {
+    pub fn new(Caller(permissions): Caller, class: &str, name: &str, headers: &HeaderMap) -> ApiResult<Self> {
+        let key = EntityKey::new(class, name)
+            .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        permissions.require_entity(&key)?;
+
+        let timeout_ms =
+            parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
+        let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
+        Ok(Self {
+            key,
+            permissions,
+            forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
+            timeout_ms: timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)),
+            idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
+            is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
+            sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
+        })
+    }
+
     pub fn create_request(&self, operation: Operation) -> Request {
         let mut request = Request::new(self.key.clone(), operation);
         request.idempotency_key = self.idempotency_key.clone();
@@ -126,25 +151,10 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
             class: String,
             name: String,
         }
-        let Caller(permissions) = Caller::from_request_parts(parts, node).await?;
+        let caller = Caller::from_request_parts(parts, node).await?;
         let PathParameters(EntityPath { class, name }) =
             PathParameters::from_request_parts(parts, node).await?;
-        let key = EntityKey::new(&class, &name)
-            .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
-        permissions.require_entity(&key)?;
-        let headers = &parts.headers;
-        let timeout_ms =
-            parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
-        let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
-        Ok(Self {
-            key,
-            permissions,
-            forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
-            timeout_ms: timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)),
-            idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
-            is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
-            sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
-        })
+        Self::new(caller, &class, &name, &parts.headers)
     }
 }
 

@@ -8,6 +8,7 @@ use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 
 pub use self::activity::ClusterActivity;
+pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::error::LoggedError;
 use self::error::{ApiError, ApiResult};
 use self::extractors::Caller;

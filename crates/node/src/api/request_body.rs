@@ -27,7 +27,12 @@ impl FromRequest<Arc<Node>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> ApiResult<Self> {
-        let mut body = request.into_body();
+        Self::read(request.into_body(), node).await
+    }
+}
+
+impl RequestBody {
+    pub async fn read(mut body: Body, node: &Node) -> ApiResult<Self> {
         let timeout_ms = node.config.http.read_timeout_ms;
         let Ok(result) =
             tokio::time::timeout(Duration::from_millis(timeout_ms), read_body(&mut body, node)).await
