@@ -13,5 +13,5 @@ below is in `crates/javascript/tests/javascript/limits.rs`.
 Three more guards come from reading the engine, not from a failure: the random phase stays, the allocator polls for
 interrupts on large blocks, and the handler grants memory for its own error.
 
-Still open: QuickJS polls every 10,000 calls or loop iterations. A loop over a slow built-in that allocates nothing, such
-as `indexOf` on a 100 MB string, can pass the CPU limit by that many iterations.
+QuickJS polls every 10,000 calls or loop iterations, so a loop over a slow built-in could still pass the CPU limit by that
+many iterations. [The independent review](independent-review.md) fixed that.

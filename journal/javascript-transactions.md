@@ -23,3 +23,6 @@ helper that rethrows an older error, and other code that uses storage while the 
 
 `storage.transaction` had the same fault in another form. Its savepoint spans jobs, so its rollback could discard the
 writes of unrelated jobs. It now starts only when the job queue is empty.
+
+[The independent review](independent-review.md) later found that the chosen rule could lose an acknowledged write. It
+now tracks which call each job belongs to, and instruments modules when they load.

@@ -1,0 +1,60 @@
+# Independent review of the upper layers
+
+A model that wrote none of pindb first used it from the docs alone: it built a bank ledger, deployed it, migrated it,
+deleted its rows and restored them, and sent about 200 odd or bad requests. It then read the request, transaction,
+SQL guard, import and deployment paths of `node`, `runtime`, `javascript` and `storage`, and parts of the clients and
+the command line. It did not read the page cache, the VFS, most of the scheduler and of `local-cluster`, or the console.
+All timings are from debug builds on a loaded machine.
+
+## Fixed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| SQLite's standard table rebuild deleted every cascading child row. | `PRAGMA foreign_keys = OFF` does nothing in a transaction, so `DROP TABLE` cascaded. The response was 200. | The connection applies the pragma through `sqlite3_db_config`, and the commit runs `foreign_key_check`. |
+| An acknowledged write was lost. | Call A wrote, caught a helper's error and rejected call B with it. B's failure rolled A's write back, and A returned 200. | See below. |
+| `defer_foreign_keys = OFF` let a violation commit. | SQLite zeroes its counters there. | The same check at commit. |
+| Uncaught throws committed. | A `.then` callback; a helper that threw a string or an older error; an unhandled rejection; any bundle that the CLI had not built. | See below. |
+| An export of the entity `.` returned 200 with the description of the entity `database`. | `reqwest` normalizes dot segments on the way to the owner. | The proxy uses `hyper`'s client. |
+| An export ignored `Pindb-Read: quorum` and its timeout. | Reading. | It passes them on. |
+| A loop over `indexOf` passed a 1 s deadline by 17.7 s. | QuickJS polls every 10,000 steps. | See below. The next call now waited 0.02 s. |
+| One turn could queue messages and requests without bound, outside the heap limit. | Reading. | 512 MiB per turn. |
+| A refusal of a large upload (401, 404, 400) reached the client as a broken pipe, or as 503 `unknown`. | 8 of 8 requests. | Every unread body is drained for up to 5 s. |
+| A node started right after `kill -9` exited. | Seen once, without its output. The old process's port is the likely cause. | Start-up waits up to 3 s for the ports and the lock. |
+| With `blocked_nodes`, forwarding never fell back through a relay. | 8 of 8 calls got 503 `unknown`. Handshakes passed the simulated block, so no request was known to be unsent. | A handshake stalls while its peer is blocked. |
+| `sqrt`, `floor` and the other math functions were missing. | The bundled SQLite lacks the flag, and `cargo install --git` reads no `.cargo/config.toml`. | Defined in Rust. |
+| Splitting a long or unterminated trigger took quadratic time, with no interrupt. | Reading. | `sqlite3_complete` runs only after `END`. |
+| A 1 GB import with `relay.max_disk_mib = 16` took 260 s. | It slept 1 s at each backlog refusal. | 50 ms; the import took 58 s (one run each). |
+
+### Whose job is it?
+
+The old rule matched an error to the job that created it. An error says nothing about which call a job works for.
+
+| Option | Result |
+|---|---|
+| Roll back every job that ends with a throw | Simple, but it drops the writes of a helper whose exception is caught. Not built. |
+| Count the `catch` clauses that see an error | `allSettled` and promises that are awaited later escape it. Not built. |
+| **Carry the call's id across each `await` and `.then`** | A failure rolls back only a job of the same call. |
+
+Medians of five runs of 200,000 iterations, in three alternating pairs: awaiting a helper took 203, 250 and 295 ms before
+and 251, 298 and 291 ms after; a `.then` took 474, 433 and 307 ms before and 540, 554 and 493 ms after.
+
+### Polling QuickJS sooner
+
+Wrapping slow built-ins would cost every call and miss `===` on long strings. The countdown is a private field, so the
+engine finds it once, as the only word of a context that falls by 123 over 123 calls. It then lowers it in proportion to
+the heap's largest block. The first attempt marked the context with `JS_SetContextOpaque` and crashed: `rquickjs` owns
+that field.
+
+## Left
+
+- A helper's writes still commit, with the outcome `unknown`, if a `finally` block or other code uses storage before its
+  exception reaches the method.
+- One call of a built-in that never polls, such as `Array(2 ** 32 - 1).includes(1)`, cannot be interrupted.
+- Import, restore and fork refuse an `Idempotency-Key`, and their timeout covers only the wait for an owner.
+- `/location` answers 200 for a class that does not exist.
+- A commit larger than a small `relay.max_disk_mib` gets 429, not 413, although no retry can succeed.
+- That 1 GB import left 5.7 GB in the data directory, which includes the bucket.
+- A node that cannot reach a live owner waits for a handshake timeout before each call goes through a relay.
+- `wall_clock_offset_ms` shifts `Date.now()`, but neither `new Date()` nor SQLite's clock.
+- The module parser has a 256 MiB stack and no depth limit, so a deploy with extreme nesting could end a node.
+- `src/sql/script.rs` repeats the statement splitter of `storage` and the transaction keywords of `runtime`.
