@@ -4,6 +4,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use pindb_client::Method;
 use pindb_test_support::{
     Signal, TestCluster, create_command, run_command, send_request, wait_until, write_application,
 };
@@ -150,4 +151,15 @@ async fn node_waits_for_the_port_and_the_lock_of_its_killed_predecessor() {
     }
     assert!(!cluster.has_exited("node-1"));
     cluster.wait_until_ready("node-1").await;
+}
+
+#[tokio::test]
+async fn node_that_is_blocked_from_the_owner_forwards_through_a_relay() {
+    let cluster = TestCluster::start(&["--nodes", "7"]).await;
+    let owner = cluster.wait_for_full_ensemble(&cluster.get_entity("Flight", "a")).await.owner;
+    let node = cluster.file.nodes.iter().find(|node| node.id != owner).unwrap();
+    cluster.set_node_faults(&owner, json!({ "blocked_nodes": [node.id] })).await;
+    let request = cluster.build_request(&node.id, Method::POST, "/v1/entities/Flight/a/call/addSeats");
+    let (status, body) = send_request(request.header("idempotency-key", "key").body("[7]")).await;
+    assert_eq!((status, &body["result"]["seatCount"]), (200, &json!(7)), "{body}");
 }

@@ -1,8 +1,8 @@
 //! A pindb node: wiring, configuration, HTTP API and forwarding.
 
 mod api;
-mod archive_runtime;
 mod application_logs;
+mod archive_runtime;
 mod call_router;
 mod config;
 mod config_loader;

@@ -22,12 +22,13 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::network::LANES;
-use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, TaskScope};
+use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, SimulatedConditions, TaskScope};
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;
 const PEER_HOST_NAME: &str = "peer.pindb.internal";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// TCP's retransmission backoff would keep a connection silent long after a partition has healed.
 const UNACKNOWLEDGED_DATA_TIMEOUT_MS: u32 = 4_000;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
@@ -77,6 +78,7 @@ pub(crate) struct Handshaker {
     tls_mode: TlsMode,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    conditions: Option<Arc<SimulatedConditions>>,
     tasks: TaskScope,
 }
 
@@ -86,6 +88,7 @@ impl Handshaker {
         address: PeerAddress,
         authority: &ClusterAuthority,
         tls_mode: TlsMode,
+        conditions: Option<Arc<SimulatedConditions>>,
         tasks: TaskScope,
     ) -> Result<Self, CertificateError> {
         let roots = authority.create_root_store()?;
@@ -102,7 +105,7 @@ impl Handshaker {
         // No TLS record may follow the `Hello`, since the connection may continue without TLS.
         server_config.send_tls13_tickets = 0;
         let (connector, acceptor) = (Arc::new(client_config).into(), Arc::new(server_config).into());
-        Ok(Self { instance, address, tls_mode, connector, acceptor, tasks })
+        Ok(Self { instance, address, tls_mode, connector, acceptor, conditions, tasks })
     }
 
     pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
@@ -154,6 +157,11 @@ impl Handshaker {
             write_hello(&mut stream, &hello).await?;
         }
         let peer = read_hello(&mut stream).await?;
+        // No connection opens across a real partition, which is how a sender learns that its request was not sent.
+        while self.conditions.as_ref().is_some_and(|conditions| conditions.is_blocked(&peer.instance.node_id))
+        {
+            tokio::time::sleep(BLOCK_POLL_INTERVAL).await;
+        }
         if !is_client {
             write_hello(&mut stream, &hello).await?;
         }

@@ -148,8 +148,14 @@ impl TcpNetwork {
     pub fn start(options: TcpNetworkOptions<'_>) -> Result<Arc<Self>, CertificateError> {
         let TcpNetworkOptions { instance, address, listener, authority, tls_mode, conditions, tasks } =
             options;
-        let handshaker =
-            Handshaker::new(instance.clone(), address.clone(), authority, tls_mode, tasks.clone())?;
+        let handshaker = Handshaker::new(
+            instance.clone(),
+            address.clone(),
+            authority,
+            tls_mode,
+            conditions.clone(),
+            tasks.clone(),
+        )?;
         let own_entry = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
         let network = Arc::new_cyclic(|this| Self {
             this: this.clone(),
