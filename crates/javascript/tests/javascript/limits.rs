@@ -42,8 +42,9 @@ async fn endless_computation_hits_the_cpu_limit() {
 
 #[tokio::test]
 async fn loop_over_a_slow_builtin_stops_before_the_default_poll_interval() {
-    // Each loop makes fewer than QuickJS's 10,000 steps between polls, and scans gigabytes.
-    for statement in ["text.indexOf('y')", "list.includes(1)"] {
+    // Each loop makes fewer than QuickJS's 10,000 steps between polls, and compares over 10^8 elements one
+    // at a time.
+    for statement in ["text.lastIndexOf('y')", "list.includes(1)"] {
         let body = format!(
             "const text = 'x'.repeat(2e6), list = Array(1e5).fill(0);
              for (let index = 0; index < 1500; index++) {statement};"
