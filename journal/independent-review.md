@@ -43,7 +43,8 @@ and 251, 298 and 291 ms after; a `.then` took 474, 433 and 307 ms before and 540
 Wrapping slow built-ins would cost every call and miss `===` on long strings. The countdown is a private field, so the
 engine finds it once, as the only word of a context that falls by 123 over 123 calls. It then lowers it in proportion to
 the heap's largest block. The first attempt marked the context with `JS_SetContextOpaque` and crashed: `rquickjs` owns
-that field.
+that field. The first test looped over `indexOf`, which uses `memchr` and finished within the limit on an idle machine.
+It now uses `lastIndexOf`, with the same limit and sizes, and fails if the countdown is not lowered.
 
 ## Left
 
