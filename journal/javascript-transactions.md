@@ -18,7 +18,7 @@ The engine does not report that last event, so the bundler wraps each async func
 A job's transaction stays open until a later job needs one, which lets an error climb through any number of helpers.
 Responses wait for the end of the turn, because a response commits.
 
-In every unclear case the writes commit and the caller gets the outcome `unknown`: a throw in a `.then` callback, a
+In every unclear case the writes committed and the caller got the outcome `unknown`: a throw in a `.then` callback, a
 helper that rethrows an older error, and other code that uses storage while the error is climbing.
 
 `storage.transaction` had the same fault in another form. Its savepoint spans jobs, so its rollback could discard the

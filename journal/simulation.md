@@ -7,7 +7,7 @@ combinations per minute and cannot be replayed.
 
 ## What to simulate
 
-- **The state machines alone.** A hand-written driver runs 46 scenarios in 0.4 s. It stays, as the protocol's unit
+- **The state machines alone.** A dedicated driver runs 46 scenarios in 0.4 s. It stays, as the protocol's unit
   tests, but it leaves out claims, checkpoints, garbage collection and the disk format.
 - **The async crates on tokio's paused clock**, with an injected network, disk, object store, clock and randomness. The
   only hook that this added to production code is a gate in `TaskScope`, which pauses a process. A seed covers about 16 s of

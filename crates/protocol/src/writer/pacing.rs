@@ -8,7 +8,6 @@ use std::time::Duration;
 use super::LogWriterConfig;
 
 /// The interval grows in proportion to the rate above this one, which is about 4,000 seat holds a second.
-/// Bytes measure the load better than commits, because a busy entity puts many calls in one commit.
 const BUSY_BYTES_PER_SECOND: u64 = 4_000_000;
 const WINDOW: Duration = Duration::from_millis(100);
 

@@ -1,0 +1,37 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, what failed, and the choice. An entry's
+figures are those of its time; [Performance](../docs/performance.md) has the current ones. Models wrote the code, the
+entries and the reviews that they mention. P1 to P5 are the [promises](../docs/guarantees.md#promises), R1 to R12 the
+[rules](../docs/protocol.md#rules), and the *floor* is a [bare quorum write](../docs/benchmarks.md#the-workload).
+
+| Area | Entry | Subject |
+|---|---|---|
+| Replication | [log-batching](log-batching.md) | When the log forms a batch |
+| | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
+| | [relay-disk-log](relay-disk-log.md) | How a relay writes, and tells a torn write from corruption |
+| | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
+| Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
+| | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
+| | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
+| Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
+| | [page-cache](page-cache.md) | One memory budget for all pages |
+| | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
+| | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
+| Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
+| | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
+| | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
+| JavaScript | [javascript-isolates](javascript-isolates.md) | Recycled isolates, the bundler and instruction counts |
+| | [javascript-transactions](javascript-transactions.md) | What an exception in an async method rolls back |
+| | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
+| Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
+| | [forwarding](forwarding.md) | What a forwarding node may retry |
+| | [clients](clients.md) | Outcomes, reads and routing in the clients |
+| Tools | [console](console.md) | The source of the console's charts, and a test of the alerts |
+| | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
+| Measurement | [baseline](baseline.md) | The first working version and its figures |
+| | [load-generator](load-generator.md) | The generator's own latency and biases |
+| | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
+| Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
+| | [chaos](chaos.md) | Checking real processes from the outside |
+| | [independent-review](independent-review.md) | A model's review of the upper layers |
