@@ -102,8 +102,10 @@ def list_documents(client: Client, prefix: str) -> None:
 
 
 def run_listings(client: Client) -> Worker:
+    nodes = client.send_request(create_event(client, "list_nodes"), "GET", "/v1/nodes").result["nodes"]
     while True:
-        prefix = f"item-{client.recorder.create_id()}-"
+        group_prefix = random.choice(["", f"site:{random.choice(nodes)['site']}:"])
+        prefix = f"{group_prefix}item-{client.recorder.create_id()}-"
         for index in range(60):
             append_to_document(client, f"Document/{prefix}{index}")
             if random.random() < 0.3:
