@@ -44,6 +44,23 @@ we gave up.
 A cold hold runs as many instructions as a hot one, yet took 196 µs on its worker against 56 µs. The difference was
 cache misses: with 128 cached instances in rotation, each call got an isolate that another core had used last.
 
+## The hot flight's tail
+
+At peak the hot flight's p99 was 3 to 37 ms above the floor while cold flights stayed within 2 ms. Our first guess was
+that it ran with cold caches, because a profile showed the work spread over six threads. `9c349e2` wakes the worker that last
+ran a busy entity. Three alternating quiet runs of each:
+
+| | Hot p99 at peak, ms | Saturation, writes/s | Under overload, writes/s | Owner's MiB at peak |
+|---|---|---|---|---|
+| Any idle worker | 15.0, 16.1, 48.8 | 14,447 to 16,455 | 11,684 to 12,088 | 488 to 534 |
+| The same worker | 14.7, 18.4, 28.9 | 13,454 to 16,443 | 12,903 to 16,667 | 534 to 558 |
+| The same worker, no huge pages | 14.6, 15.6, 17.6 | | | 354 to 393 |
+
+So the guess was wrong for the tail; the change stays for its goodput under overload. Looking for consecutive samples in
+one function then showed two stalls of 9.5 and 10.8 ms in eight seconds, both in page faults, and nothing else above 1.5 ms.
+Earlier profiles had put the fault time in huge pages, so a node now disables them. Saturation did not suffer (17,875 and
+18,502 writes/s with them, 18,110 and 18,987 without, at a load average of 30), though CPU per write rose by 4 and 13%.
+
 ## What is left
 
 The worker's profile is flat: JavaScript 36%, commit 26%, the application's SQL 16%, the idempotency key 14%. Comparing

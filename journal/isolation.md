@@ -41,3 +41,16 @@ Delay bounds the retries but not the new requests, which still filled the four H
 overload refusal therefore moves to a second set of threads with a lower priority, and returns after two seconds without
 one. Not reading from it at all would also stall other entities' calls on a proxy's connection. Those calls do share the
 slower threads.
+
+| With the second set of threads, three runs | p50 | p99 | The floor's p99 | Writes/s |
+|---|---|---|---|---|
+| 32 cores, at `9c349e2` | 13.1 to 13.3 | 16.9, 17.6, 18.9 | 13.7 to 14.1 | 12,903 to 16,667 |
+| One core, 10,000 holds/s offered, at `0960cd8` | 16.8 to 19.8 | 39.9, 40.4, 44.0 | 23.6 to 27.0 | 1,656 to 2,326 |
+| The same on one core before the change, one run | 316 | 628 | 226 | 2,041 |
+
+Calls that another node forwards do not pass these threads, and overload through forwarding was not measured.
+
+## Not solved: large commits
+
+Beside 100 MB commits, cold reads keep their p99 of about 2 ms, so the scheduler does its part. Cold holds had a p99 of 19.4,
+32.0 and 35.0 ms, and the floor itself rose to between 18.1 and 21.6 ms, which points at the path to the relays' disks.
