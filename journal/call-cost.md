@@ -3,7 +3,7 @@
 ## Problem
 
 One entity runs one call at a time, so 20,000 writes/s leaves 50 µs for a hold: JavaScript, four statements, the
-idempotency key and the commit. The prototypes in the design add up to 27 µs. At `7b5d03d` a flight saturated at
+idempotency key and the commit. Earlier prototypes of these parts added up to 27 µs. At `7b5d03d` a flight saturated at
 10,500/s, with 498 µs of CPU per write over all processes.
 
 Figures marked *quiet* are single runs of `scripts/measure-host` on an otherwise idle 32-core virtual machine. Those

@@ -97,7 +97,7 @@ define_error_codes! {
     MigrationFailed = "migration_failed", 422;
     /// The entity has migrations that the running application does not have.
     SchemaTooNew = "schema_too_new", 422;
-    /// The code passed its limit of CPU time or call depth.
+    /// The code passed its limit of CPU time, memory or outgoing data.
     LimitExceeded = "limit_exceeded", 422;
     /// The idempotency key was first used with another request.
     IdempotencyKeyReused = "idempotency_key_reused", 422;
