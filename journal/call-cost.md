@@ -68,3 +68,9 @@ and checksumming pages on another thread would shorten the serial path by about 
 threads use as much CPU per write as the worker. At 3,000 writes/s most of the cost, and of a read's latency, appears to
 be waking idle cores; running short turns on the HTTP thread would save two wake-ups, but needs a way to move a turn
 that turns out long, and was not built either.
+
+## The default cache size
+
+A host with all 30,000 flights (3 GB) should run in 1 GiB. At the end of a peak run without huge pages its owner had 1,013 MiB
+resident with a 512 MiB cache, and 816 MiB with 384 MiB (one loaded run each). The default is therefore 384 MiB. The effect on
+cold reads, which then come from the spill files more often, was not measured on a quiet machine.
