@@ -38,7 +38,8 @@ ARCHIVE_WAIT_SECONDS = 13
 
 def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
     """Kills every node, and reads each Ledger from the bucket alone."""
-    time.sleep(ARCHIVE_WAIT_SECONDS)
+    last_write_time = max(event.end for event in recorder.events if event.kind == "append")
+    time.sleep(max(0, last_write_time + ARCHIVE_WAIT_SECONDS - time.monotonic()))
     cluster.stop_processes(cluster.nodes)
     config_option = f"--config={cluster.directory / 'config' / cluster.nodes[0]}.toml"
 
@@ -76,7 +77,9 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
     recorder = Recorder()
     with closing(LocalCluster(binary, directory / "cluster", SETTINGS + arguments.set)) as cluster:
         run_workload(cluster.target, recorder, MAX_UNARCHIVED_MIB, lambda: inject_faults(cluster, recorder, names))
+        print(f"{time.monotonic():.1f} recorded the final state", flush=True)
         record_archive(cluster, recorder)
+        print(f"{time.monotonic():.1f} recorded the archive", flush=True)
     save_events(recorder.events, directory / "record.jsonl")
     has_passed = print_report(recorder.events)
     if has_passed:

@@ -1,16 +1,22 @@
 """Checks a record against each promise and prints the result."""
 
+import itertools
+import sys
 from collections import Counter
 from collections.abc import Callable
+from multiprocessing import get_context
 
 import cluster_checks
 import ledger_checks
 import lifecycle_checks
-from doctoring import Forger
+from doctoring import Forger, Forgery
 from history import Assertions, History, group_events
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
 MAX_PRINTED_VIOLATIONS = 4
+FORGERY_PROCESS_COUNT = 7
+NOT_APPLICABLE_EXIT_CODE = 2
+VERDICTS: dict[int | None, str] = {0: "detected", NOT_APPLICABLE_EXIT_CODE: "not applicable"}
 PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "P1": (ledger_checks.check_durability, "Every acknowledged write survives"),
     "P2": (ledger_checks.check_linearizability, "Each entity is linearizable"),
@@ -72,20 +78,29 @@ def count_violations(name: str, history: History) -> int:
     return sum(not holds for holds, _, _ in PROMISES[name][0](history))
 
 
+def judge_forgery(history: History, forgery: Forgery) -> None:
+    """Runs in a child process, whose exit code is the verdict."""
+    name, _, forge = forgery
+    try:
+        events = forge()
+    except LookupError:
+        sys.exit(NOT_APPLICABLE_EXIT_CODE)
+    sys.exit(0 if count_violations(name, History(events)) > count_violations(name, history) else 1)
+
+
 def check_forgeries(history: History) -> bool:
     counts: Counter[str] = Counter()
-    for name, description, forge in Forger(history).list_forgeries():
-        try:
-            events = forge()
-        except LookupError:
-            verdict = "not applicable"
-        else:
-            verdict = (
-                "detected" if count_violations(name, History(events)) > count_violations(name, history) else "missed"
-            )
-        counts[verdict] += 1
-        if verdict != "detected":
-            print(f"Doctored record for {name} ({description}): {verdict}")
+    forgeries = Forger(history).list_forgeries()
+    while batch := list(itertools.islice(forgeries, FORGERY_PROCESS_COUNT)):
+        processes = [get_context("fork").Process(target=judge_forgery, args=(history, forgery)) for forgery in batch]
+        for process in processes:
+            process.start()
+        for (name, description, _), process in zip(batch, processes, strict=True):
+            process.join()
+            verdict = VERDICTS.get(process.exitcode, "missed")
+            counts[verdict] += 1
+            if verdict != "detected":
+                print(f"Doctored record for {name} ({description}): {verdict}")
     print(f"Doctored records: {dict(counts)}")
     return counts["detected"] > 0 and not counts["missed"]
 
