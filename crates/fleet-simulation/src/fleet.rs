@@ -151,14 +151,15 @@ impl Fleet {
         let context =
             NodeContext { instance, site, network, environment: environment.clone(), tasks: tasks.clone() };
         let mut relay = None;
-        if node.roles.contains(&Role::Relay) {
+        // The start fails if the object store refuses the relay's read.
+        while node.roles.contains(&Role::Relay) && relay.is_none() {
             let start = RelayService::start(
                 context.clone(),
                 archive.clone(),
                 node.disk.clone(),
                 RelayConfig::default(),
             );
-            relay = Some(start.await.expect("the disk has no faults"));
+            relay = start.await.ok();
         }
         let host = Arc::new(SimulatedHost::new(index, self.registry.clone()));
         let url = format!("https://{peer_address}.example.com:7001");
