@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use pindb_protocol::{LogId, LogManifest, NodeId, PartitionId, SiteId};
+use pindb_protocol::{CommitLog, LogId, LogManifest, NodeId, PartitionId, SiteId};
 use pindb_replication::{RelayEvent, RelayService, recover_log_if_silent};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -243,7 +243,9 @@ pub(crate) async fn sweep_logs(cluster: Arc<Cluster>) {
     let mut backoff_factor = 1;
     loop {
         membership.sleep_with_jitter(backoff_factor * membership.config.get_node_timeout()).await;
-        if membership.get_coordinator().is_err() {
+        // A coordinator without a lease is probably cut off or overloaded itself.
+        let has_lost_lease = cluster.get_owned_log().is_some_and(|owned| !owned.log.has_lease(None));
+        if membership.get_coordinator().is_err() || has_lost_lease {
             continue;
         }
         let mut log_ids: Vec<LogId> = {

@@ -310,8 +310,8 @@ fn added_hosts_get_their_share_after_splits() {
             let counts = list_partition_counts(fleet);
             counts.iter().sum::<usize>() == 2 * 6 * 32 && counts.iter().all(|count| (24..=26).contains(count))
         };
-        assert_within(fleet, 90, "rebalancing", is_balanced).await;
-        assert!(is_every_entity_at_home(fleet));
+        assert_within(fleet, 90, "rebalancing", |fleet| is_balanced(fleet) && is_every_entity_at_home(fleet))
+            .await;
     });
 }
 

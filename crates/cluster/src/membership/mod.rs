@@ -29,6 +29,8 @@ use crate::node_record::{NodeRecord, NodeState};
 /// delivers them.
 const MAX_OUTBOX_FACTS: usize = 16_384;
 
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+
 pub(crate) struct Membership {
     pub context: NodeContext,
     pub config: ClusterConfig,
@@ -44,6 +46,8 @@ pub(crate) struct Membership {
     version_watchers: Mutex<BTreeMap<String, watch::Sender<u64>>>,
     /// The monotonic time of the last poll or poll reply from any node.
     contact_time: Mutex<Duration>,
+    /// A moving average over this node's polls, queueing included.
+    recent_round_trip: Mutex<Duration>,
     is_superseded: watch::Sender<bool>,
 }
 
@@ -60,6 +64,7 @@ impl Membership {
             coordinator: Mutex::default(),
             version_watchers: Mutex::default(),
             contact_time: Mutex::default(),
+            recent_round_trip: Mutex::default(),
             is_superseded: watch::Sender::new(false),
         }
     }
@@ -246,6 +251,12 @@ impl Membership {
         let site = directory.get_node(node_id).map(|entry| &entry.record.site);
         let round_trip = site.and_then(|site| directory.site_view().round_trips.get(site));
         // A first request also waits for the TCP and TLS handshakes.
-        Duration::from_millis(250) + 4 * round_trip.copied().unwrap_or_default()
+        let idle_timeout = MIN_REPLY_TIMEOUT + 4 * round_trip.copied().unwrap_or_default();
+        idle_timeout.max(3 * *self.recent_round_trip.lock())
+    }
+
+    /// Whether messages are so slow that a short silence says nothing about a node's health.
+    pub fn is_congested(&self) -> bool {
+        *self.recent_round_trip.lock() > MIN_REPLY_TIMEOUT
     }
 }

@@ -67,6 +67,10 @@ impl<'a> Subscription<'a> {
         let reply = send_request(&membership.context, self.source, poll, timeout).await??;
         let round_trip = membership.get_time().saturating_sub(start_time).saturating_sub(reply.held_for);
         *membership.contact_time.lock() = membership.get_time();
+        {
+            let mut average = membership.recent_round_trip.lock();
+            *average = (3 * *average + round_trip.min(timeout)) / 4;
+        }
         self.cursor = reply.cursor;
         let has_changes = reply.site_view.is_some() || !reply.facts.is_empty();
         if let Some(view) = reply.site_view {

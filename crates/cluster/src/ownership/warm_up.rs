@@ -46,6 +46,9 @@ impl WarmManifests {
 
 /// Warms up for the failover of a host that is only suspected.
 pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions: Vec<PartitionId>) {
+    if cluster.membership.is_congested() {
+        return;
+    }
     let now = cluster.membership.get_time();
     let mut warm = cluster.warm_manifests.lock();
     warm.remove_expired(now);

@@ -18,6 +18,7 @@ const SUSPICION_PERCENT: u32 = 60;
 /// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
 const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
+const ABANDONMENT_LEASE_COUNT: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Vote {
@@ -112,6 +113,12 @@ impl FailureDetector {
         self.get_silence(now) >= self.get_suspicion_delay()
     }
 
+    /// Whether a former member may forget the log. Each late message would create a forgotten log anew, and
+    /// cause another read of its manifest.
+    pub fn is_abandoned(&self, now: Duration) -> bool {
+        self.get_silence(now) >= ABANDONMENT_LEASE_COUNT * self.get_lease_period()
+    }
+
     pub fn handle_vote(
         &mut self,
         now: Duration,
@@ -186,7 +193,10 @@ impl FailureDetector {
             Some(own_index) if is_silent => self.pursue_suspicion(now, log_id, own_index, config, actions),
             _ => self.suspicion = None,
         }
-        if (is_silent || self.successful_read_count.is_some())
+        // A former member takes no part in a recovery, so its read is not urgent.
+        let is_former_member = self.description.is_some() && own_index.is_none();
+        let needs_manifest = if is_former_member { self.is_abandoned(now) } else { is_silent };
+        if (needs_manifest || self.successful_read_count.is_some())
             && self.manifest_read_time.take_if(|time| *time <= now).is_some()
         {
             actions.push_back(RelayAction::ReadManifest { log_id });

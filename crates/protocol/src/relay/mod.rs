@@ -394,7 +394,7 @@ impl RelayCore {
         if manifest.is_closed() {
             self.close_log(now, log_id);
         } else if log.received_index <= manifest.archived_index
-            && log.detector.is_silent(now)
+            && log.detector.is_abandoned(now)
             && manifest.ensemble.find_node(&self.instance.node_id).is_none()
         {
             self.forget_log(log_id);
