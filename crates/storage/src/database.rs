@@ -1,11 +1,14 @@
 //! One entity's committed pages, wherever they are: in the cache or in the object store.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::{Poll, ready};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::executor::block_on;
-use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use pindb_protocol::page_delta::Page;
 use pindb_protocol::{PageSource, RestoredEntity, RestoredPages};
@@ -18,8 +21,14 @@ use crate::snapshot::PreservedPages;
 use crate::sqlite::ChangeCounters;
 use crate::transaction::StagedCommit;
 
-/// The number of object store requests that `page_in` keeps in flight.
-const PAGE_IN_CONCURRENCY: u32 = 4;
+/// The number of object store requests that `page_in` keeps in flight for an idle database.
+const MIN_PAGE_IN_CONCURRENCY: usize = 4;
+/// A session's page faults are serial, so a busy database is slow until it is complete. Each fault therefore adds
+/// concurrent fetches, while an idle database leaves the object store's requests to other entities.
+const PAGE_IN_CONCURRENCY_PER_FAULT: usize = 4;
+/// The faults of about one call, which say nothing about the load.
+const IGNORED_FAULT_COUNT: usize = 4;
+const PAGE_IN_STRIPE_COUNT: u32 = 48;
 
 /// A handle to one entity's database. It has no file descriptor, thread or SQLite connection.
 #[derive(Clone)]
@@ -30,6 +39,8 @@ struct SharedDatabase {
     pages: Arc<PageTable>,
     source: Option<Arc<dyn PageSource>>,
     is_damaged: AtomicBool,
+    /// The number of times that a session has waited for `source`.
+    fault_count: AtomicUsize,
     state: Mutex<DatabaseState>,
 }
 
@@ -66,7 +77,14 @@ impl Database {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         let state = Mutex::new(DatabaseState { page_count, checksum, ..DatabaseState::default() });
-        Self(Arc::new(SharedDatabase { id, pages, source, is_damaged: AtomicBool::new(false), state }))
+        Self(Arc::new(SharedDatabase {
+            id,
+            pages,
+            source,
+            is_damaged: AtomicBool::new(false),
+            fault_count: AtomicUsize::new(0),
+            state,
+        }))
     }
 
     pub(crate) fn restore(pages: Arc<PageTable>, entity: &RestoredEntity) -> Result<Self> {
@@ -112,7 +130,7 @@ impl Database {
     /// the spill files are nearly full or `should_continue` returns false.
     pub fn page_in(&self, should_continue: &dyn Fn() -> bool) -> Result<()> {
         let Some(source) = &self.0.source else { return Ok(()) };
-        let stripe_pages = self.lock_state().page_count.div_ceil(PAGE_IN_CONCURRENCY);
+        let stripe_pages = self.lock_state().page_count.div_ceil(PAGE_IN_STRIPE_COUNT);
         let fetch_stripe = async |stripe_index: u32| {
             for page_index in stripe_index * stripe_pages..(stripe_index + 1) * stripe_pages {
                 if self.0.pages.contains_page(page_index) {
@@ -129,7 +147,20 @@ impl Database {
             }
             Ok(())
         };
-        block_on(try_join_all((0..PAGE_IN_CONCURRENCY).map(fetch_stripe))).map(drop)
+        let (mut waiting, mut running) =
+            ((0..PAGE_IN_STRIPE_COUNT).map(fetch_stripe), FuturesUnordered::new());
+        block_on(poll_fn(|context| {
+            loop {
+                let fault_count =
+                    self.0.fault_count.load(Ordering::Relaxed).saturating_sub(IGNORED_FAULT_COUNT);
+                let concurrency = MIN_PAGE_IN_CONCURRENCY + PAGE_IN_CONCURRENCY_PER_FAULT * fault_count;
+                running.extend(waiting.by_ref().take(concurrency - running.len()));
+                match ready!(running.poll_next_unpin(context)) {
+                    Some(Ok(())) => {}
+                    result => return Poll::Ready(result.unwrap_or(Ok(()))),
+                }
+            }
+        }))
     }
 
     pub(crate) fn get_id(&self) -> u64 {
@@ -182,6 +213,7 @@ impl Database {
     fn fetch_page(&self, page_index: u32) -> Result<Box<Page>> {
         let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
         let source = self.0.source.as_ref().ok_or_else(create_error)?;
+        self.0.fault_count.fetch_add(1, Ordering::Relaxed);
         self.get_cache().run_blocking(|| {
             metrics::counter!("pindb_cache_page_fetches_total").increment(1);
             let pages = block_on(source.read_pages(page_index))?;
