@@ -35,3 +35,4 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | A model's review of the upper layers |
+| | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |

@@ -24,7 +24,7 @@ Borrowing is the default. The runtime keeps no connection on an entity, because 
 | `last_insert_rowid()`, `changes()` | Saved per database | was not tried |
 | Temporary objects, other pragmas | Refused | was not tried |
 
-The test (`tests/storage/differential.rs`) runs random DML, DDL, FTS5, `ANALYZE`, savepoints, rollbacks, discards and
+The test (`crates/storage/tests/storage/differential.rs`) runs random DML, DDL, FTS5, `ANALYZE`, savepoints, rollbacks, discards and
 restores on four entities, beside a plain SQLite connection for each. It passed 10,000 cases. It is weak on the fourth and
 fifth rows, so those also have direct tests. Its oracle had two false alarms: an error's text has the SQL appended only
 when it arises at compilation, and the rowids of `sqlite_stat1` depend on the order of a hash table.
@@ -42,4 +42,5 @@ literal too. The tests found one gap: renaming an FTS5 table to `_pindb` gave it
 ## Not done
 
 A new flight costs 352 µs, because it opens a connection and runs its migrations. Copying a template image would avoid that,
-but is wrong for migrations that use `random()` or the time.
+but is wrong for migrations that use `random()` or the time. The runtime [later did so](call-cost.md#what-was-kept) for
+all other migrations.

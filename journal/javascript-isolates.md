@@ -42,7 +42,7 @@ Instructions inside `Entity::handle_event`, from `valgrind --tool=callgrind` on 
 So JavaScript's share of a hot hold fell from 121,600 to 88,400 instructions. In the read's profile no single function
 stands out any more. We had guessed that the replacer cost about 0.5 µs; `JSON.stringify` was a fifth of the layer.
 
-The goal of 21 µs for a hold is **not shown**. With the commit, the idempotency key and the thread hand-offs, a hot hold
+An earlier prototype's 21 µs for a hold is **not shown**. With the commit, the idempotency key and the thread hand-offs, a hot hold
 took 79 to 89 µs of worker CPU and a cold one 173 to 191 µs, in three runs on a 32-core machine with a load average over 40.
 
 Not tried: building row objects in Rust with cached atoms, keeping object shapes alive between calls, and creating

@@ -17,7 +17,7 @@ lease, or a quorum round. The lease is checked when the output is queued, which 
 would be as safe, but a quorum round would then start only after the commit's round trip instead of beside it.
 
 **Leases are the default.** `host.quorum_reads` removes the clock assumption and adds one round trip to each read, 10 ms in the
-reference layout against a target of 1 ms. It is for machines whose clock can stop during a pause.
+benchmark's layout against a target of 1 ms. It is for machines whose clock can stop during a pause.
 
 **One atomic decides the outcome.** The worker claims a request just before `try_append`, and the caller abandons it at its
 deadline. A worker that loses rolls back. Claiming at dequeue would be simpler, but every read and every endless loop would

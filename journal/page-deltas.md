@@ -3,7 +3,7 @@
 ## Problem
 
 A commit must reach five relays in few bytes, replay without SQLite, and be checkable page by page, because large
-databases are restored one chunk at a time. The design's prototype measured a hold at 17 KB as whole pages, 9.7 KB as
+databases are restored one chunk at a time. An earlier prototype measured a hold at 17 KB as whole pages, 9.7 KB as
 lz4 pages and 0.9 KB as byte ranges, so only byte ranges were built.
 
 ## Format
@@ -21,7 +21,7 @@ take 891 B and 6.6 µs each, against 9.3 µs alone, so batching saves little spa
 A hold takes 2.2 µs more than on plain SQLite's in-memory VFS, with the session, guard and checksums included. In a
 profile of the `hot` benchmark, the comparison took 8% and XXH3 5%. Compiling the comparison for AVX2 showed no gain
 (p50 of 13.6, 10.7 and 10.7 µs against 7.1, 10.2 and 13.6 µs), but the machine was too loaded to show a small one. It was
-dropped.
+dropped, and [adopted later](call-cost.md#what-was-kept) when a profile showed the gain.
 
 ## Rollback journal
 
