@@ -39,6 +39,7 @@ Nine nodes and the dev profile throughout. The local runs shared a busy 32-core 
 | The same, with the fix | 43,686 | 15 | 0 |
 | All faults, on 3ac9f0c | 182,541 | 22 | 0 |
 | All faults, on 6361c3d | 167,070 | 22 | 0 |
+| All faults, on 06d1d16 | 166,147 | 22 | 0 |
 | 11 virtual machines, 3 sites, default settings, on 6361c3d | 278,654 | 18 | 0 |
 
 The machines had 8 power losses (3 of all nodes, 1 of the object store; 2 followed by empty disks), 3 pauses, 4 partitions
