@@ -14,6 +14,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
+| | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
@@ -32,6 +33,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
+| | [fleet-measurements](fleet-measurements.md) | Every run on 32 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | A model's review of the upper layers |

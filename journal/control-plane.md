@@ -1,0 +1,65 @@
+# The control plane
+
+## Problem
+
+Every node needs routes for 76,800 partitions. No node's traffic may grow with the fleet, and a failover must not wait for a
+coordinator. The figures here are from `crates/fleet-simulation` unless they name real processes.
+
+## Choices
+
+Only the chosen options were built. The others were rejected by calculation.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit of replication | Single facts that merge in any order; a route is about 40 B | One versioned record per node with its partitions: about 1 KB per claim, sent to every node |
+| Delivery | Long polls of a coordinator's feed, which are also the heartbeat and the round trip measurement | Digests at every heartbeat, which never match while anything changes |
+| Reconnection | 512 bucket digests, in both directions | A snapshot of 3 MB to each of 60 members at each election |
+| Election | A node stays with a coordinator that answers; the lower term yields when two meet | Following the manifest, which makes the halves of a split site depose each other for ever |
+| Ownerless partitions | Entry `i` belongs to host `i % n`, which needs no message | Assignment by coordinators, which a cold start would have to wait for |
+
+The median node exchanges 4 messages and about 100 B a second at 120 hosts and at 2,400.
+
+## Planned moves
+
+The first version released a partition with one put and claimed it with a get and another put. Each partition also
+requested its own final segment, so most waited for two uploads in a row. A hot flight stalled for 703 ms (one run on a
+busy machine). In 8f16b5b partitions that move together share a segment, and the successor records release and claim
+with one put, using the manifest that it read beforehand. That gave 356, 549 and 557 ms; three runs beside a compiler gave
+527, 1,084 and 1,141 ms. The two changes were not timed apart. Four object store requests remain in series: segment, log
+manifest, claim and the entity's last records. Going well below 500 ms needs the tail sent from host to host.
+
+## Overload
+
+200 real processes on a starved machine never recovered from an overload. A simulation that delays each message by up to
+20 s reproduced the cause: 24 nodes sent 226,858 object store requests in 30 s. Each row includes those above it, and is one
+seed.
+
+| Change | Requests |
+|---|---|
+| No claims without a lease, none for partitions that already have a new owner, backoff in the sweep | 50,638 |
+| A token bucket for warm-ups | 23,100 |
+| Backoff in the sweep of logs | 24,635, no gain |
+| Relays reuse a recent manifest read | 20,847 |
+| No warm-ups after a host lost its own log | 18,236 |
+| A former relay keeps a log until late messages stop; no log sweep without a lease | 15,743 |
+| Reply timeouts follow the observed round trip; no warm-ups while that is high | 12,664 |
+
+A request that timed out is usually still executed. Reassigning a claim after a fixed 250 ms therefore multiplied the work
+exactly when there was no capacity for it.
+
+## Bugs that simulation found
+
+- Digests used a multiplicative hash. Partitions that differ only in their top bits collided and cancelled under XOR, so a
+  new node never received their routes.
+- A node that was cut off from its peers took "no relay answers" for "the writer is silent". When the partition healed, its
+  pending seals failed over every host.
+- A host that could send but not receive kept its relays from suspecting it, and served nothing.
+- Facts of a replaced coordinator reached its successor but not the other sites.
+- A successor that died right after its claim left all other nodes routing to the previous owner.
+- A claimer that paused after its put could open a partition whose segments a later owner had pruned.
+- Two loops could spin: one in a superseded process, and one on a cached hash that never matched.
+
+## Open
+
+A restart of all nodes costs 240 to 520 object store requests per host, since each partition reads the indexes of every log
+in its history. Partitions are never merged. A returning host gets its partitions back only after a fixed delay.
