@@ -72,3 +72,25 @@ either defect. Peak memory was 1.4 GiB on the owner and 1.6 GiB on the successor
 
 With 200 nodes starting at once, six tries with three duplicates each kept a slow store overloaded. Duplicates and
 retries now share a budget of one per two successes (68d472b).
+
+## A large hot flight, and a log with many segments
+
+The runs above killed the host after a few seconds of load, when the hot flight was small enough to be restored whole.
+One run with 150 s of load and a segment every 200 ms (about two hours' worth of segments) took 2.43 s for the 30,000
+cold entities on a shared machine, so the age of the log matters little. But the hot flight took 7.9 s. It was now paged
+in, each hold touches random index pages, its page faults are serial, and the background page-in had four reads in flight.
+
+A fixed higher number would let an idle 1 GB database take the requests that 30,000 small ones need. Instead each page
+fault after the fourth adds four concurrent reads, up to 48 (c4085fc).
+
+`pindb bench host-death --local --entities 500 --max-size-kb 50 --hot-rate 6000 --warmup 50 --duration 6`, from the fault
+to the hot flight's probe write, on a heavily loaded machine:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Four reads | 5.28 s | 4.08 s | 8.65 s |
+| Up to 48 | 2.85 s | 2.50 s | 3.33 s |
+
+Both third runs shared the cores with a compiler, and in the later one 16,740 hot holds failed; their error codes were
+not kept. No run had a wrong answer. A large hot flight still misses 2 s. Its successor could start the page-in at the
+first suspicion.

@@ -16,7 +16,7 @@ pub const ONE_WAY_DELAY: Duration = Duration::from_millis(5);
 pub const STORE_LATENCY: Duration = Duration::from_millis(40);
 /// As a latency, this is an outage.
 pub const ONE_DAY: Duration = Duration::from_secs(86_400);
-const NODE_COUNT: usize = 9;
+const CLUSTER_NODE_COUNT: usize = 9;
 
 #[derive(Clone)]
 pub struct TestNode {
@@ -67,7 +67,7 @@ impl TestCluster {
             relay_config,
         });
         cluster.network.set_delivery_policy(|_| vec![ONE_WAY_DELAY]);
-        for index in 0..NODE_COUNT {
+        for index in 0..CLUSTER_NODE_COUNT {
             let node = cluster.start_node(index, create_disk()).await.unwrap();
             cluster.nodes.lock().push(node);
         }
@@ -81,7 +81,7 @@ impl TestCluster {
         };
         let tasks = TaskScope::new_single_threaded();
         let network = self.network.connect(instance.clone(), "site".into(), &tasks);
-        for peer in (0..NODE_COUNT).map(format_node_id) {
+        for peer in (0..CLUSTER_NODE_COUNT).map(format_node_id) {
             network.set_address(&peer, PeerAddress { site: "site".into(), address: peer.to_string() });
         }
         let store = Arc::new(ThrottledStore::new(self.store.clone(), ThrottleConfig::default()));
@@ -119,7 +119,7 @@ impl TestCluster {
 
     /// A node that no test stops.
     pub fn get_observer(&self) -> TestNode {
-        self.get_node(NODE_COUNT - 1)
+        self.get_node(CLUSTER_NODE_COUNT - 1)
     }
 
     pub fn set_store_latency(&self, latency: Duration) {
