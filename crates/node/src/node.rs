@@ -117,8 +117,11 @@ impl Node {
 
         let mut relay = None;
         if let Some(disk) = relay_disk {
-            let service = RelayService::start(context.clone(), archive.clone(), disk, config.relay.clone());
-            relay = Some(service.await.context("cannot start the relay")?);
+            let start_relay = || async {
+                Ok(RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone())
+                    .await?)
+            };
+            relay = Some(wait_for_object_store(start_relay).await.context("cannot start the relay")?);
         }
         let runtime = has_role(Role::Host)
             .then(|| Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone()));
@@ -217,7 +220,9 @@ async fn wait_for_object_store<T, F: Future<Output = anyhow::Result<T>>>(
     mut run_step: impl FnMut() -> F,
 ) -> anyhow::Result<T> {
     let is_transient = |error: &anyhow::Error| {
-        matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_)))
+        let wrapped =
+            error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        matches!(error.downcast_ref().or(wrapped), Some(ArchiveError::Unavailable(_)))
             || matches!(error.downcast_ref(), Some(CallError { code: ErrorCode::Unavailable, .. }))
     };
     loop {

@@ -72,8 +72,6 @@ impl RelayService {
     ) -> io::Result<Self> {
         let limits = config.get_disk_limits()?;
         let NodeContext { instance, environment, tasks, .. } = context.clone();
-        let (disk_log, contents) =
-            DiskLog::open(disk.clone(), limits, instance.boot_id, environment.clone(), tasks.clone()).await?;
         let decisions = read_operator_decisions(&archive).await.map_err(io::Error::other)?;
         if decisions.removed_nodes.contains(&instance.node_id) {
             return Err(io::Error::other(format!(
@@ -81,6 +79,8 @@ impl RelayService {
                 instance.node_id
             )));
         }
+        let (disk_log, contents) =
+            DiskLog::open(disk.clone(), limits, instance.boot_id, environment.clone(), tasks.clone()).await?;
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
         let contents = DiskContents { boot_ids: contents.boot_ids, logs };
         let core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
