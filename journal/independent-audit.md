@@ -61,6 +61,7 @@ control run below, as 13 violations that lost disks could not explain.
 Two relatives of it were seen in the code, but neither reproduced nor fixed. A listing takes the sites that it must cover from
 the node's directory, so it could omit a site that the node has not heard of and whose hosts own no default partition. And a node at
 its very first start loads the tokens before it registers, so it can miss a concurrent change until its next read, which follows at once.
+The listing now reads the placement groups from the object store.
 
 ## The checker can fail
 

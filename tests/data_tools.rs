@@ -224,3 +224,15 @@ async fn every_node_keeps_dot_names_and_delivers_early_refusals() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_listing_fails_while_a_home_site_has_no_reachable_owner() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let (asked, hidden) = (&cluster.file.nodes[0], &cluster.file.nodes[1]);
+    let name = format!("site:{}:n", hidden.site);
+    add_note(&cluster, &name, "a", 0).await;
+    cluster.set_node_faults(&asked.id, json!({ "blocked_nodes": [hidden.id] })).await;
+    let (status, body) = send_request(cluster.build_request(&asked.id, Method::GET, "/v1/entities")).await;
+    // The partition may have moved to a reachable host.
+    assert!(status == 503 || body["entities"][0]["name"] == name, "{status} {body}");
+}

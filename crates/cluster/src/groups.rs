@@ -9,6 +9,8 @@ use crate::fact::Fact;
 use crate::retry::{into_archive_error, retry_until_success};
 use crate::routing_table::{MAX_ROOT_COUNT, Ownership};
 
+const GROUP_DIRECTORY: &str = "cluster/groups";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupManifest {
     site: Option<SiteId>,
@@ -18,7 +20,22 @@ pub(crate) struct GroupManifest {
 }
 
 fn format_path(group: PlacementGroup) -> String {
-    format!("cluster/groups/{:016x}", group.0)
+    format!("{GROUP_DIRECTORY}/{:016x}", group.0)
+}
+
+impl Cluster {
+    /// Asks the object store, since this node may not have heard of every site.
+    pub async fn read_placement_groups(&self) -> Result<Vec<PlacementGroup>, ArchiveError> {
+        let parse_path = |path: &String| u64::from_str_radix(path.rsplit('/').next()?, 16).ok();
+        Ok(self
+            .archive
+            .list_paths(GROUP_DIRECTORY)
+            .await?
+            .iter()
+            .filter_map(parse_path)
+            .map(PlacementGroup)
+            .collect())
+    }
 }
 
 /// Reads a group's manifest, and adds the group to the directory.

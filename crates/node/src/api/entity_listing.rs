@@ -6,7 +6,6 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use pindb_cluster::Role;
 use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, PlacementGroup};
 use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery};
 use serde::Deserialize;
@@ -18,6 +17,7 @@ use super::opaque_token;
 use crate::Scope;
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
+use crate::shared_manifest::convert_read_error;
 
 const DEFAULT_LIMIT: usize = 1000;
 const MAX_LIMIT: usize = 10_000;
@@ -101,10 +101,8 @@ async fn collect_round(
 ) -> ApiResult<Option<EntityKey>> {
     let listings = node.query_all_nodes(query).await.replies;
     let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
-    let hosts = node.cluster.list_nodes().into_iter().filter(|status| status.roles.contains(&Role::Host));
-    let site_groups: BTreeSet<_> = hosts.map(|host| PlacementGroup::for_site(host.site.as_str())).collect();
-    if !site_groups.into_iter().chain([PlacementGroup::DEFAULT]).all(|group| covers_group(&partitions, group))
-    {
+    let groups = node.cluster.read_placement_groups().await.map_err(convert_read_error)?;
+    if !groups.into_iter().all(|group| covers_group(&partitions, group)) {
         return Err(ApiError::new(
             ErrorCode::NoOwner,
             "the list would be incomplete, because a partition has no reachable owner",
