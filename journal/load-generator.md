@@ -22,7 +22,7 @@ Two guesses were wrong.
   calls do not batch, and cost 106 to 131 µs of CPU for both ends. A thread now gets at most 6,000.
 - A precise timer was expected to make the generator invisible. But a call to an empty server already has a p99 of about
   1 ms, which is the whole target for reads. A call wakes an idle core three times, two of them in the generator.
-  `--busy-poll` removes those two. It is off by default because it takes a core per stream.
+  `--busy-poll` avoids those two; its gain was not measured. It is off by default because it takes a core per stream.
 
 **Checks.** A read asks for the seat that was acknowledged last, and a retry repeats a hold that would be declined if it
 ran again, so stale reads and lost keys are wrong answers at once, without a history checker. `tests/tools.rs` installs a

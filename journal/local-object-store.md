@@ -1,7 +1,7 @@
 # The local object store
 
 **Problem.** Ownership rests on conditional puts, and the fault tests need a store that loses responses and slows down on
-demand, inside one binary. The design's survey found no embeddable store with an atomic conditional put.
+demand, inside one binary. An earlier survey found no embeddable store with an atomic conditional put.
 
 **Layout.** One file per object, named by the SHA-256 of its key, with the key in a trailer and a sorted index in memory.
 Keys as paths would have made `a` and `a/b` collide and let a key leave the directory. A put costs two syncs, of the file

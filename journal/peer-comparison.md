@@ -20,3 +20,10 @@ large differences count.
 
 workerd runs the example's own class, without alarms or eviction. Its cluster's bucket is one round trip away, not the
 40 ms of pindb's object store. Neither peer was profiled.
+
+**Outcome.** With 64 connections and 256 MB segments, PostgreSQL's p99 at 3,300 holds/s fell from over a second to 13.8 ms,
+the same as pindb's at d3329de. The expected advantage in latency was an artifact of an untuned peer.
+
+Unreplicated workerd stopped accepting connections at 3,300 holds/s in three of three runs; the cause was not examined.
+That ended its sweep before the closed-loop runs, so those now come first, and a peer that fails under overload ends only
+its own sweep.
