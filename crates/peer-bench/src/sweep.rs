@@ -1,11 +1,11 @@
-//! Takes each system through rising loads and then saturates it.
+//! Saturates each system, and then takes it through rising loads until it is overloaded.
 
 use std::fs::File;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::ValueEnum;
 use pindb_bench::Report;
 use pindb_bench::flight::Target;
@@ -20,7 +20,7 @@ use crate::postgres_server::start_postgres;
 use crate::processes::Processes;
 use crate::workerd::start_workerd;
 
-/// A system whose median passes this is not offered a higher load.
+/// A system whose p99 passes this is not offered a higher load.
 pub const OVERLOAD_LATENCY_MS: f64 = 1000.0;
 /// With more backends waiting for one row, PostgreSQL commits fewer holds.
 const OPEN_LOOP_POOL_SIZE: usize = 64;
@@ -102,7 +102,13 @@ async fn run_on_peer(options: &Options, peer: &Peer, traffic: Traffic, load: u32
     };
     let (streams, usage) = tokio::try_join!(run_streams(workload.build_streams(), schedule), measure_usage)?;
     let verification = workload.verify().await?;
-    verification.ensure_passed().with_context(|| verification.violation_examples.join("\n"))?;
+    ensure!(verification.violation_count == 0, "verification failed: {:?}", verification.violation_examples);
+    // A peer that crashes under overload cannot be verified, but its calls have failed in any case.
+    let is_overloaded =
+        streams.iter().any(|stream| stream.latency.get_quantile_ms(0.99) == Some(f64::INFINITY));
+    if traffic != Traffic::Open || !is_overloaded {
+        verification.ensure_passed()?;
+    }
     let mut report = Report {
         streams,
         usage,
@@ -168,15 +174,16 @@ pub async fn measure_systems(options: &Options, mut output: csv::Writer<File>) -
             output.flush()?;
             Ok(measurement)
         };
-        for &load in &options.loads {
-            if measure_load(Traffic::Open, load).await?.p50_ms > OVERLOAD_LATENCY_MS {
-                break;
-            }
-        }
+
         for (traffic, client_count) in
             [Traffic::Hot, Traffic::Hot, Traffic::Cold].into_iter().zip(client_counts)
         {
             measure_load(traffic, client_count).await?;
+        }
+        for &load in &options.loads {
+            if measure_load(Traffic::Open, load).await?.p99_ms > OVERLOAD_LATENCY_MS {
+                break;
+            }
         }
     }
     Ok(())
