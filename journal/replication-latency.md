@@ -63,3 +63,20 @@ saturation. That is nine nodes, 10 ms apart, but **not** the full size mix. Rang
 - Beside 100 MB commits the floor's own p99 rose from 12 ms to 17–27 ms, and the cold p99 was 21–25 ms. Five relays, the
   owner and the object store shared one virtual disk. That is the likely cause, and was not isolated.
 - The entity's thread (41–53 µs), HTTP (30 µs) and archiving (10 µs) leave the log almost nothing of 100 µs.
+
+## The hot flight's p99 on a full host is still unexplained
+
+The work above was tuned on 1,000 to 2,000 small flights. With the full size mix, the hot flight's p99 turned out worse
+than the baseline's (see docs/performance.md). One run each of `pindb bench peak --local --duration 12 --warmup 3` at
+c4085fc, on a noisy machine:
+
+| Variant | Floor p99 | Hot, cold p99 above it |
+|---|---|---|
+| Defaults | 24.6 ms | +6.8, +5.5 ms |
+| `host.cache_mib=4096`, so no spill | 18.5 ms | +2.8, +1.0 ms |
+| `log.max_batch_interval_us=500` | 27.2 ms | +28.8, +14.3 ms |
+| `--warmup 40`, further from the bulk load | 16.4 ms | +5.0, +3.4 ms |
+| 2,000 flights of 50 KB | 22.5 ms | +7.6, +7.2 ms |
+
+The floor varied more than the effect, and the small host, which does not spill either, was no better, so this shows
+nothing. Spilling is the first variant to repeat on an idle machine.
