@@ -26,3 +26,24 @@ writes of unrelated jobs. It now starts only when the job queue is empty.
 
 [The independent review](independent-review.md) later found that the chosen rule could lose an acknowledged write. It
 now tracks which call each job belongs to, and instruments modules when they load.
+
+## Code that runs while the exception propagates
+
+Waiting for the exception to arrive committed a helper's partial writes whenever anything needed a transaction first: a
+`finally` block that used storage or awaited, or merely another call that resumed in the same turn. Again the options were
+compared by reasoning, and only the last was built.
+
+| Option | Counterexample |
+|---|---|
+| Let the `finally` block join the helper's transaction | Another call's job, or an `await` in the block, still forces a commit. |
+| Run the exception's jobs before all others | It changes the order of promise jobs, and an `await` in the block still forces a commit. |
+| Count the `catch` blocks that a call has open | A promise that is awaited later, or by another call, loses writes that were to be kept. |
+| **Predict, at the throw, whether anything can catch the exception** | Paths that it does not know fall back to waiting. |
+
+Each unguarded `await` and `return` links the awaited promise to the function's own. A function cannot name its own promise,
+so QuickJS's promise hook records the latest one that was created. Links point toward the handler: in the other direction,
+each throw would search all inputs of a `Promise.all`.
+
+Two more faults of the same kind turned up. A `for await` loop awaits its iterator's end before the body's exception leaves
+it, and so does a `finally` block with an `await`; both now report the exception first. And an early rollback may include the
+constructor's writes, which ends the instance and cancels the timer that the `finally` block waits for, so such a call fails at once.

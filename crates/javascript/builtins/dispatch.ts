@@ -12,12 +12,9 @@ import { formatExactJson, parseExactJson } from "./json.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
 import { completeOperation, getSession, hasOperations, type Instance, startSession } from "./session.ts";
 import { EntityState } from "./state.ts";
-import { commitCount, commitCountAtRollback, handlerPromises, runJobs } from "./transaction.ts";
+import { handlerPromises, recordConstruction, runJobs } from "./transaction.ts";
 
 export { registerClasses, setVariables } from "./classes.ts";
-
-/** The value of `commitCount` when the instance's constructor ran, during that turn. */
-let commitCountAtConstruction: number | undefined;
 
 export function attachEntity(className: string, name: string): void {
   startSession(getClass(className), name);
@@ -25,14 +22,10 @@ export function attachEntity(className: string, name: string): void {
 
 function finishTurn(): boolean {
   runJobs();
-  const isConstructorRolledBack = commitCountAtConstruction === commitCountAtRollback;
-  commitCountAtConstruction = undefined;
   sendResponses();
-  const session = getSession();
-  if (isConstructorRolledBack) startSession(session.entityClass, session.name);
   if (handlerPromises.size > 0 || closedGate !== undefined) return false;
   // No handler is left that could return these.
-  session.webSockets?.unboundSockets.clear();
+  getSession().webSockets?.unboundSockets.clear();
   return !hasOperations();
 }
 
@@ -43,8 +36,8 @@ function runEvent(
 ): boolean {
   const session = getSession();
   if (session.instance === undefined) {
-    commitCountAtConstruction = commitCount;
     session.instance = new session.entityClass.construct(new EntityState(session), env);
+    recordConstruction(session);
   }
   const invokeHandler = handler.bind(undefined, session.instance);
   if (closedGate === undefined) runHandler(callId, invokeHandler, formatResult);

@@ -1,12 +1,15 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
+import "./promises.ts";
+
 import { formatStackTrace } from "./errors.ts";
-import { nativeThen, trackRejection } from "./handler.ts";
+import { trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
-import { continueJob, getCurrentJob, recordThrow, trackCallback } from "./transaction.ts";
+import { linkWaiter } from "./propagation.ts";
+import { continueJob, finishAwait, getCurrentJob, recordThrow } from "./transaction.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
-  Object.defineProperty(globalThis, name, { value, configurable: true, writable: true });
+  Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
   return value;
 }
 
@@ -39,15 +42,13 @@ defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
 defineGlobal("process", { env: { NODE_ENV: "production" } });
 
+defineGlobal("__pindbLatestPromise", undefined);
 defineGlobal("__pindbGetJob", getCurrentJob);
 defineGlobal("__pindbContinueJob", continueJob);
+defineGlobal("__pindbLink", linkWaiter);
+defineGlobal("__pindbFinishAwait", finishAwait);
 defineGlobal("__pindbRecordThrow", recordThrow);
 defineGlobal("__pindbTrackRejection", trackRejection);
-
-// `catch` and `finally` call this too.
-Promise.prototype.then = function then(this: Promise<unknown>, onFulfilled, onRejected) {
-  return nativeThen.call(this, trackCallback(onFulfilled), trackCallback(onRejected)) as Promise<never>;
-};
 
 // Alarms follow the node's clock, which a fault test can shift.
 const getSystemTime = Date.now;

@@ -2,6 +2,9 @@
 
 import { describeError } from "./errors.ts";
 import { host } from "./host.ts";
+import { nativeThen } from "./promises.ts";
+import { linkWaiter } from "./propagation.ts";
+import { currentSession } from "./session.ts";
 import {
   beginHandler,
   endTransaction,
@@ -18,12 +21,10 @@ const responses: [callId: number, isSuccess: boolean, text: string][] = [];
 
 const unhandledRejections = new Map<Promise<unknown>, { reason: unknown; handlerId: number }>();
 
-/** `Promise.prototype.then`, before `globals.ts` replaces it. */
-export const nativeThen = Reflect.get(Promise.prototype, "then");
-
-function reportFailure(callId: number | undefined, error: unknown): void {
-  if (callId === undefined) host.log("error", `uncaught exception: ${describeError(error)}`);
-  else responses.push([callId, false, describeError(error)]);
+function reportFailure(callId: number | undefined, ...errors: unknown[]): void {
+  const description = errors.map(describeError).join("\nafter the rollback for ");
+  if (callId === undefined) host.log("error", `uncaught exception: ${description}`);
+  else responses.push([callId, false, description]);
 }
 
 /** Runs `handler`. Its result, in the JSON that `formatResult` returns, answers `callId` if there is one. */
@@ -55,6 +56,15 @@ function awaitResult(
 ): void {
   if (host.isRejected(promise)) rollBackCurrentJob();
   handlerPromises.set(handlerId, promise);
+  const session = currentSession;
+  // The rollback may cause a second exception in a `finally` block, which must not hide the first.
+  let expected: { error: unknown } | undefined;
+  const expectFailure = (error: unknown): void => {
+    expected ??= { error };
+    // An instance that ended with the rollback has no operations left through which the error could arrive.
+    if (session !== currentSession && handlerPromises.delete(handlerId)) reportFailure(callId, error);
+  };
+  void linkWaiter({ handlerId, promise: undefined, awaitedPromise: undefined, expectFailure }, promise);
   void nativeThen.call(
     promise,
     (result) => {
@@ -62,9 +72,10 @@ function awaitResult(
       runHandler(callId, () => result, formatResult);
     },
     (error: unknown) => {
-      handlerPromises.delete(handlerId);
       rollBackJobThatThrew(error, handlerId);
-      reportFailure(callId, error);
+      if (!handlerPromises.delete(handlerId)) return;
+      if (expected === undefined || Object.is(expected.error, error)) reportFailure(callId, error);
+      else reportFailure(callId, error, expected.error);
     },
   );
 }

@@ -1,12 +1,14 @@
 // Transaction boundaries within one turn.
 //
 // A turn runs an event's handler and then promise jobs, which may belong to several calls. In an `Entity` each
-// job is one transaction. It stays open until a later job needs its own, so that an exception that is still on
-// its way up a chain of async functions can roll it back. A failing handler never rolls back a job that
-// belongs to another one. `src/instrumentation.rs` inserts the calls that tell whose a job is.
+// job is one transaction. An exception that is certain to fail its handler rolls the job back before any other job
+// runs. Otherwise the transaction stays open until a later job needs its own, so that the exception can still roll
+// it back if it arrives. A failing handler never rolls back a job that belongs to another one.
+// `src/instrumentation/` inserts the calls that tell whose a job is.
 
 import { host } from "./host.ts";
-import { currentSession, type Session } from "./session.ts";
+import { findFailingHandler, unlinkWaiter, type Waiter } from "./propagation.ts";
+import { currentSession, type Session, startSession } from "./session.ts";
 
 const NO_JOB = -1;
 const NO_HANDLER = 0;
@@ -15,13 +17,12 @@ let jobIndex = 0;
 let transactionJobIndex = NO_JOB;
 let savepointCount = 0;
 
-/** Counts transactions that ended with a commit. */
-export let commitCount = 0;
+/** Set while the open transaction includes work of this session's constructor. */
+let constructedSession: Session | undefined;
 
-/** A promise job, or the synchronous part of a handler. */
-interface Job {
+/** A promise job, or the synchronous part of a handler, as the origin of a waiter. */
+export interface Job extends Waiter {
   index: number;
-  handlerId: number;
 }
 
 let lastHandlerId = NO_HANDLER;
@@ -30,7 +31,7 @@ let lastHandlerId = NO_HANDLER;
 let currentHandlerId = NO_HANDLER;
 
 /** The latest exception that left an async function or a promise callback in the open transaction's job. */
-let thrown: { error: unknown; handlerId: number; endedJob: boolean } | undefined;
+let thrown: { error: unknown; handlerId: number; origin: Job; endedJob: boolean } | undefined;
 
 /** The results of the async handlers that have not been answered yet, by handler id. */
 export const handlerPromises = new Map<number, Promise<unknown>>();
@@ -40,13 +41,20 @@ export function beginHandler(): number {
   return (currentHandlerId = ++lastHandlerId);
 }
 
-export function getCurrentJob(): Job {
-  return { index: jobIndex, handlerId: currentHandlerId };
+/** Returns the origin of code that starts now, and whose exception rejects `promise`. */
+export function getCurrentJob(promise?: Promise<unknown>): Job {
+  return { index: jobIndex, handlerId: currentHandlerId, promise, awaitedPromise: undefined };
 }
 
-/** Records that code which started in `origin` runs again, and returns `value`. */
-export function continueJob<T>(origin: Job, value?: T): T | undefined {
+/** Records that code which started in `origin` runs again. */
+export function continueJob(origin: Job): void {
   if (currentHandlerId === NO_HANDLER) currentHandlerId = origin.handlerId;
+}
+
+/** The same for code that has received the `value` that it waited for. Returns `value`. */
+export function finishAwait<T>(origin: Job, value: T): T {
+  continueJob(origin);
+  unlinkWaiter(origin);
   return value;
 }
 
@@ -54,22 +62,15 @@ export function continueJob<T>(origin: Job, value?: T): T | undefined {
 export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unknown {
   continueJob(origin);
   if (transactionJobIndex === jobIndex) {
-    thrown = { error, handlerId: currentHandlerId, endedJob: origin.index !== jobIndex };
+    thrown = { error, handlerId: currentHandlerId, origin, endedJob: origin.index !== jobIndex };
+    rollBackIfHandlerWillFail();
   }
   return error;
 }
 
-/** Gives a callback of `Promise.prototype.then` the tracking that instrumentation gives an async function. */
-export function trackCallback<T>(callback: T): T {
-  if (typeof callback !== "function") return callback;
-  const origin = getCurrentJob();
-  return ((value: unknown) => {
-    try {
-      return (callback as (value: unknown) => unknown)(continueJob(origin, value));
-    } catch (error) {
-      throw recordThrow(error, origin);
-    }
-  }) as T;
+/** Follows the constructor of `session`. If its transaction is rolled back, the instance ends. */
+export function recordConstruction(session: Session): void {
+  if (transactionJobIndex !== NO_JOB) constructedSession = session;
 }
 
 /** Precedes each read, write and outgoing message. */
@@ -82,7 +83,7 @@ export function enterTransaction(session: Session): void {
   if (transactionJobIndex === jobIndex) return;
   if (transactionJobIndex !== NO_JOB && savepointCount === 0 && !session.entityClass.isDurableObject) {
     host.commit();
-    commitCount++;
+    constructedSession = undefined;
   }
   transactionJobIndex = jobIndex;
   thrown = undefined;
@@ -94,7 +95,7 @@ export function endTransaction(): void {
     throw new Error("the callback of storage.transaction() may await only storage operations");
   transactionJobIndex = NO_JOB;
   thrown = undefined;
-  commitCount++;
+  constructedSession = undefined;
 }
 
 /** Rolls back the open transaction of an `Entity`, if the current job opened it. */
@@ -117,15 +118,23 @@ export function keepTransaction(): void {
   thrown = undefined;
 }
 
-/** The value of `commitCount` at the latest rollback. */
-export let commitCountAtRollback = -1;
+/** Rolls back the open transaction of an `Entity`, if nothing can catch the exception that its job threw. */
+function rollBackIfHandlerWillFail(): void {
+  if (thrown === undefined) return;
+  const { error, handlerId, origin } = thrown;
+  const handler = findFailingHandler(origin);
+  if (handler?.handlerId === handlerId && rollBackTransaction()) handler.expectFailure?.(error);
+}
 
-function rollBackTransaction(): void {
-  if (currentSession?.entityClass.isDurableObject || savepointCount > 0) return;
+/** Returns whether it rolled back. */
+function rollBackTransaction(): boolean {
+  if (currentSession?.entityClass.isDurableObject || savepointCount > 0) return false;
   host.rollBack();
   transactionJobIndex = NO_JOB;
   thrown = undefined;
-  commitCountAtRollback = commitCount;
+  if (constructedSession !== undefined) startSession(constructedSession.entityClass, constructedSession.name);
+  constructedSession = undefined;
+  return true;
 }
 
 export function beginSavepoint(session: Session): void {
@@ -160,6 +169,8 @@ export function runJobs(): void {
     if (thrown !== undefined) {
       const promise = handlerPromises.get(thrown.handlerId);
       if (promise !== undefined && host.isRejected(promise)) rollBackCurrentJob();
+      // A function that threw before its first `await` was not linked to its caller yet.
+      if (transactionJobIndex === jobIndex) rollBackIfHandlerWillFail();
     }
     currentHandlerId = NO_HANDLER;
     jobIndex++;

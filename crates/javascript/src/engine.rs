@@ -4,6 +4,7 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use pindb_runtime::EntityError;
+use rquickjs::promise::PromiseHookType;
 use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, Value, qjs};
 
 use crate::allocator::{HeapUsage, LimitedAllocator};
@@ -26,6 +27,7 @@ impl Engine {
         runtime.set_max_stack_size(MAX_STACK_BYTES);
         runtime.set_loader(modules.clone(), modules.clone());
         runtime.set_host_promise_rejection_tracker(Some(Box::new(track_rejection)));
+        runtime.set_promise_hook(Some(Box::new(record_latest_promise)));
         let context = Context::full(&runtime)?;
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
@@ -64,6 +66,19 @@ impl Drop for Engine {
 fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: Value<'js>, is_handled: bool) {
     if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled)).is_err() {
         // The stack or the heap is exhausted, which costs only a log message here.
+        ctx.catch();
+    }
+}
+
+/// An async function's promise is created just before its code starts, which is how the code learns of it.
+fn record_latest_promise<'js>(
+    ctx: Ctx<'js>,
+    event: PromiseHookType,
+    promise: Value<'js>,
+    _parent: Value<'js>,
+) {
+    if event == PromiseHookType::Init && ctx.globals().set("__pindbLatestPromise", promise).is_err() {
+        // The heap is exhausted, which ends the instance.
         ctx.catch();
     }
 }

@@ -7,6 +7,12 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
+const HELPERS: &str = "error = new Error('failure');
+    fail() { this.append(1); throw this.error; }
+    async failNow() { this.fail(); }
+    async failLater() { await scheduler.wait(1); this.fail(); }
+    async *listOne() { yield 1; }";
+
 /// Runs the method `run` of `members`, which must throw, and compares the log that survives a failover.
 async fn check_failure(members: &str, expected_outcome: Outcome, expected_log: Value) {
     let mut host = start_class(members);
@@ -52,10 +58,6 @@ async fn exception_rolls_back_only_the_code_since_the_last_await() {
 
 #[tokio::test]
 async fn exception_rolls_back_wherever_the_call_throws_it() {
-    const HELPERS: &str = "error = new Error('failure');
-        fail() { this.append(1); throw this.error; }
-        async failLater() { await scheduler.wait(1); this.fail(); }
-        async *listOne() { yield 1; }";
     for body in [
         "await this.failLater();",
         "this.error = 'failure'; await null; await this.failLater();",
@@ -70,6 +72,75 @@ async fn exception_rolls_back_wherever_the_call_throws_it() {
         "const self = this; for await (const _ of (async function* () { await null; self.fail(); })());",
     ] {
         check_failure(&format!("{HELPERS} async run() {{{body}}}"), NotApplied, json!([])).await;
+    }
+}
+
+#[tokio::test]
+async fn code_that_runs_while_an_exception_propagates_does_not_commit_the_writes_before_it() {
+    for attempt in [
+        "this.fail()",
+        "await null; this.fail()",
+        "await this.failNow()",
+        "await(this.failLater())",
+        "await (async () => this.failLater())()",
+        "await (async ({ value } = {}) => { return this.failNow(); })()",
+        "await scheduler.wait(1).then(() => this.failNow()).then(() => 1)",
+        "await this.failLater().finally(() => this.readLog())",
+        "await Promise.all([null, this.failLater()])",
+        "for await (const _ of this.listOne()) this.fail()",
+    ] {
+        for (clauses, expected_outcome, expected_log) in [
+            ("finally { this.readLog(); }", NotApplied, json!([])),
+            ("finally { for (;;) break; this.append(2); }", NotApplied, json!([])),
+            ("finally { await scheduler.wait(1); }", NotApplied, json!([])),
+            ("finally { await null; this.append(2); await null; }", Unknown, json!([2])),
+            ("catch (error) { this.append(2); throw error; }", NotApplied, json!([])),
+        ] {
+            let members = format!("{HELPERS} async run() {{ try {{ {attempt} }} {clauses} }}");
+            check_failure(&members, expected_outcome, expected_log).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn exception_that_the_rollback_causes_does_not_hide_the_first() {
+    let body = "try { await this.failLater(); } finally { this.sql.exec('SELECT * FROM log').one(); }";
+    check_failure(&format!("{HELPERS} async run() {{{body}}}"), NotApplied, json!([])).await;
+}
+
+#[tokio::test]
+async fn call_fails_at_once_if_its_rollback_includes_the_constructor() {
+    for attempt in ["this.fail()", "await this.failNow()"] {
+        let members = format!(
+            "{HELPERS} constructor(ctx, env) {{ super(ctx, env); this.append('constructed'); }}
+             async run() {{ try {{ {attempt} }} finally {{ this.append(2); await scheduler.wait(1e6); }} }}"
+        );
+        check_failure(&members, NotApplied, json!(["constructed"])).await;
+    }
+}
+
+#[tokio::test]
+async fn call_that_succeeds_keeps_the_writes_of_a_helper_that_threw() {
+    for body in [
+        "try { await attempt(); } finally { return; }",
+        "for (;;) try { await attempt(); } finally { break; }",
+        "outer: try { await attempt(); } finally { for (;;) break outer; }",
+        "try { try { await attempt(); } finally { await scheduler.wait(1); } } catch {}",
+        "try { await attempt(); } catch (error) { if (error) return; throw error; }",
+        "try { throw 1; } catch { await attempt(); } finally { return; }",
+        "await attempt().then(() => 1).finally(() => {}).catch(() => {});",
+        "await Promise.allSettled([attempt()]);",
+        "await Promise.any([attempt(), scheduler.wait(1)]); while (!this.readLog().length) await scheduler.wait(1);",
+        "await Promise.all([attempt()]).then(null, () => {});",
+        "let shared; (async (_ = shared = scheduler.wait(1)) => this.fail())().catch(() => {}); await shared;",
+    ] {
+        for helper in ["failNow", "failLater"] {
+            let host = start_class(&format!(
+                "{HELPERS} async run() {{ const attempt = () => this.{helper}(); {body} }}"
+            ));
+            call_method(&host, "a", "run").await.unwrap();
+            assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]), "{helper}: {body}");
+        }
     }
 }
 
@@ -131,8 +202,14 @@ async fn caught_exception_rolls_back_nothing() {
 
 #[tokio::test]
 async fn calls_that_resume_in_one_turn_commit_and_roll_back_separately() {
+    check_calls_that_resume_together("run").await;
+    check_calls_that_resume_together("runAsHelper").await;
+}
+
+async fn check_calls_that_resume_together(method: &str) {
     let host = start_class(
         "barrier = Promise.withResolvers(); count = 0;
+         async runAsHelper(value) { return this.run(value); }
          async run(value) {
            if (++this.count === 6) this.barrier.resolve();
            await this.barrier.promise;
@@ -141,7 +218,7 @@ async fn calls_that_resume_in_one_turn_commit_and_roll_back_separately() {
            if (value === 2) await scheduler.wait(1);
          }",
     );
-    let calls = (0..6).map(|value| host.call_method("Test", "a", "run", json!([value])));
+    let calls = (0..6).map(|value| host.call_method("Test", "a", method, json!([value])));
     let successes: Vec<bool> = futures::future::join_all(calls).await.iter().map(Result::is_ok).collect();
     assert_eq!(successes, [true, false, true, false, true, false]);
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([0, 2, 4]));
