@@ -22,8 +22,21 @@ order. In the virtual-time tests, three heavy writers and 300 light ones share 4
 the log and once by the relays' disks. More than 500 of 900 heavy writes are refused and no light write is. One second
 after the outage, nothing is refused.
 
-There is no separate stage that delays heavy writers before refusing them. While the object store is slow and not down,
-each recorded segment admits more of their writes, which limits them to the archive's rate.
+## Throttling
+
+With refusals alone, a bulk loader ran at full speed into the bound, lost the work of each refused commit and waited a
+second. There were three places to slow it down; only the last was built.
+
+- **Hold its records in the log's queue.** The output gate would then delay every read of that entity too.
+- **Pause the entity between turns.** The runtime learns that a call writes only by running it, so reads would wait again.
+- **Delay only the response to the write.** The commit is confirmed and readable as usual. A client that waits for its
+  answers slows down, and one that does not is refused as before.
+
+## Commits that can never fit
+
+Credit alone cannot tell a small disk from one that other logs have filled for a moment, so a commit larger than the
+relays' disks got 429 forever. Relays now also report their capacity per log, in a message of its own, which an older
+host drops without losing its lease.
 
 ## What went wrong first
 

@@ -14,6 +14,10 @@ pub struct LogEnded;
 pub enum AppendRefusal {
     #[error("the commit has {commit_bytes} bytes, and the limit is {limit_bytes}")]
     TooLarge { commit_bytes: u64, limit_bytes: u64 },
+    #[error(
+        "the commit has {commit_bytes} bytes, and the relays' disks (relay.max_disk_mib) limit it to {limit_bytes}"
+    )]
+    TooLargeForRelays { commit_bytes: u64, limit_bytes: u64 },
     #[error("the archive backlog is at its limit")]
     Backlog { retry_after: Duration },
     #[error("fewer than three relays are reachable")]
@@ -33,7 +37,10 @@ pub trait CommitLog: Send + Sync + 'static {
     /// Reserves the record's bytes and queues it, atomically (R12). `on_confirmed` succeeds once the record
     /// and every earlier batch are on three relays (R1). One entity's records are confirmed in order.
     /// After a refusal, `on_confirmed` is dropped without being called.
-    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal>;
+    ///
+    /// Returns the throttle delay, by which the caller delays its response to the writer after the confirmation.
+    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback)
+    -> Result<Duration, AppendRefusal>;
 
     /// The bytes of `key`'s records that are queued or in flight.
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64;

@@ -110,6 +110,10 @@ pub enum RelayResponse {
     /// The message did not name the relay's boot id, or the relay's disk has failed.
     NotMember,
     Sealed,
+    /// The credit that the log would have if the relay held no unarchived data. It follows some leases.
+    Capacity {
+        capacity_bytes: u64,
+    },
 }
 
 impl WriterMessage {

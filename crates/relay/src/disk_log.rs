@@ -188,6 +188,12 @@ impl DiskLog {
         self.state.lock().get_credit_bytes()
     }
 
+    /// The size of the existing files and of those that the limits and the file system's free space allow.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.allocated_bytes + state.growth_bytes
+    }
+
     pub fn get_usage(&self) -> DiskUsage {
         let state = self.state.lock();
         DiskUsage {

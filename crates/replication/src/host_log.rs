@@ -243,12 +243,19 @@ impl CommitLog for HostLog {
         self.log_id
     }
 
-    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
+    fn try_append(
+        &self,
+        record: LogRecord,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, AppendRefusal> {
         let mut writer = self.writer.lock();
         let result = writer.try_append(self.context.environment.get_monotonic_time(), record, on_confirmed);
         let batch_time = writer.get_batch_time();
         drop(writer);
         self.wakeup.schedule_at(batch_time);
+        if result.as_ref().is_ok_and(|throttle_delay| !throttle_delay.is_zero()) {
+            metrics::counter!("pindb_log_throttled_commits_total").increment(1);
+        }
         result.inspect_err(count_refusal)
     }
 
@@ -267,7 +274,7 @@ impl CommitLog for HostLog {
 
 fn count_refusal(refusal: &AppendRefusal) {
     let reason = match refusal {
-        AppendRefusal::TooLarge { .. } => "too_large",
+        AppendRefusal::TooLarge { .. } | AppendRefusal::TooLargeForRelays { .. } => "too_large",
         AppendRefusal::Backlog { .. } => "backlog",
         AppendRefusal::NoQuorum => "no_quorum",
         AppendRefusal::Ended(_) => "ended",

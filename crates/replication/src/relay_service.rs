@@ -237,6 +237,7 @@ impl Relay {
         self.update_core(|core, now| {
             if message.is_control() {
                 core.set_free_bytes(self.disk_log.get_credit_bytes());
+                core.set_capacity_bytes(self.disk_log.get_capacity_bytes());
             }
             core.handle_message(now, sender, message);
         });

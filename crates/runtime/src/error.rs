@@ -217,7 +217,9 @@ impl From<AppendRefusal> for CallError {
     fn from(refusal: AppendRefusal) -> Self {
         let create_error = |code| Self::not_applied(code, refusal.to_string());
         match refusal {
-            AppendRefusal::TooLarge { .. } => create_error(ErrorCode::TooLarge),
+            AppendRefusal::TooLarge { .. } | AppendRefusal::TooLargeForRelays { .. } => {
+                create_error(ErrorCode::TooLarge)
+            }
             AppendRefusal::Backlog { retry_after } => {
                 create_error(ErrorCode::ArchiveBacklog).with_retry_after_ms(retry_after.as_millis() as u64)
             }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
@@ -83,7 +83,15 @@ impl Drop for Responder {
 }
 
 impl PendingResponse {
-    pub async fn receive(mut self) -> CallResult {
+    /// The part of `delay_ms` that applies: none to a read, and at most half of the time until the deadline.
+    pub fn get_throttle_delay(&self, delay_ms: u32) -> Option<Duration> {
+        (delay_ms > 0 && self.state.load(Ordering::Acquire) == CLAIMED).then(|| {
+            Duration::from_millis(delay_ms.into())
+                .min(self.deadline.saturating_duration_since(Instant::now()) / 2)
+        })
+    }
+
+    pub async fn receive(&mut self) -> CallResult {
         let error = match tokio::time::timeout_at(self.deadline.into(), &mut self.receiver).await {
             Ok(Ok(result)) => return result,
             Ok(Err(_)) => CallError::not_owner(),

@@ -37,6 +37,8 @@ pub(crate) struct Slot {
     pub load: EntityLoad,
     /// Requests since the partition's load was last measured.
     pub recent_request_count: AtomicU32,
+    /// The log's throttle delay for the latest commit (R12).
+    pub throttle_delay_ms: AtomicU32,
 }
 
 impl Slot {
@@ -49,6 +51,7 @@ impl Slot {
             gate: Mutex::default(),
             load: EntityLoad::default(),
             recent_request_count: AtomicU32::new(0),
+            throttle_delay_ms: AtomicU32::new(0),
         })
     }
 
@@ -72,10 +75,15 @@ impl Slot {
         let timeout =
             Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
         let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout).await?;
-        let (responder, response) = Responder::new(permit, Instant::now() + timeout, read_policy);
-        let _drain_token = self.partition.unfinished_work.token();
+        let (responder, mut response) = Responder::new(permit, Instant::now() + timeout, read_policy);
+        let drain_token = self.partition.unfinished_work.token();
         self.enqueue(create_job(responder));
-        response.receive().await
+        let result = response.receive().await;
+        drop(drain_token);
+        if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Ordering::Relaxed)) {
+            tokio::time::sleep(delay).await;
+        }
+        result
     }
 
     pub async fn submit_action(

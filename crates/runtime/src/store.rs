@@ -1,6 +1,7 @@
 //! Transactions on one entity's database, and their way into the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
@@ -68,7 +69,8 @@ impl StoredEntity {
             confirmed_slot.advance_gate(result, |gate| gate.confirm_commit(metadata));
             drop(token);
         });
-        owned.log.try_append(record, on_confirmed)?;
+        let throttle_delay = owned.log.try_append(record, on_confirmed)?;
+        slot.throttle_delay_ms.store(throttle_delay.as_millis() as u32, Ordering::Relaxed);
         if alarm_time_ms != self.metadata.alarm_time_ms {
             slot.partition.alarms.schedule(&slot.key, alarm_time_ms);
         }

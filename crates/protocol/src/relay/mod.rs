@@ -15,6 +15,8 @@ use crate::{
 
 /// An upper bound on what the disk log adds to a batch's payload.
 pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
+/// One in this many heartbeats is also answered with the relay's capacity.
+const CAPACITY_REPORT_ROUNDS: u64 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -137,6 +139,7 @@ pub struct RelayCore {
     pending_stores: VecDeque<PendingStore>,
     unsynced_bytes: u64,
     free_bytes: u64,
+    capacity_bytes: Option<u64>,
     /// The number of logs that share the free space.
     active_log_count: u64,
     has_disk_failed: bool,
@@ -157,6 +160,7 @@ impl RelayCore {
             pending_stores: VecDeque::new(),
             unsynced_bytes: 0,
             free_bytes: 0,
+            capacity_bytes: None,
             active_log_count: 0,
             has_disk_failed: false,
             check_time: now,
@@ -199,6 +203,11 @@ impl RelayCore {
         self.free_bytes = free_bytes;
     }
 
+    /// Sets the room that the disk would have without any batch.
+    pub fn set_capacity_bytes(&mut self, capacity_bytes: u64) {
+        self.capacity_bytes = Some(capacity_bytes);
+    }
+
     /// Stops acknowledging for good, after a failed write or sync or a corrupt read (R2).
     pub fn handle_disk_failure(&mut self) {
         self.has_disk_failed = true;
@@ -224,6 +233,8 @@ impl RelayCore {
                     log.lease_time = log.lease_time.max(now);
                     let detector = &mut log.detector;
                     detector.set_object_store_unreachable(is_object_store_unreachable);
+                    let is_capacity_due =
+                        description.is_some() || round.number.is_multiple_of(CAPACITY_REPORT_ROUNDS);
                     detector.description = description.or(detector.description.take());
                     let generation = detector
                         .description
@@ -235,6 +246,10 @@ impl RelayCore {
                         log_id,
                         RelayResponse::LeaseGranted { round, generation, progress },
                     );
+                    if is_capacity_due && let Some(disk_bytes) = self.capacity_bytes {
+                        let capacity_bytes = disk_bytes / self.active_log_count.max(1);
+                        self.reply(&sender.node_id, log_id, RelayResponse::Capacity { capacity_bytes });
+                    }
                 }
             }
             RelayMessage::Suspect { log_id, description, silence } => {

@@ -2,6 +2,7 @@
 //!
 //! An entity may hold at most twice as many unarchived bytes as remain free. As the free space shrinks, the
 //! entities that hold most are refused first, and the space that they cannot take is the light writers' reserve.
+//! In the second half of its share an entity is throttled: the responses to its writes are delayed.
 
 use std::time::Duration;
 
@@ -13,11 +14,20 @@ const MAX_SHARE_OF_FREE_SPACE: u64 = 2;
 /// A full relay outside the quorum reduces the credit to this fraction of the quorum's credit, and not to zero.
 const FULL_RELAY_CREDIT_DIVISOR: u64 = 8;
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The delay of an entity that holds its whole share.
+const MAX_THROTTLE_DELAY_MS: u64 = 500;
+/// Relays that have no room for a commit of this size are about to be replaced, so its retry can succeed.
+const MIN_RELAY_COMMIT_LIMIT_BYTES: u64 = 64 << 10;
 
 impl<T> LogWriter<T> {
     /// Reserves `record`'s bytes and queues it. `token` is completed once the record and every earlier batch are on
-    /// a quorum (R1), or when the log ends.
-    pub fn try_append(&mut self, now: Duration, record: LogRecord, token: T) -> Result<(), AppendRefusal> {
+    /// a quorum (R1), or when the log ends. Returns the throttle delay.
+    pub fn try_append(
+        &mut self,
+        now: Duration,
+        record: LogRecord,
+        token: T,
+    ) -> Result<Duration, AppendRefusal> {
         if self.state != State::Open {
             return Err(LogEnded.into());
         }
@@ -30,17 +40,20 @@ impl<T> LogWriter<T> {
         if !self.membership.get_quorum_value(Member::is_responsive) {
             return Err(AppendRefusal::NoQuorum);
         }
-        let remaining_bytes = self.get_free_bytes(now).saturating_sub(commit_bytes);
-        if self.queue.get_unarchived_bytes(&record.key) + commit_bytes
-            > MAX_SHARE_OF_FREE_SPACE * remaining_bytes
-            && !Mutation::R12AdmitEverything.is_active()
-        {
+        let share_bytes = MAX_SHARE_OF_FREE_SPACE * self.get_free_bytes(now).saturating_sub(commit_bytes);
+        let entity_bytes = self.queue.get_unarchived_bytes(&record.key) + commit_bytes;
+        if entity_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
+            let capacity_bytes = self.combine_relay_bytes(|member| member.capacity_bytes);
+            let limit_bytes = (capacity_bytes / 2).max(MIN_RELAY_COMMIT_LIMIT_BYTES);
+            if commit_bytes > limit_bytes {
+                return Err(AppendRefusal::TooLargeForRelays { commit_bytes, limit_bytes });
+            }
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
         self.pacer.count_commit(now, commit_bytes);
         self.queue.push_record(record, token);
-        Ok(())
+        Ok(compute_throttle_delay(entity_bytes, share_bytes))
     }
 
     pub(super) fn get_unarchived_bytes(&self) -> u64 {
@@ -65,13 +78,26 @@ impl<T> LogWriter<T> {
 
         let reserved_offset =
             self.tail.get_end_offsets(self.tail.get_last_index()).total + self.queue.get_queued_bytes();
-        let get_credit = |member: &Member| member.credit_end_offset.saturating_sub(reserved_offset);
-        let quorum_credit = self
+        let credit_bytes =
+            self.combine_relay_bytes(|member| member.credit_end_offset.saturating_sub(reserved_offset));
+        free_by_size.min(free_by_age).min(credit_bytes)
+    }
+
+    /// The least of the healthy relays' values, but at least a fraction of what a quorum has.
+    fn combine_relay_bytes(&self, get_bytes: impl Fn(&Member) -> u64) -> u64 {
+        let quorum_bytes = self
             .membership
-            .get_quorum_value(|member| if member.is_responsive() { get_credit(member) } else { 0 });
+            .get_quorum_value(|member| if member.is_responsive() { get_bytes(member) } else { 0 });
         let healthy =
             self.membership.members.iter().filter(|member| member.is_recorded && member.is_healthy());
-        let lowest_credit = healthy.map(get_credit).fold(quorum_credit, u64::min);
-        free_by_size.min(free_by_age).min(lowest_credit.max(quorum_credit / FULL_RELAY_CREDIT_DIVISOR))
+        healthy.map(get_bytes).fold(quorum_bytes, u64::min).max(quorum_bytes / FULL_RELAY_CREDIT_DIVISOR)
+    }
+}
+
+/// Rises linearly from zero, at half of the entity's share, to its maximum at the whole share.
+fn compute_throttle_delay(entity_bytes: u64, share_bytes: u64) -> Duration {
+    match (2 * entity_bytes).saturating_sub(share_bytes).min(share_bytes) {
+        0 => Duration::ZERO,
+        excess_bytes => Duration::from_millis(MAX_THROTTLE_DELAY_MS * excess_bytes / share_bytes),
     }
 }

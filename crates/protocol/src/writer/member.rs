@@ -24,6 +24,8 @@ pub(super) struct Member {
     pub durable_index: BatchIndex,
     /// The log size up to which the relay has room.
     pub credit_end_offset: u64,
+    /// The relay's credit for this log if no log had unarchived data.
+    pub capacity_bytes: u64,
     pub granted_round: HeartbeatRound,
     /// The generation that the relay's failure detector uses.
     pub known_generation: Generation,
@@ -49,6 +51,7 @@ impl Member {
             sent_index: archived_index,
             durable_index: archived_index,
             credit_end_offset: u64::MAX,
+            capacity_bytes: u64::MAX,
             granted_round: HeartbeatRound::default(),
             known_generation: Generation(0),
             next_catch_up_time: Duration::ZERO,

@@ -186,6 +186,9 @@ impl<T> LogWriter<T> {
                 member.handle_progress(progress, &self.tail);
                 member.handle_lease(round, generation, &self.config);
             }
+            (RelayResponse::Capacity { capacity_bytes }, Some(member)) => {
+                member.capacity_bytes = capacity_bytes
+            }
             (RelayResponse::NotMember, Some(member)) => member.mark_unresponsive(),
             (RelayResponse::NotMember, None) => {
                 let predecessors =

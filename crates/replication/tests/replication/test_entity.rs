@@ -95,7 +95,7 @@ impl TestEntity {
                 }
             });
             match log.try_append(record.clone(), on_confirmed) {
-                Ok(()) => record = self.create_record(sequence.next()),
+                Ok(_) => record = self.create_record(sequence.next()),
                 Err(AppendRefusal::Backlog { .. }) => self.statistics.lock().backlog_refusal_count += 1,
                 Err(AppendRefusal::NoQuorum) => self.statistics.lock().quorum_refusal_count += 1,
                 Err(AppendRefusal::Ended(_)) => return,

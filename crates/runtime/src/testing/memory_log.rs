@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_protocol::{AppendRefusal, CommitLog, ConfirmCallback, EntityKey, LogEnded, LogId, LogRecord};
@@ -13,6 +14,7 @@ struct LogState {
     unconfirmed: VecDeque<(Option<LogRecord>, ConfirmCallback)>,
     confirmed: Vec<LogRecord>,
     refusal: Option<AppendRefusal>,
+    throttle_delay: Duration,
     is_paused: bool,
     is_lease_expired: bool,
     is_sealed: bool,
@@ -64,6 +66,10 @@ impl MemoryLog {
         self.state.lock().is_lease_expired = is_expired;
     }
 
+    pub fn set_throttle_delay(&self, delay: Duration) {
+        self.state.lock().throttle_delay = delay;
+    }
+
     pub fn set_refusal(&self, refusal: Option<AppendRefusal>) {
         self.state.lock().refusal = refusal;
     }
@@ -88,7 +94,11 @@ impl CommitLog for MemoryLog {
         self.id
     }
 
-    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback) -> Result<(), AppendRefusal> {
+    fn try_append(
+        &self,
+        record: LogRecord,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, AppendRefusal> {
         self.update_state(|state| {
             state
                 .is_sealed
@@ -96,7 +106,7 @@ impl CommitLog for MemoryLog {
                 .or_else(|| state.refusal.clone())
                 .map_or(Ok(()), Err)?;
             state.unconfirmed.push_back((Some(record), on_confirmed));
-            Ok(())
+            Ok(state.throttle_delay)
         })
     }
 

@@ -155,3 +155,14 @@ async fn bad_requests_name_their_cause() {
         );
     }
 }
+
+#[tokio::test]
+async fn throttling_delays_only_the_responses_to_writes_and_never_past_their_deadline() {
+    let host = start_host();
+    host.log.set_throttle_delay(Duration::from_secs(600));
+    let throttled = spawn_request(&host, with_timeout(create_call("add", json!([1])), 3_600_000));
+    wait_until(async || get_value(&host, "Counter", "a").await == 1).await;
+    let urgent = with_timeout(create_call("add", json!([1])), 4000);
+    assert_eq!(host.execute_json(urgent).await.unwrap(), 2);
+    assert!(!throttled.is_finished());
+}
