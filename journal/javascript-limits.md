@@ -15,3 +15,22 @@ interrupts on large blocks, and the handler grants memory for its own error.
 
 QuickJS polls every 10,000 calls or loop iterations, so a loop over a slow built-in could still pass the CPU limit by that
 many iterations. [The independent review](independent-review.md) fixed that.
+
+## Built-ins that never poll
+
+We believed that `Array(2 ** 32 - 1).includes(1)` could not be interrupted. QuickJS's source polls there, and a test confirms it.
+Twelve other array methods do not poll. Patching the engine would mean carrying a copy of it, and a signal cannot safely leave C
+code, so those methods refuse a length above 2^26, which within the default heap only a sparse array can have. Sparse arrays as
+arguments, and a quadratic `indexOf` on strings, remain. The scheduler replaces such a worker, so only its own entity waits.
+
+## Nesting
+
+oxc's parser has no depth limit, and a stack overflow aborts the process.
+
+| Option | Result |
+|---|---|
+| Count brackets first | It misses `!!!…` and `a=>a=>…`. It is what the bundler does, since nothing else can read TypeScript. |
+| Size the stack by the length of the source | A 16 MiB bundle would need gigabytes. Not built. |
+| **Compile with QuickJS first** | Its parser checks its stack. It costs a second compilation of each module with async code. |
+
+Both parsers build `a+a+…` in a loop, so the tree's depth is checked too. A node refuses 14 patterns at 2 million levels each.

@@ -1,6 +1,7 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
 import "./promises.ts";
+import "./sparse-arrays.ts";
 
 import { formatStackTrace } from "./errors.ts";
 import { trackRejection } from "./handler.ts";

@@ -7,6 +7,7 @@ use pindb_protocol::EntityKey;
 use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
 
 use crate::isolate::{Isolate, Program};
+use crate::nesting::run_on_parser_stack;
 use crate::pool::IsolatePool;
 use crate::{Bundle, JavaScriptConfig};
 
@@ -33,7 +34,7 @@ impl Application for JavaScriptApplication {
     }
 }
 
-/// Compiles `bundle` and runs its top-level code, on the calling thread.
+/// Compiles `bundle` and runs its top-level code. It blocks the calling thread.
 pub fn load_application(
     bundle: &Bundle,
     config: &JavaScriptConfig,
@@ -41,7 +42,8 @@ pub fn load_application(
     if bundle.format_version != Bundle::FORMAT_VERSION {
         return Err(LoadError::UnsupportedVersion(bundle.format_version));
     }
-    Ok(Arc::new(Program::new(bundle, config).and_then(evaluate_program).map_err(LoadError::Evaluation)?))
+    let result = run_on_parser_stack(|| Program::new(bundle, config).and_then(evaluate_program));
+    Ok(Arc::new(result.unwrap_or_else(|error| Err(error.into())).map_err(LoadError::Evaluation)?))
 }
 
 fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityError> {

@@ -13,7 +13,7 @@ use crate::host::{self, Activity};
 use crate::interrupt_counter::locate_counter;
 use crate::module_table::ModuleTable;
 
-const MAX_STACK_BYTES: usize = 1 << 20;
+pub(crate) const MAX_STACK_BYTES: usize = 1 << 20;
 
 pub(crate) struct Engine {
     context: Context,

@@ -17,6 +17,7 @@ mod instrumentation;
 mod interrupt_counter;
 mod isolate;
 mod module_table;
+mod nesting;
 mod plain_json;
 mod pool;
 mod templates;

@@ -14,6 +14,7 @@ use self::manifest::Manifest;
 pub use self::manifest::load_development_secrets;
 pub(crate) use self::transpile::{parse_script, strip_types};
 use crate::builtins::find_public_builtin;
+use crate::nesting::run_on_parser_stack;
 use crate::{Bundle, BundleModule, ModuleFormat};
 
 /// The module for an import that a package's `browser` field maps to `false`.
@@ -37,7 +38,7 @@ impl BundleError {
         move |error| Self::Io { path: path.to_owned(), error }
     }
 
-    fn at_offset(module_name: &str, source: &str, offset: u32, message: String) -> Self {
+    pub(crate) fn at_offset(module_name: &str, source: &str, offset: u32, message: String) -> Self {
         let preceding = source.get(..offset as usize).unwrap_or(source);
         let line = preceding.matches('\n').count() + 1;
         let column = preceding.chars().rev().take_while(|character| *character != '\n').count() + 1;
@@ -72,7 +73,8 @@ pub fn bundle_application_with_inputs(
             continue;
         }
         let text = read_text_file(&path, input_paths)?;
-        let (mut module, imports) = transpile::convert_file(&name, &text)?;
+        let (mut module, imports) = run_on_parser_stack(|| transpile::convert_file(&name, &text))
+            .map_err(BundleError::wrap_io(&path))??;
         for import in imports {
             let resolver =
                 if import.kind == ImportKind::Require { &require_resolver } else { &import_resolver };

@@ -13,6 +13,7 @@ use oxc::transformer::{TransformOptions, Transformer};
 
 use super::BundleError;
 use super::analysis::{Import, ImportKind, ModuleAnalysis};
+use crate::nesting::{check_bracket_depth, check_tree_depth};
 use crate::{BundleModule, ModuleFormat};
 
 /// Returns the module for the file `name` with the contents `text`, and its unresolved imports.
@@ -58,6 +59,7 @@ fn convert_script(
     text: &str,
     source_type: SourceType,
 ) -> Result<(BundleModule, Vec<Import>), BundleError> {
+    check_bracket_depth(name, text)?;
     let allocator = Allocator::default();
     let parsed = parse_script(&allocator, name, text, source_type)?;
     let mut analysis = ModuleAnalysis::default();
@@ -107,6 +109,7 @@ pub(crate) fn parse_script<'a>(
     let options = ParseOptions { allow_return_outside_function: true, ..ParseOptions::default() };
     let parsed = Parser::new(allocator, text, source_type).with_options(options).parse();
     check_diagnostics(name, text, &parsed.diagnostics)?;
+    check_tree_depth(name, &parsed.program)?;
     Ok(parsed)
 }
 

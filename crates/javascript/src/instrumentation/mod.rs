@@ -19,9 +19,7 @@ use pindb_runtime::EntityError;
 use self::control_flow::{ControlFlow, is_rethrowing};
 use crate::BundleError;
 use crate::bundler::parse_script;
-
-/// The parser and the visitor recurse without a limit. Only the pages that they touch cost memory.
-const PARSER_STACK_BYTES: usize = 256 << 20;
+use crate::nesting::check_compilation;
 
 const BODY_PREFIX: &str = "const __pindbJob=__pindbGetJob(__pindbLatestPromise);try{";
 const BODY_PREFIX_WITHOUT_PROMISE: &str = "const __pindbJob=__pindbGetJob();try{";
@@ -44,9 +42,8 @@ pub(crate) fn instrument_module(name: &str, source: String) -> Result<(String, V
     if !source.contains("async") {
         return Ok((source, Vec::new()));
     }
-    let (name, builder) = (name.to_owned(), std::thread::Builder::new().stack_size(PARSER_STACK_BYTES));
-    let result = builder.spawn(move || instrument_source(&name, &source))?.join();
-    Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
+    check_compilation(name, &source)?;
+    Ok(instrument_source(name, &source)?)
 }
 
 fn instrument_source(name: &str, source: &str) -> Result<(String, Vec<Insertion>), BundleError> {

@@ -32,6 +32,7 @@ async fn endless_computation_hits_the_cpu_limit() {
         "for (;;) Promise.reject(new Error()).catch(() => {}), await null;",
         "for (;;) 'ab'.repeat(1e6).toUpperCase();",
         "const loop = () => { Promise.resolve().then(() => { for (;;); }).catch(loop); }; loop();",
+        "Array(2 ** 32 - 1).includes(1);",
         "/(a+)+$/.test('a'.repeat(64) + 'b');",
         "for (;;) try { this.sql.exec('WITH n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n'); } catch {}",
     ] {
@@ -51,6 +52,18 @@ async fn loop_over_a_slow_builtin_stops_before_the_default_poll_interval() {
         );
         let host_config = HostConfig { max_turn_cpu_ms: 50, ..HostConfig::default() };
         check_runaway(&body, host_config, ErrorCode::LimitExceeded, "CPU").await;
+    }
+}
+
+#[tokio::test]
+async fn array_method_that_never_polls_refuses_a_huge_length() {
+    for body in [
+        "Array(2 ** 32 - 1).join('');",
+        "Array(2 ** 32 - 1).sort();",
+        "[].reverse.call({ length: 2 ** 53 });",
+    ] {
+        check_runaway(body, HostConfig::default(), ErrorCode::ApplicationError, "at most 67108864 elements")
+            .await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod limits;
 mod modules;
+mod nesting;
 mod support;
 mod transactions;
 mod values;

@@ -1,0 +1,19 @@
+// These methods visit every index of an array, and neither poll for interrupts nor allocate for a hole. On a
+// sparse array, no limit would stop them.
+
+const METHOD_NAMES =
+  "concat copyWithin flat flatMap join reverse shift slice sort splice toLocaleString unshift";
+
+/** A dense array of this length takes 1 GiB. */
+const MAX_LENGTH = 2 ** 26;
+
+for (const name of METHOD_NAMES.split(" ")) {
+  const nativeMethod = Reflect.get(Array.prototype, name) as (...parameters: unknown[]) => unknown;
+  Reflect.set(Array.prototype, name, function (this: unknown[], ...parameters: unknown[]): unknown {
+    if (this.length > MAX_LENGTH)
+      throw new RangeError(
+        `${name}() accepts at most ${MAX_LENGTH} elements, but the length is ${this.length}`,
+      );
+    return nativeMethod.apply(this, parameters);
+  });
+}
