@@ -38,11 +38,12 @@ impl ConnectionOptions {
             None => self.token.clone(),
         };
         let mut config = match self.load_cluster_file()? {
-            Some(file) => ClientConfig::new(file.list_host_urls(), token.unwrap_or(file.token)),
+            Some(file) => ClusterFile { token: token.unwrap_or(file.token), ..file }.create_client_config(),
             None => ClientConfig::new(&self.url, token.context("--url needs PINDB_TOKEN or --token-file")?),
         };
-        config.ca_certificate_pem =
-            self.ca_certificate.as_ref().map(read_text_file).transpose()?.map(Into::into);
+        if let Some(path) = &self.ca_certificate {
+            config.ca_certificate_pem = Some(read_text_file(path)?.into());
+        }
         config.waits_for_connection = false;
         Ok(config)
     }

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ClientConfig;
+
 /// The contents of `cluster.json`, which `pindb dev` writes into its data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterFile {
@@ -13,6 +15,9 @@ pub struct ClusterFile {
     pub token: String,
     /// The base URL of the fault injection endpoints.
     pub fault_url: String,
+    /// The certificate authority that clients trust, if the nodes use TLS.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca_certificate_pem: Option<String>,
     pub object_store: ObjectStoreProcess,
     pub nodes: Vec<NodeProcess>,
 }
@@ -68,6 +73,13 @@ impl ClusterFile {
             });
         }
         Ok(file)
+    }
+
+    /// Returns the settings of a client of this cluster.
+    pub fn create_client_config(&self) -> ClientConfig {
+        let mut config = ClientConfig::new(self.list_host_urls(), &self.token);
+        config.ca_certificate_pem = self.ca_certificate_pem.clone().map(Into::into);
+        config
     }
 
     /// Returns the URLs of the nodes that have the `host` role.

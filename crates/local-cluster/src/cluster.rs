@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use pindb_client::{ClusterFile, NodeProcess, ObjectStoreProcess};
-use reqwest::Method;
+use pindb_transport::ClusterAuthority;
+use reqwest::{Certificate, Method};
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -59,11 +60,13 @@ impl LocalCluster {
     ) -> Result<Self, LocalClusterError> {
         let directory = ClusterDirectory::open(&options.data_directory)?;
         let (state, ports) = resolve_state(&directory, &options)?;
-        write_config_files(&directory, &state, &ports, &options.overrides)?;
+        let uses_tls = write_config_files(&directory, &state, &ports, &options.overrides)?;
         directory.save_state(&state)?;
-        // Without a pool, a request never fails on a connection to a node's previous process.
-        let http_client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build();
-        let http_client = http_client.map_err(LocalClusterError::HttpClient)?;
+        let authority = ClusterAuthority::from_secret(&state.credentials.cluster_secret)
+            .map_err(|error| LocalClusterError::Configuration(error.to_string()))?;
+        let ca_certificate_pem = authority.get_certificate_pem();
+        let http_client = create_http_client(&ca_certificate_pem).map_err(LocalClusterError::HttpClient)?;
+        let scheme = if uses_tls { "https" } else { "http" };
 
         let object_store =
             spawn_process(&options.executable, "object-store", OBJECT_STORE_NAME, &directory, &[])?;
@@ -74,6 +77,7 @@ impl LocalCluster {
             format_version: ClusterFile::FORMAT_VERSION,
             token: state.credentials.token,
             fault_url: format!("http://{}", ports.get_fault_address()),
+            ca_certificate_pem: uses_tls.then_some(ca_certificate_pem),
             object_store: ObjectStoreProcess {
                 url: object_store_url,
                 pid: object_store.pid,
@@ -89,7 +93,7 @@ impl LocalCluster {
             cluster_file.nodes.push(NodeProcess {
                 site: node.site,
                 roles: node.roles,
-                url: format!("http://{}", ports.get_client_address(node_index)),
+                url: format!("{scheme}://{}", ports.get_client_address(node_index)),
                 pid: process.pid,
                 data_directory: directory.get_data_directory(&id),
                 command: process.command.clone(),
@@ -186,6 +190,12 @@ impl LocalCluster {
         }
         Ok(())
     }
+}
+
+fn create_http_client(ca_certificate_pem: &str) -> reqwest::Result<reqwest::Client> {
+    let certificate = Certificate::from_pem(ca_certificate_pem.as_bytes())?;
+    // Without a pool, a request never fails on a connection to a node's previous process.
+    reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).tls_certs_only([certificate]).build()
 }
 
 /// Combines `options` with the state of the directory's previous run.

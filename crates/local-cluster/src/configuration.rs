@@ -16,12 +16,13 @@ pub(crate) fn format_node_id(node_index: usize) -> String {
 }
 
 /// Writes every process's file, and checks that each node accepts its file together with `overrides`.
+/// Returns whether clients must use TLS.
 pub(crate) fn write_config_files(
     directory: &ClusterDirectory,
     state: &ClusterState,
     ports: &PortRange,
     overrides: &[String],
-) -> Result<(), LocalClusterError> {
+) -> Result<bool, LocalClusterError> {
     let ClusterState { credentials, topology, .. } = state;
     let object_store_table = convert_to_toml(json!({
         "data_directory": directory.get_data_directory(OBJECT_STORE_NAME).to_string_lossy(),
@@ -33,6 +34,7 @@ pub(crate) fn write_config_files(
     }));
     write_private_file(&directory.get_config_path(OBJECT_STORE_NAME), &object_store_table.to_string())?;
 
+    let mut uses_tls = false;
     for (node_index, node) in topology.nodes.iter().enumerate() {
         let node_id = format_node_id(node_index);
         let table = convert_to_toml(json!({
@@ -62,10 +64,11 @@ pub(crate) fn write_config_files(
             },
         }));
         write_private_file(&directory.get_config_path(&node_id), &table.to_string())?;
-        NodeConfig::from_table(table, overrides)
+        let config = NodeConfig::from_table(table, overrides)
             .map_err(|error| LocalClusterError::Configuration(error.to_string()))?;
+        uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
     }
-    Ok(())
+    Ok(uses_tls)
 }
 
 fn convert_to_toml(value: Value) -> toml::Table {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_client::{Client, ClientConfig, ClusterFile, Entity, NodeProcess};
+use pindb_client::{Client, ClusterFile, Entity, NodeProcess};
 use reqwest::{Method, RequestBuilder};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::OwnedFd;
@@ -75,7 +75,7 @@ impl TestCluster {
         .await;
         processes.track_process(Self::OBJECT_STORE, file.object_store.pid);
         file.nodes.iter().for_each(|node| processes.track_process(&node.id, node.pid));
-        let mut config = ClientConfig::new(file.list_host_urls(), &file.token);
+        let mut config = file.create_client_config();
         config.timeout = TEST_TIMEOUT;
         let http = reqwest::Client::builder().no_proxy().timeout(TEST_TIMEOUT).build().unwrap();
         Self { file, client: Client::new(config).unwrap(), http, processes }
