@@ -70,13 +70,24 @@ async fn bench_verifies_holds_and_detects_lost_ones() {
     cluster.run_command(&["bench", "host-death"]).await.expect_failure("only with --local");
 }
 
-#[tokio::test]
-async fn bench_writes_to_every_entity_after_a_failover() {
+async fn run_local_benchmark(arguments: &str) -> Report {
     let directory = tempfile::tempdir().unwrap();
-    let arguments = "bench host-death --local --nodes=5 --entities=300 --hot-rate=100 --cold-rate=20 --holds-only --warmup=0 --duration=3 --json";
+    let arguments = format!("bench {arguments} --local --nodes=5 --warmup=0 --json");
     let mut command = create_command(&arguments.split(' ').collect::<Vec<_>>());
     let output = run_command(command.current_dir(&directory), "").await.expect_success();
-    let report: Report = serde_json::from_str(&output).unwrap();
+    serde_json::from_str(&output).unwrap()
+}
+
+#[tokio::test]
+async fn bench_verifies_forwarded_holds_over_tls() {
+    let arguments = "--forward=all --set=security.client_tls=always --entities=20 --hot-rate=100 --cold-rate=20 --holds-only --duration=1";
+    assert!(run_local_benchmark(arguments).await.verification.verified_write_count > 0);
+}
+
+#[tokio::test]
+async fn bench_writes_to_every_entity_after_a_failover() {
+    let arguments = "host-death --entities=300 --hot-rate=100 --cold-rate=20 --holds-only --duration=3";
+    let report = run_local_benchmark(arguments).await;
     assert!(report.has_owner_changed);
     assert_eq!(report.failover.unwrap().all.count_successes(), 301);
 }

@@ -12,6 +12,9 @@ use pindb_node::{NodeConfig, run_node};
 use pindb_object_store::Server;
 use pindb_runtime::{EntityError, NativeApplication, NativeClass, Turn};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Each call is one transaction, which an `Err` rolls back.
 fn define_wallet_class() -> NativeClass<()> {
     NativeClass::new("Wallet")

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use pindb_bench::{BENCHMARK_CLASSES_SOURCE, ClusterAccess, Options, Report, run_benchmark};
-use pindb_client::ClientConfig;
 use pindb_javascript::{Bundle, BundleModule, bundle_example};
 use pindb_local_cluster::{LocalApplication, LocalCluster, LocalClusterOptions, Topology};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +26,9 @@ pub struct TemporaryClusterOptions {
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", requires = "local", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Run the nodes from this program with native entities, such as the example for `matrix --cases wallet`
+    #[arg(long, requires = "local", value_name = "FILE")]
+    native_binary: Option<PathBuf>,
     /// Copy the processes' logs to this directory at the end
     #[arg(long, requires = "local", value_name = "DIR")]
     log_directory: Option<PathBuf>,
@@ -47,7 +49,9 @@ pub async fn run_on_temporary_cluster(
     options: &Options,
     cluster_options: &TemporaryClusterOptions,
 ) -> anyhow::Result<Report> {
-    let TemporaryClusterOptions { nodes, sites, site_rtt_ms, overrides, log_directory, .. } = cluster_options;
+    let TemporaryClusterOptions {
+        nodes, sites, site_rtt_ms, overrides, native_binary, log_directory, ..
+    } = cluster_options;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut bundle = bundle_example()?;
     if options.scenario.needs_benchmark_classes() {
@@ -57,16 +61,16 @@ pub async fn run_on_temporary_cluster(
     std::fs::create_dir_all(".pindb").context("cannot create the directory .pindb")?;
     let directory = tempfile::TempDir::with_prefix_in("bench-", ".pindb")?;
     let cluster_options = LocalClusterOptions {
-        executable: std::env::current_exe()?,
+        executable: native_binary.as_ref().map_or_else(std::env::current_exe, std::path::absolute)?,
         data_directory: directory.path().to_owned(),
         topology: Some(Topology::new_uniform(*nodes, sites.unwrap_or(*nodes), *site_rtt_ms)?),
         first_port: Some(0),
         overrides: overrides.clone(),
     };
-    let cluster =
-        LocalCluster::start(cluster_options, Some(&LocalApplication { bundle, secrets: [].into() })).await?;
+    let application = native_binary.is_none().then(|| LocalApplication { bundle, secrets: [].into() });
+    let cluster = LocalCluster::start(cluster_options, application.as_ref()).await?;
     let cluster_file = cluster.get_cluster_file().clone();
-    let client_config = ClientConfig::new(cluster_file.list_host_urls(), &cluster_file.token);
+    let client_config = cluster_file.create_client_config();
     let access = ClusterAccess { client_config, cluster_file: Some(cluster_file), is_temporary: true };
     let result = tokio::select! {
         result = run_benchmark(options, &access) => result,

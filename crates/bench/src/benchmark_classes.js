@@ -53,6 +53,24 @@ export class Document extends Entity {
   }
 }
 
+/** The same statements as the class in examples/native-entities. */
+export class Wallet extends Entity {
+  static migrations = [
+    "CREATE TABLE wallet (balance_cents INTEGER NOT NULL) STRICT; INSERT INTO wallet VALUES (0)",
+  ];
+
+  /** @param {number} cents @returns {unknown} */
+  deposit(cents) {
+    this.ctx.storage.sql.exec("UPDATE wallet SET balance_cents = balance_cents + ?", cents);
+    return this.getBalance();
+  }
+
+  /** @returns {unknown} */
+  getBalance() {
+    return this.ctx.storage.sql.exec("SELECT balance_cents FROM wallet").one().balance_cents;
+  }
+}
+
 export class Neighbor extends Entity {
   /** @returns {never} */
   loopForever() {

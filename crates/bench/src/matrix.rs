@@ -5,26 +5,43 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use clap::ValueEnum;
 use pindb_client::Error;
+use serde::Serialize;
 
 use crate::Report;
 use crate::flight::FlightSession;
 use crate::generator::{Pace, Sample, Schedule, Stream, run_streams};
 use crate::http_target::{CallPolicy, HttpSession, Route};
 use crate::progress::run_per_entity;
+use crate::report::WRONG_ANSWER_CODE;
 use crate::runner::Runner;
 use crate::usage::UsageMonitor;
 use crate::workload::{Workload, WorkloadConfig, generate_run_id};
 use operations::{LARGE_PAYLOAD_BYTES, SMALL_PAYLOAD_BYTES, get_revision, put_revision};
 use token_table::TokenTable;
+use wallet::Wallet;
 
 mod operations;
 mod token_table;
+mod wallet;
 
 const WARMUP: Duration = Duration::from_millis(300);
 /// New entities get names for this rate.
 const MAX_CREATION_RATE: f64 = 100_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum MatrixCase {
+    Flights,
+    Schemas,
+    Wallet,
+    Forwarded,
+    Creation,
+    LargeDatabase,
+    LargePayload,
+}
 
 #[derive(Clone, Copy)]
 struct Load {
@@ -45,10 +62,18 @@ struct Matrix<'a> {
 pub async fn run_matrix(runner: &Runner<'_>, report: &mut Report) -> anyhow::Result<()> {
     let monitor = UsageMonitor::new(&runner.placement, runner.access.cluster_file.as_ref())?;
     let mut matrix = Matrix { runner, monitor, report, tables: Vec::new() };
-    matrix.measure_flights().await?;
-    matrix.measure_schemas().await?;
-    matrix.measure_creation().await?;
-    matrix.measure_large_data().await?;
+    let cases = &runner.options.cases;
+    for case in if cases.is_empty() { MatrixCase::value_variants() } else { cases } {
+        match case {
+            MatrixCase::Flights => matrix.measure_flights().await?,
+            MatrixCase::Schemas => matrix.measure_schemas().await?,
+            MatrixCase::Wallet => matrix.measure_wallet().await?,
+            MatrixCase::Forwarded => matrix.measure_forwarded_calls().await?,
+            MatrixCase::Creation => matrix.measure_creation().await?,
+            MatrixCase::LargeDatabase => matrix.measure_large_database().await?,
+            MatrixCase::LargePayload => matrix.measure_large_payloads().await?,
+        }
+    }
     let session = runner.target.connect(CallPolicy::SETUP);
     for verification in
         run_per_entity("verifying", 1, matrix.tables.iter().map(|table| table.verify(&session))).await?
@@ -77,6 +102,9 @@ impl Matrix<'_> {
             let call_count = reports[0].goodput_per_second * duration.as_secs_f64();
             reports[0].server_cpu_us_per_call =
                 matches!(pace, Pace::Closed { .. }).then(|| usage.cpu_seconds * 1e6 / call_count);
+            if reports[0].failures_by_code.contains_key(WRONG_ANSWER_CODE) {
+                self.report.verification.add_violation(format!("{name} got a wrong answer"));
+            }
             self.report.streams.append(&mut reports);
         }
         Ok(())
@@ -182,12 +210,20 @@ impl Matrix<'_> {
         self.measure_calls("SQL insert", NORMAL_LOAD, &document, operations::insert_with_sql).await?;
         self.measure_calls("SQL select", NORMAL_LOAD, &document, operations::select_with_sql).await?;
         let document = self.create_table("Document", "revisions", None).await?;
-        self.measure_documents::<SMALL_PAYLOAD_BYTES>("100 B", NORMAL_LOAD, &document).await?;
-        let placement = &self.runner.placement;
-        let other_host = placement.nodes.iter().find(|node| node.is_host() && !placement.is_loaded(&node.id));
-        let route = Route::to_fixed_node(
-            &other_host.context("forwarded calls need a host that --host does not name")?.url,
-        );
+        self.measure_documents::<SMALL_PAYLOAD_BYTES>("100 B", NORMAL_LOAD, &document).await
+    }
+
+    async fn measure_wallet(&mut self) -> anyhow::Result<()> {
+        let entity = self.runner.placement.find_entities("Wallet", &generate_run_id(), 1).await?.remove(0);
+        let wallet = Wallet::new(entity);
+        self.measure_calls("wallet deposit", NORMAL_LOAD, &wallet, Wallet::deposit_cent).await?;
+        self.measure_calls("wallet balance", NORMAL_LOAD, &wallet, Wallet::read_balance).await?;
+        self.report.verification.merge(wallet.verify(self.runner.target.connect(CallPolicy::SETUP)).await?);
+        Ok(())
+    }
+
+    async fn measure_forwarded_calls(&mut self) -> anyhow::Result<()> {
+        let route = self.runner.placement.create_forwarding_route()?;
         let document = self.create_table("Document", "revisions", Some(route)).await?;
         self.measure_documents::<SMALL_PAYLOAD_BYTES>("forwarded 100 B", NORMAL_LOAD, &document).await
     }
@@ -215,7 +251,7 @@ impl Matrix<'_> {
         Ok(())
     }
 
-    async fn measure_large_data(&mut self) -> anyhow::Result<()> {
+    async fn measure_large_database(&mut self) -> anyhow::Result<()> {
         let size_kb = self.runner.options.max_size_kb;
         if size_kb >= 1000 {
             let document = self.create_table("Document", "revisions", None).await?;
@@ -227,6 +263,10 @@ impl Matrix<'_> {
             )
             .await?;
         }
+        Ok(())
+    }
+
+    async fn measure_large_payloads(&mut self) -> anyhow::Result<()> {
         let document = self.create_table("Document", "revisions", None).await?;
         self.measure_documents::<LARGE_PAYLOAD_BYTES>("1 MB", LARGE_PAYLOAD_LOAD, &document).await
     }

@@ -6,6 +6,15 @@ use std::path::PathBuf;
 use serde::Serialize;
 
 use crate::Scenario;
+use crate::matrix::MatrixCase;
+
+/// The flights whose calls are sent to a host that does not own them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum ForwardedFlights {
+    Hot,
+    All,
+}
 
 #[derive(Clone, Debug, Serialize, clap::Args)]
 pub struct Options {
@@ -23,6 +32,9 @@ pub struct Options {
     /// Holds per second over the cold flights [default: 300; 208 for archive]
     #[arg(long, value_name = "RATE")]
     pub cold_rate: Option<u32>,
+    /// Reads per second over the cold flights [default: 300; 0 with --holds-only]
+    #[arg(long, value_name = "RATE")]
+    pub cold_read_rate: Option<u32>,
     /// The number of cold flights
     #[arg(long, value_name = "COUNT", default_value = "30000")]
     pub entities: NonZeroUsize,
@@ -56,6 +68,12 @@ pub struct Options {
     /// Retry failed calls with their keys, as the failover scenarios do
     #[arg(long)]
     pub retry: bool,
+    /// Send these flights' calls to another host, which forwards them
+    #[arg(long, value_name = "FLIGHTS")]
+    pub forward: Option<ForwardedFlights>,
+    /// The parts of matrix to run [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub cases: Vec<MatrixCase>,
     /// Use HTTP/1.1 instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
@@ -75,7 +93,8 @@ pub struct Options {
     /// Do not read the nodes' metrics. Of several generators, one needs to
     #[arg(long)]
     pub no_server_metrics: bool,
-    /// The resolution of the timeline
+    /// The resolution of the timeline, which is 100 for overload-end
     #[arg(long, value_name = "MS", default_value = "1000")]
+    #[arg(default_value_if("scenario", "overload-end", "100"))]
     pub timeline_interval_ms: NonZeroU64,
 }

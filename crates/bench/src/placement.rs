@@ -91,6 +91,12 @@ impl Placement {
         self.loaded_hosts.iter().any(|host| host.id == node_id)
     }
 
+    /// Returns a route through a host that owns none of the loaded entities.
+    pub fn create_forwarding_route(&self) -> anyhow::Result<Arc<Route>> {
+        let host = self.nodes.iter().find(|node| node.is_host() && !self.is_loaded(&node.id));
+        Ok(Route::to_fixed_node(&host.context("forwarded calls need a host that --host does not name")?.url))
+    }
+
     /// Returns the first `count` names with `label` that the loaded hosts own.
     pub async fn find_entities(
         &self,

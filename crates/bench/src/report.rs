@@ -11,7 +11,10 @@ use crate::statistics::{Latencies, StreamReport};
 
 pub const FORMAT_VERSION: u32 = 1;
 const MAX_VIOLATION_EXAMPLES: usize = 20;
-const WRONG_ANSWER_CODE: &str = "wrong_answer";
+/// Latency counts as normal if the holds' p99 over this window is within this margin of the floor's.
+const RECOVERY_WINDOW_MS: u64 = 1000;
+const RECOVERY_MARGIN_MS: f64 = 5.0;
+pub(crate) const WRONG_ANSWER_CODE: &str = "wrong_answer";
 
 /// Returns an error that counts as a violation.
 pub fn create_wrong_answer(message: String) -> Error {
@@ -112,6 +115,8 @@ pub struct Report {
     pub has_owner_changed: bool,
     /// When the fault began, from the start of the measured interval.
     pub fault_offset_ms: Option<u64>,
+    /// In `overload-end`, the time until latency was normal again, if it ever was.
+    pub overload_recovery_ms: Option<u64>,
     pub verification: Verification,
     pub failover: Option<Failover>,
     pub memory: Vec<MemorySample>,
@@ -134,6 +139,24 @@ impl Report {
         self.object_store_puts_per_1000_writes = usage
             .and_then(|usage| usage.object_store)
             .map(|counters| counters.put_count as f64 * 1000.0 / write_count);
+    }
+
+    /// Returns the time from the fault to the start of the first window with normal latency.
+    pub(crate) fn compute_recovery_ms(&self) -> Option<u64> {
+        let (fault_ms, interval_ms) = (self.fault_offset_ms?, self.timeline_interval_ms);
+        let window_length = RECOVERY_WINDOW_MS.div_ceil(interval_ms) as usize;
+        let mut index = fault_ms.div_ceil(interval_ms) as usize;
+        loop {
+            let get_p99_ms = |name: &str| {
+                let intervals = self.find_stream(name)?.timeline.get(index..index + window_length)?;
+                Latencies::merge_all(intervals).get_quantile_ms(0.99)
+            };
+            let hold_ms = get_p99_ms("hot_hold")?.max(get_p99_ms("cold_hold")?);
+            if hold_ms - get_p99_ms("floor")? <= RECOVERY_MARGIN_MS {
+                return Some(index as u64 * interval_ms - fault_ms);
+            }
+            index += 1;
+        }
     }
 
     /// Adds the report of another generator that loaded the same cluster at the same time.
@@ -168,9 +191,33 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn recovery_ends_with_the_first_normal_window() {
+        let create_stream = |name: &str, failed_interval_count: usize| {
+            let mut stream = StreamReport { name: name.to_owned(), ..StreamReport::default() };
+            for index in 0..30 {
+                let latency = (index >= failed_interval_count).then_some(Duration::from_millis(12));
+                stream.get_interval_mut(index).record(latency);
+            }
+            stream
+        };
+        for (failed_interval_count, expected_ms) in [(0, Some(0)), (17, Some(700)), (21, None)] {
+            let counts = [("floor", 0), ("cold_hold", 0), ("hot_hold", failed_interval_count)];
+            let report = Report {
+                fault_offset_ms: Some(1000),
+                timeline_interval_ms: 100,
+                streams: counts.map(|(name, count)| create_stream(name, count)).into(),
+                ..Report::default()
+            };
+            assert_eq!(report.compute_recovery_ms(), expected_ms);
+        }
+    }
 
     #[test]
     fn merging_adds_the_writes_but_not_the_shared_cluster_usage() {

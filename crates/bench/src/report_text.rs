@@ -23,11 +23,7 @@ fn format_number(value: Option<f64>, precision: usize) -> String {
 
 /// Draws each interval's p99 as one character, on a logarithmic scale. `!` is an infinite one.
 fn format_timeline(stream: &StreamReport) -> Option<String> {
-    let merge_intervals = |intervals: &[Latencies<2>]| {
-        let mut merged = Latencies::default();
-        intervals.iter().for_each(|interval| merged.merge(interval));
-        merged.get_quantile_ms(0.99)
-    };
+    let merge_intervals = |intervals| Latencies::merge_all(intervals).get_quantile_ms(0.99);
     let chunk_size = stream.timeline.len().div_ceil(MAX_TIMELINE_WIDTH).max(1);
     let values: Vec<Option<f64>> = stream.timeline.chunks(chunk_size).map(merge_intervals).collect();
     let finite_values = values.iter().flatten().copied().filter(|value| value.is_finite());
@@ -139,6 +135,14 @@ impl Report {
             }
         } else if self.has_owner_changed {
             writeln!(output, "The owner changed during the run")?;
+        }
+        if self.options["scenario"] == "overload-end" {
+            match self.overload_recovery_ms {
+                Some(time_ms) => {
+                    writeln!(output, "Latency was normal {time_ms} ms after the overload's end")?
+                }
+                None => writeln!(output, "Latency did not return to normal after the overload's end")?,
+            }
         }
         let Some(failover) = &self.failover else { return Ok(()) };
         let mut size_classes: Vec<(&str, &Latencies)> =

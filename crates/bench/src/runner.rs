@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pindb_client::{Client, ClientConfig, ClusterFile, Entity};
+use pindb_client::{Client, ClientConfig, ClusterFile, Entity, Location};
 use serde::Deserialize;
 
 use crate::failover::{wait_for_host_failure, write_every_flight};
@@ -18,6 +18,7 @@ use crate::http_target::{CallPolicy, HttpSession, HttpTarget, Route};
 use crate::matrix::run_matrix;
 use crate::memory::sample_memory;
 use crate::neighbors::build_neighbor_stream;
+use crate::options::ForwardedFlights;
 use crate::placement::Placement;
 use crate::report::{FORMAT_VERSION, Failover, Report};
 use crate::usage::{UsageMonitor, connect_to_node};
@@ -97,7 +98,17 @@ impl Runner<'_> {
         };
         let locate_flights = async |group: FlightGroup, label: &str, count: usize| match group {
             FlightGroup::Survivor => placement.find_entities_where("Flight", label, count, is_survivor).await,
-            _ => placement.find_entities("Flight", label, count).await,
+            _ => {
+                let mut flights = placement.find_entities("Flight", label, count).await?;
+                if options
+                    .forward
+                    .is_some_and(|forward| forward == ForwardedFlights::All || group == FlightGroup::Hot)
+                {
+                    let route = placement.create_forwarding_route()?;
+                    flights.iter_mut().for_each(|flight| flight.route = route.clone());
+                }
+                Ok(flights)
+            }
         };
         let config = options.build_workload_config(placement.loaded_hosts.len());
         let workload = Workload::prepare(target.clone(), config.clone(), locate_flights).await?;
@@ -109,15 +120,14 @@ impl Runner<'_> {
             .context("both rates are 0")?
             .address;
         let entity = placement.client.get_entity("Flight", &first_flight.name)?;
-        let initial_epoch = entity.get_location().await?.epoch;
+        let Location { epoch: initial_epoch, url: owner_url, .. } = entity.get_location().await?;
+        let owner_route =
+            if options.forward.is_some() { Route::to_owner(&owner_url) } else { first_flight.route.clone() };
 
         let mut streams = workload.build_streams();
         streams.extend(build_neighbor_stream(options.scenario, placement, target.clone()).await?);
-        streams.extend(
-            options
-                .has_floor_probe()
-                .then(|| self.build_floor_stream(first_flight.route.clone(), config.policy)),
-        );
+        streams
+            .extend(options.has_floor_probe().then(|| self.build_floor_stream(owner_route, config.policy)));
         let monitor = (!options.no_server_metrics)
             .then(|| UsageMonitor::new(placement, self.access.cluster_file.as_ref()))
             .transpose()?;
@@ -144,6 +154,9 @@ impl Runner<'_> {
         )?;
 
         report.fault_offset_ms = fault_time.map(|time| (time - schedule.start).as_millis() as u64);
+        if options.scenario == Scenario::OverloadEnd {
+            report.overload_recovery_ms = report.compute_recovery_ms();
+        }
         report.has_owner_changed =
             !entity.get_location().await.is_ok_and(|location| location.epoch == initial_epoch);
         report.verification = workload.verify().await?;
@@ -196,6 +209,7 @@ impl Runner<'_> {
         schedule: Schedule,
     ) -> anyhow::Result<(Option<Instant>, Option<Failover>)> {
         let scenario = self.options.scenario;
+        let planned_time = schedule.start + (schedule.end - schedule.start) / 3;
         let fault_time = if scenario == Scenario::ExternalFailover {
             tokio::time::sleep_until(schedule.start.into()).await;
             wait_for_host_failure(
@@ -203,9 +217,11 @@ impl Runner<'_> {
                 schedule.end,
             )
             .await
+        } else if scenario == Scenario::OverloadEnd {
+            Some(*workload.overload_end_time.get_or_init(|| planned_time))
         } else if let Some(cluster) = self.get_temporary_cluster() {
             if scenario != Scenario::SlowRelays {
-                tokio::time::sleep_until((schedule.start + (schedule.end - schedule.start) / 3).into()).await;
+                tokio::time::sleep_until(planned_time.into()).await;
             }
             inject_fault(scenario, cluster, &entity.get_location().await?).await?
         } else {

@@ -28,6 +28,8 @@ pub enum Scenario {
     Matrix,
     /// Peak, with ten times the hot load from clients that retry without backoff
     Overload,
+    /// The same until the hot load drops to peak's: the time until latency is normal again
+    OverloadEnd,
     /// Peak, beside an entity that commits 100 MB at a time
     LargeCommit,
     /// Peak, beside an entity that builds an index over a million rows
@@ -92,7 +94,7 @@ impl Options {
             Saturation => (closed, open(self.cold_rate, 0)),
             ColdSaturation => (open(self.hot_rate, 0), closed),
             Archive => (open(self.hot_rate, 0), open(self.cold_rate, 208)),
-            Overload => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
+            Overload | OverloadEnd => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
             _ => (open(self.hot_rate, 3_000), open(self.cold_rate, 300)),
         };
         let count_if_loaded = |pace: Pace, count: usize| if pace == open(None, 0) { 0 } else { count };
@@ -110,7 +112,11 @@ impl Options {
         WorkloadConfig {
             hot_pace,
             cold_pace,
-            hot_policy: if self.scenario == Overload { CallPolicy::RETRY_WITHOUT_BACKOFF } else { policy },
+            hot_policy: if matches!(self.scenario, Overload | OverloadEnd) {
+                CallPolicy::RETRY_WITHOUT_BACKOFF
+            } else {
+                policy
+            },
             policy,
             hot_flight_count: count_if_loaded(hot_pace, self.hot_entities.get()),
             cold_flight_count: count_if_loaded(cold_pace, self.entities.get()),
@@ -123,6 +129,7 @@ impl Options {
             start_file: self.start_file.clone(),
             max_size_kb: self.max_size_kb,
             max_closed_loop_rate: 200_000.0,
+            cold_read_rate: self.cold_read_rate.map(f64::from),
             has_surrounding_traffic: !self.holds_only && self.has_floor_probe(),
             duration: self.get_duration() + Duration::from_secs(self.warmup),
         }

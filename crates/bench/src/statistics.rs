@@ -80,6 +80,12 @@ impl<const DIGITS: u8> Latencies<DIGITS> {
         self.failure_count += other.failure_count;
     }
 
+    pub fn merge_all(parts: &[Self]) -> Self {
+        let mut merged = Self::default();
+        parts.iter().for_each(|part| merged.merge(part));
+        merged
+    }
+
     pub fn count_successes(&self) -> u64 {
         self.histogram.len()
     }

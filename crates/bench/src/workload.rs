@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
@@ -54,6 +54,8 @@ pub struct WorkloadConfig {
     pub max_closed_loop_rate: f64,
     /// Whether reads, declined holds, retries, expiry and new flights run beside the holds.
     pub has_surrounding_traffic: bool,
+    /// Replaces the rate of cold reads that `has_surrounding_traffic` selects.
+    pub cold_read_rate: Option<f64>,
     /// The duration of the warm-up and the measurement together.
     pub duration: Duration,
     /// The number of hosts that own the flights.
@@ -97,6 +99,8 @@ pub struct Workload {
     created_addresses: Mutex<Vec<EntityAddress>>,
     last_cold_index: AtomicUsize,
     wrong_answers: Mutex<Verification>,
+    /// From this time on, only a tenth of the scheduled hot holds are sent.
+    pub(crate) overload_end_time: OnceLock<Instant>,
 }
 
 fn choose_flight(flights: &[Flight]) -> &Flight {
@@ -172,6 +176,7 @@ impl Workload {
             created_addresses: Mutex::default(),
             last_cold_index: 0.into(),
             wrong_answers: Mutex::default(),
+            overload_end_time: OnceLock::new(),
             target,
             config,
         }))
@@ -210,7 +215,9 @@ impl Workload {
         }
         if !self.cold_flights.is_empty() {
             streams.push(self.build_stream("cold_hold", cold_pace, Self::hold_cold_seat));
-            streams.push(self.build_stream("cold_read", surround(READ_RATE), Self::read_cold_seat));
+            let read_pace = (self.config.cold_read_rate)
+                .map_or(surround(READ_RATE), |rate_per_second| Pace::Open { rate_per_second });
+            streams.push(self.build_stream("cold_read", read_pace, Self::read_cold_seat));
         }
         if !self.survivor_flights.is_empty() {
             streams.push(self.build_stream("survivor_hold", cold_pace, Self::hold_survivor_seat));
@@ -225,6 +232,10 @@ impl Workload {
     }
 
     pub async fn hold_hot_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let has_overload_ended = self.overload_end_time.get().is_some_and(|time| Instant::now() >= *time);
+        if has_overload_ended && !rand::random_ratio(1, 10) {
+            return Ok(Sample::Skipped);
+        }
         choose_flight(&self.hot_flights).hold_next_seat(&*session, None).await.map(|_| Sample::Elapsed)
     }
 

@@ -8,6 +8,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use measurement::{Measurement, SystemName};
 
 mod delay_proxy;
+mod floor_probe;
+mod idle_memory;
+mod load_run;
 mod measurement;
 mod plot;
 mod postgres_server;
@@ -23,12 +26,15 @@ struct Options {
     /// The systems to measure [default: all]
     #[arg(long, value_delimiter = ',')]
     systems: Vec<SystemName>,
-    /// How often each system is measured, in alternation with the others
+    /// How often each system's reported figures are measured, in alternation with the others
     #[arg(long, default_value_t = 3)]
     repetitions: u32,
-    /// The measured time at each load, after a warm-up of two seconds
-    #[arg(long, value_name = "SECONDS", default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
+    /// The measured time at each load, after a warm-up of one second
+    #[arg(long, value_name = "SECONDS", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
     duration: u64,
+    /// The measured time at 3,300 holds per second
+    #[arg(long, value_name = "SECONDS", default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
+    peak_duration: u64,
     /// The offered loads in holds per second, ten elevenths of them on one flight
     #[arg(long, value_delimiter = ',', default_value = "55,330,1100,3300,11000,33000")]
     loads: Vec<u32>,
@@ -76,7 +82,7 @@ async fn main() -> anyhow::Result<()> {
         }
     }
     let measurements: Vec<Measurement> =
-        csv::Reader::from_path(&path)?.deserialize().collect::<Result<_, _>>()?;
+        csv::ReaderBuilder::new().flexible(true).from_path(&path)?.deserialize().collect::<Result<_, _>>()?;
     plot::plot_latency(&measurements, &options.output_directory.join("latency.svg"))?;
     println!("{}", summary::format_summary(&measurements));
     Ok(())

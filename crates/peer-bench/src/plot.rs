@@ -5,8 +5,7 @@ use std::path::Path;
 use clap::ValueEnum;
 use plotters::prelude::*;
 
-use crate::measurement::{Measurement, SystemName, Traffic, summarize_by_load};
-use crate::sweep::OVERLOAD_LATENCY_MS;
+use crate::measurement::{Measurement, OVERLOAD_LATENCY_MS, SystemName, Traffic, summarize_by_load};
 
 const COLORS: [RGBColor; 5] = [
     RGBColor(0, 0, 0),
@@ -17,7 +16,12 @@ const COLORS: [RGBColor; 5] = [
 ];
 
 pub fn plot_latency(measurements: &[Measurement], path: &Path) -> anyhow::Result<()> {
-    let max_load = measurements.iter().map(|row| row.load).max().unwrap_or(100);
+    let max_load = measurements
+        .iter()
+        .filter(|row| row.traffic == Traffic::Open)
+        .map(|row| row.load)
+        .max()
+        .unwrap_or(100);
     let area = SVGBackend::new(path, (860, 480)).into_drawing_area();
     area.fill(&WHITE)?;
     let mut chart =
@@ -34,8 +38,9 @@ pub fn plot_latency(measurements: &[Measurement], path: &Path) -> anyhow::Result
         .label_style(("sans-serif", 16))
         .draw()?;
     for (&system, color) in SystemName::value_variants().iter().zip(COLORS) {
-        let spreads =
-            summarize_by_load(measurements, system, Traffic::Open, |row| row.p99_ms.min(OVERLOAD_LATENCY_MS));
+        let spreads = summarize_by_load(measurements, system, Traffic::Open, |row| {
+            Some(row.p99_ms?.min(OVERLOAD_LATENCY_MS))
+        });
         if !spreads.is_empty() {
             let points = spreads.into_iter().map(|(load, spread)| (f64::from(load), spread.median));
             chart

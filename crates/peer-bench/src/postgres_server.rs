@@ -12,9 +12,9 @@ use rustix::process::Signal;
 
 use crate::Options;
 use crate::delay_proxy::start_delay_proxy;
+use crate::load_run::Peer;
 use crate::postgres_session::{PostgresTarget, connect_client};
 use crate::processes::{Processes, find_free_address, generate_secret, run_to_completion};
-use crate::sweep::Peer;
 
 const RECEIVER_COUNT: i64 = 5;
 /// PostgreSQL does not run as root, so root runs it as `nobody`.

@@ -14,6 +14,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, NoTls, Row, Statement};
 
 const HOLD_SEAT: &str = "CALL hold_seat($1, $2, $3, $4, $5, $6, $7)";
+const GET_SEAT: &str = "SELECT hold_id FROM seats WHERE flight = $1 AND seat = $2";
 
 pub async fn connect_client(url: &str) -> Result<Client, tokio_postgres::Error> {
     let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
@@ -43,6 +44,7 @@ impl Target for PostgresTarget {
 struct Connection {
     client: Client,
     hold_statement: Statement,
+    read_statement: Statement,
 }
 
 struct PostgresSession {
@@ -58,7 +60,9 @@ impl PostgresSession {
     async fn open_connections(&self) -> Result<RefCell<Vec<Connection>>, tokio_postgres::Error> {
         let open_connection = async |target: Arc<PostgresTarget>| {
             let client = connect_client(&target.url).await?;
-            Ok(Connection { hold_statement: client.prepare(HOLD_SEAT).await?, client })
+            let (hold_statement, read_statement) =
+                tokio::try_join!(client.prepare(HOLD_SEAT), client.prepare(GET_SEAT))?;
+            Ok(Connection { client, hold_statement, read_statement })
         };
         let tasks: JoinSet<_> =
             std::iter::repeat_n(self.target.clone(), self.target.pool_size).map(open_connection).collect();
@@ -77,6 +81,7 @@ impl PostgresSession {
         let connection = idle_connections.borrow_mut().pop().expect("each permit has a connection");
         let result = match sql {
             HOLD_SEAT => connection.client.query(&connection.hold_statement, parameters).await,
+            GET_SEAT => connection.client.query(&connection.read_statement, parameters).await,
             _ => connection.client.query(sql, parameters).await,
         };
         idle_connections.borrow_mut().push(connection);
@@ -117,13 +122,7 @@ impl FlightSession for PostgresSession {
     }
 
     async fn get_seat_hold(&self, flight: &EntityAddress, seat: u32) -> Result<Option<String>, Error> {
-        Ok(self
-            .query(
-                "SELECT hold_id FROM seats WHERE flight = $1 AND seat = $2",
-                &[&flight.name, &(seat as i32)],
-            )
-            .await?[0]
-            .get(0))
+        Ok(self.query(GET_SEAT, &[&flight.name, &(seat as i32)]).await?[0].get(0))
     }
 
     async fn expire_holds(&self, flight: &EntityAddress) -> Result<(), Error> {

@@ -12,6 +12,8 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 
+/// `pindb bench --local` keeps its data here too, so all systems use the same disk.
+pub const DATA_DIRECTORY: &str = ".pindb";
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Dropping this stops the processes and deletes the directory.
@@ -39,18 +41,18 @@ pub fn run_to_completion(command: &mut Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_parent_pid(pid: u32) -> Option<u32> {
+/// Returns the number after `label` in a process's status file.
+fn read_status_field(pid: u32, label: &str) -> Option<u32> {
     fs::read_to_string(format!("/proc/{pid}/status"))
         .ok()?
         .lines()
-        .find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+        .find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse().ok())
 }
 
 impl Processes {
-    /// The directory is beside those of `pindb bench --local`, on the same disk.
     pub fn new() -> io::Result<Self> {
-        fs::create_dir_all(".pindb")?;
-        Ok(Self { children: Vec::new(), directory: TempDir::with_prefix_in("peer-", ".pindb")? })
+        fs::create_dir_all(DATA_DIRECTORY)?;
+        Ok(Self { children: Vec::new(), directory: TempDir::with_prefix_in("peer-", DATA_DIRECTORY)? })
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -80,16 +82,29 @@ impl Processes {
         Ok(())
     }
 
-    /// Returns the CPU time of the servers and their child processes.
-    pub fn read_cpu_seconds(&self) -> f64 {
+    /// Returns the servers and their child processes.
+    fn list_pids(&self) -> impl Iterator<Item = u32> {
         let is_server = |pid: u32| self.children.iter().any(|(child, _)| child.id() == pid);
         let pids = fs::read_dir("/proc")
             .into_iter()
             .flatten()
             .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        pids.filter(|&pid| is_server(pid) || read_parent_pid(pid).is_some_and(is_server))
-            .filter_map(pindb_bench::read_process_cpu_seconds)
+        pids.filter(move |&pid| is_server(pid) || read_status_field(pid, "PPid:").is_some_and(is_server))
+    }
+
+    pub fn read_cpu_seconds(&self) -> f64 {
+        self.list_pids().filter_map(pindb_bench::read_process_cpu_seconds).sum()
+    }
+
+    pub fn read_resident_bytes(&self) -> u64 {
+        self.list_pids()
+            .filter_map(|pid| read_status_field(pid, "VmRSS:"))
+            .map(|kib| u64::from(kib) << 10)
             .sum()
+    }
+
+    pub fn count_file_descriptors(&self) -> usize {
+        self.list_pids().filter_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok()).flatten().count()
     }
 }
 

@@ -11,8 +11,8 @@ use tokio::net::TcpStream;
 
 use crate::Options;
 use crate::delay_proxy::start_delay_proxy;
+use crate::load_run::Peer;
 use crate::processes::{Processes, find_free_address, generate_secret, run_to_completion};
-use crate::sweep::Peer;
 
 const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/workerd");
 
