@@ -20,12 +20,30 @@ const DECODE_THREAD_COUNT: usize = 4;
 pub(crate) const CONCURRENT_CHECKPOINTS: u32 = 3;
 const CONCURRENT_RANGE_READS: usize = 128;
 const CONCURRENT_REQUESTS: usize = 64;
+const CONCURRENT_READS_AHEAD: usize = 48;
 const PREFETCH_GROUP_COUNT: usize = 16;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) shared: Arc<SharedState>,
+    is_background: bool,
+}
+
+/// A pool of connections to the object store, with the threads that serve them.
+pub(crate) struct StoreClient {
+    pub store: Arc<dyn ObjectStore>,
+    pub tasks: TaskScope,
+    pub get_latency: LatencyEstimate,
+    /// Ranged reads have their own limit, so that no manifest request queues behind a restore.
+    pub range_read_permits: Semaphore,
+}
+
+impl StoreClient {
+    fn new(store: Arc<dyn ObjectStore>, tasks: TaskScope) -> Self {
+        let range_read_permits = Semaphore::new(CONCURRENT_RANGE_READS);
+        Self { store, tasks, get_latency: LatencyEstimate::default(), range_read_permits }
+    }
 }
 
 pub(crate) struct SharedState {
@@ -33,11 +51,10 @@ pub(crate) struct SharedState {
     pub config: ArchiveConfig,
     pub environment: Arc<dyn Environment>,
     pub tasks: TaskScope,
-    pub get_latency: LatencyEstimate,
+    client: StoreClient,
+    background_client: StoreClient,
     pub put_latency: LatencyEstimate,
     pub retry_budget: RetryBudget,
-    /// Ranged reads have their own limit, so that no manifest request queues behind a restore.
-    pub range_read_permits: Semaphore,
     pub request_permits: Semaphore,
     pub manifests: ManifestCache,
     pub logs: LogRegistry,
@@ -46,6 +63,8 @@ pub(crate) struct SharedState {
     pub decode_permits: Semaphore,
     /// Limits the groups of prefetched entities in memory, over all partitions.
     pub prefetch_permits: Arc<Semaphore>,
+    /// Limits the extents in flight that no restore has asked for yet.
+    pub read_ahead_permits: Semaphore,
     pub checkpoint_permits: Semaphore,
     /// Each owned partition whose checkpoints are behind holds a clone.
     pub checkpoint_backlog: Arc<()>,
@@ -61,17 +80,30 @@ impl Archive {
         environment: Arc<dyn Environment>,
         tasks: TaskScope,
     ) -> Self {
+        Self::with_background_store(store.clone(), store, config, environment, tasks)
+    }
+
+    /// `background_store` is a second client of the same bucket. The background threads of `tasks` serve its
+    /// connections, so no other request may share them.
+    pub fn with_background_store(
+        store: Arc<dyn ObjectStore>,
+        background_store: Arc<dyn ObjectStore>,
+        config: ArchiveConfig,
+        environment: Arc<dyn Environment>,
+        tasks: TaskScope,
+    ) -> Self {
         let shared = SharedState {
-            get_latency: LatencyEstimate::default(),
+            client: StoreClient::new(store.clone(), tasks.clone()),
+            background_client: StoreClient::new(background_store, tasks.to_background_scope()),
             put_latency: LatencyEstimate::default(),
             retry_budget: RetryBudget::default(),
-            range_read_permits: Semaphore::new(CONCURRENT_RANGE_READS),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
+            read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
             checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),
             checkpoint_backlog: Arc::default(),
             compaction_lock: Mutex::default(),
@@ -81,7 +113,16 @@ impl Archive {
             environment,
             tasks,
         };
-        Self { shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared), is_background: false }
+    }
+
+    /// The same archive, whose GETs, PUTs and spawned operations run at a low CPU priority.
+    pub(crate) fn to_background(&self) -> Self {
+        Self { shared: self.shared.clone(), is_background: true }
+    }
+
+    pub(crate) fn get_client(&self) -> &StoreClient {
+        if self.is_background { &self.shared.background_client } else { &self.shared.client }
     }
 
     pub fn config(&self) -> &ArchiveConfig {
@@ -110,7 +151,7 @@ impl Archive {
         &self,
         operation: impl Future<Output = Result<T>> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        let task = AbortOnDropHandle::new(self.shared.tasks.spawn(operation));
+        let task = AbortOnDropHandle::new(self.get_client().tasks.spawn(operation));
         Box::pin(async move {
             task.await
                 .ok()

@@ -1,7 +1,6 @@
 //! The archived state of a partition that this node owns.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -9,7 +8,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{
-    EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError, RestoredEntity,
+    EntityFilter, EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError,
+    RestoredEntity,
 };
 use pindb_transport::TaskScope;
 
@@ -52,16 +52,21 @@ impl Archive {
         Ok(Arc::new(partition))
     }
 
-    /// Reads the partition's indexes into the read cache, and starts reading its data, so that `open_partition`
-    /// and restores in the next few seconds wait for few requests. It changes nothing in the object store.
+    /// Reads the partition's indexes into the read cache, and returns a future that reads its data too, so that
+    /// `open_partition` and restores in the next few seconds wait for few requests. Neither changes the object store.
     pub async fn warm_up_partition(
         &self,
         manifest: &PartitionManifest,
         known_logs: &[LogManifest],
-    ) -> Result<()> {
+    ) -> Result<impl Future<Output = ()> + use<>> {
+        let start_time = self.get_monotonic_time();
         let reader = PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?;
-        self.shared.tasks.spawn(reader.fill_read_cache());
-        Ok(())
+        self.record_phase("warm_up", reader.partition, start_time);
+        Ok(async move {
+            let start_time = reader.archive.get_monotonic_time();
+            reader.clone().fill_read_cache().await;
+            reader.archive.record_phase("read", reader.partition, start_time);
+        })
     }
 
     fn record_phase(&self, phase: &'static str, partition: PartitionId, start_time: Duration) {
@@ -105,7 +110,7 @@ impl PartitionSource for PartitionArchive {
         let (reader, keys) = (self.reader.clone(), [key.clone()]);
         let archive = &self.reader.archive;
         let mode = if archive.get_monotonic_time() < self.bulk_restore_end_time {
-            ReadMode::Extents
+            ReadMode::Requested
         } else {
             ReadMode::Direct
         };
@@ -114,13 +119,21 @@ impl PartitionSource for PartitionArchive {
         Box::pin(restore.err_into())
     }
 
-    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
-        self.maintenance.spawn(self.reader.clone().fill_read_cache());
+    fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
+        Some(self.reader.restore_cached_entity(key)?.map_err(Into::into))
+    }
+
+    fn prefetch_entities(
+        &self,
+        is_needed: EntityFilter,
+    ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
+        self.maintenance.to_background_scope().spawn(self.reader.clone().fill_read_cache());
         let (reader, start_time) = (self.reader.clone(), self.reader.archive.get_monotonic_time());
-        let end = stream::poll_fn(move |_| {
+        let end = stream::once(async move {
             reader.archive.record_phase("prefetch", reader.partition, start_time);
-            Poll::Ready(None)
+            reader.release_read_cache().await;
+            stream::empty()
         });
-        self.reader.clone().stream_entities().chain(end).err_into().boxed()
+        self.reader.clone().stream_entities(is_needed).chain(end.flatten()).err_into().boxed()
     }
 }

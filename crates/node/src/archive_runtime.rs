@@ -14,10 +14,7 @@ pub(crate) fn start_archive_runtime(parent: TaskScope) -> io::Result<TaskScope> 
         .thread_name("archive")
         .enable_all()
         .build()?;
-    let tasks = {
-        let _context = runtime.enter();
-        TaskScope::new()
-    };
+    let tasks = parent.to_runtime_scope(runtime.handle().clone());
     std::thread::Builder::new().spawn(move || runtime.block_on(parent.wait_until_cancelled()))?;
     Ok(tasks)
 }

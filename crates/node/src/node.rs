@@ -62,7 +62,7 @@ impl Node {
         config: NodeConfig,
         native_application: Option<Arc<dyn Application>>,
     ) -> anyhow::Result<(Arc<Self>, Arc<HttpServer>)> {
-        let tasks = TaskScope::new().with_replication_thread()?;
+        let tasks = TaskScope::new().with_replication_thread()?.with_background_threads()?;
         let metrics = process_metrics::install_recorder(&tasks)?;
         let environment = Arc::new(SystemEnvironment::default());
         let has_role = |role| config.node.roles.contains(&role);
@@ -92,9 +92,16 @@ impl Node {
         if let Some(faults) = &faults {
             store_builder = store_builder.with_http_connector(faults.create_object_store_connector());
         }
-        let store = config.object_store.connect_with(store_builder)?;
+        let store = config.object_store.connect_with(store_builder.clone())?;
+        let background_store = config.object_store.connect_with(store_builder)?;
         let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
-        let archive = Archive::new(store, config.archive.clone(), environment.clone(), archive_tasks);
+        let archive = Archive::with_background_store(
+            store,
+            background_store,
+            config.archive.clone(),
+            environment.clone(),
+            archive_tasks,
+        );
         wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
         wait_for_object_store(|| identity::verify_identity(&archive, &config)).await?;
 

@@ -42,6 +42,8 @@ pub struct RestoredEntity {
     pub pages: RestoredPages,
 }
 
+pub type EntityFilter = Arc<dyn Fn(&EntityKey) -> bool + Send + Sync>;
+
 /// The archived state of one owned partition. It advances as the owner's log is archived, so a cached
 /// database may be dropped once `get_metadata` reports its sequence.
 pub trait PartitionSource: Send + Sync + 'static {
@@ -54,8 +56,17 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Restores the latest archived sequence. An entity that was never written has no pages.
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
 
-    /// Restores all entities with a few large reads, at the pace at which the stream is polled.
-    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>>;
+    /// Like `restore_entity`, on the calling thread. Returns `None` if that needs I/O or much CPU time.
+    fn restore_cached_entity(&self, _key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
+        None
+    }
+
+    /// Restores the entities for which `is_needed` holds at their turn, with a few large reads. Each poll of the
+    /// stream can decode one entity.
+    fn prefetch_entities(
+        &self,
+        is_needed: EntityFilter,
+    ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>>;
 }
 
 /// A claimed partition, with the log that its claim named.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use pindb_protocol::{EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
+use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
 use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::host::Host;
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::slot::Slot;
@@ -29,28 +30,60 @@ pub(crate) struct BackgroundActivation {
 
 impl Default for BackgroundActivation {
     fn default() -> Self {
-        Self { installs: Arc::new(Semaphore::new(16)), page_ins: Semaphore::new(2) }
+        Self { installs: Arc::new(Semaphore::new(256)), page_ins: Semaphore::new(2) }
+    }
+}
+
+/// A restored database in the page cache, which no entity uses yet.
+pub(crate) struct CachedCopy {
+    key: EntityKey,
+    metadata: EntityMetadata,
+    database: Database,
+    is_complete: bool,
+}
+
+impl CachedCopy {
+    fn new(host: &Host, restored: &RestoredEntity) -> Result<Self, CallError> {
+        Ok(Self {
+            key: restored.key.clone(),
+            metadata: restored.metadata,
+            database: host.storage.install(restored)?,
+            is_complete: matches!(restored.pages, RestoredPages::Complete(_)),
+        })
     }
 }
 
 pub(crate) enum Restore {
     Requested(Result<RestoredEntity, RestoreError>),
-    Prefetched(RestoredEntity, OwnedSemaphorePermit),
+    Prefetched(CachedCopy, OwnedSemaphorePermit),
 }
 
-/// Fills the cache with a new partition's databases while it has room.
+/// Fills the cache with a new partition's databases while it has room, at a low CPU priority.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
-    let host = &partition.host;
-    let mut entities = partition.owned.source.prefetch_entities();
+    _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
+    partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
+}
+
+async fn install_entities(partition: Arc<Partition>) {
+    let (host, filtered_partition) = (&partition.host, partition.clone());
+    let is_needed = move |key: &EntityKey| {
+        let slot = filtered_partition.get_slot(key);
+        slot.is_ok_and(|slot| slot.state.try_lock().is_none_or(|state| state.stored.is_none()))
+    };
+    let mut entities = partition.owned.source.prefetch_entities(Arc::new(is_needed));
     while host.storage.get_excess_bytes() == 0
         && let Some(result) = entities.next().await
     {
-        match result {
-            Ok(restored) if restored.metadata.page_count == 0 => {}
-            Ok(restored) => {
+        match result.map_err(CallError::from).and_then(|restored| CachedCopy::new(host, &restored)) {
+            Ok(copy) if copy.metadata.page_count == 0 => {}
+            Ok(copy) => {
                 let permit = host.activation.installs.clone().acquire_owned().await;
-                let (Ok(permit), Ok(slot)) = (permit, partition.get_slot(&restored.key)) else { return };
-                slot.enqueue(Job::Restored(Box::new(Restore::Prefetched(restored, permit))));
+                let (Ok(permit), Ok(slot)) = (permit, partition.get_slot(&copy.key)) else { return };
+                // Only an entity with waiting jobs needs a worker.
+                match slot.state.try_lock().filter(|state| !state.is_restoring) {
+                    Some(mut state) => state.finish_restore(&slot, Restore::Prefetched(copy, permit)),
+                    None => slot.enqueue(Job::Restored(Box::new(Restore::Prefetched(copy, permit)))),
+                }
             }
             // The entity's first request restores it by itself, and reports the error if it persists.
             Err(error) => {
@@ -58,7 +91,6 @@ pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
             }
         }
     }
-    partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
 }
 
 async fn restore_entity(slot: Arc<Slot>) {
@@ -70,12 +102,13 @@ async fn restore_entity(slot: Arc<Slot>) {
     }
 }
 
-async fn page_in_database(partition: Arc<Partition>, database: Database) {
+async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: Database) {
     let host = partition.host.clone();
     let _permit = host.activation.page_ins.acquire().await;
     let should_continue = move || !partition.is_closed() && partition.host.storage.get_excess_bytes() == 0;
-    if let Err(error) = host.tasks.run_blocking(move || database.page_in(&should_continue)).await {
-        tracing::debug!(%error, "a database's remaining pages will be fetched on demand");
+    match host.tasks.to_background_scope().run_blocking(move || database.page_in(&should_continue)).await {
+        Ok(()) => tracing::debug!(entity = %key, "paged in a database"),
+        Err(error) => tracing::debug!(entity = %key, %error, "the remaining pages will be fetched on demand"),
     }
 }
 
@@ -100,7 +133,11 @@ impl EntityState {
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
             self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
-        } else {
+            return;
+        }
+        // After a failure here, the restore below reports the error.
+        let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
+        if restored.is_none_or(|result| self.install_restored(slot, result).is_err()) {
             self.is_restoring = true;
             slot.partition.tasks.spawn(restore_entity(slot.clone()));
         }
@@ -108,13 +145,9 @@ impl EntityState {
 
     pub fn finish_restore(&mut self, slot: &Slot, restore: Restore) {
         match restore {
-            Restore::Prefetched(restored, _permit) if self.stored.is_none() => {
-                _ = self.install(slot, &restored)
-            }
+            Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
             Restore::Requested(result) if self.is_restoring => {
-                if let Err(error) =
-                    result.map_err(CallError::from).and_then(|restored| self.install(slot, &restored))
-                {
+                if let Err(error) = self.install_restored(slot, result) {
                     tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
                     slot.get_host().metrics.restore_failures.increment(1);
                     self.is_restoring = false;
@@ -125,19 +158,29 @@ impl EntityState {
         }
     }
 
-    fn install(&mut self, slot: &Slot, restored: &RestoredEntity) -> Result<(), CallError> {
+    fn install_restored(
+        &mut self,
+        slot: &Slot,
+        result: Result<RestoredEntity, RestoreError>,
+    ) -> Result<(), CallError> {
+        self.install_copy(slot, CachedCopy::new(slot.get_host(), &result?)?)
+    }
+
+    fn install_copy(&mut self, slot: &Slot, copy: CachedCopy) -> Result<(), CallError> {
         // While this copy was being read, the entity may have been activated, written, archived and dropped.
-        let (sequence, archived_sequence) =
-            (restored.metadata.sequence, slot.load_archived_metadata().sequence);
+        let (sequence, archived_sequence) = (copy.metadata.sequence, slot.load_archived_metadata().sequence);
         if sequence != archived_sequence {
             let message = format!("sequence {sequence} was restored, but {archived_sequence} is archived");
             return Err(CallError::not_applied(ErrorCode::Unavailable, message));
         }
-        let database = slot.get_host().storage.install(restored)?;
-        if matches!(restored.pages, RestoredPages::OnDemand(_)) {
-            slot.partition.tasks.spawn(page_in_database(slot.partition.clone(), database.clone()));
+        if !copy.is_complete {
+            slot.partition.tasks.spawn(page_in_database(
+                slot.partition.clone(),
+                copy.key,
+                copy.database.clone(),
+            ));
         }
-        self.stored = Some(StoredEntity::new(database, restored.metadata));
+        self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.is_restoring = false;
         Ok(())
     }

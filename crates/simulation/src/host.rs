@@ -137,8 +137,12 @@ impl SimulatedHost {
                 }
                 break (entity.database.version, entity.last_commit.clone());
             }
-            install_entity(&self.simulator, &partition, partition.owned.source.restore_entity(key).await)
-                .await?;
+            let source = &partition.owned.source;
+            let result = match source.restore_cached_entity(key) {
+                Some(result) => result,
+                None => source.restore_entity(key).await,
+            };
+            install_entity(&self.simulator, &partition, result).await?;
         };
         wait_for_confirmations(last_commit).await.map_err(|_| CallError::Unknown)?;
         let log = &partition.owned.log;
@@ -254,7 +258,7 @@ impl PartitionHost for SimulatedHost {
         if self.random.lock().bool() {
             let simulator = self.simulator.clone();
             self.context.tasks.spawn(async move {
-                let mut results = partition.owned.source.prefetch_entities();
+                let mut results = partition.owned.source.prefetch_entities(Arc::new(|_| true));
                 while let Some(result) = results.next().await {
                     let _ = install_entity(&simulator, &partition, result).await;
                 }

@@ -1,5 +1,6 @@
 //! Authenticated messaging between nodes, and the injected clock and randomness.
 
+mod background_runtime;
 mod certificates;
 mod delay_queue;
 mod environment;

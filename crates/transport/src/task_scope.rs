@@ -7,6 +7,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+use crate::background_runtime::start_background_runtime;
 use crate::start_runtime_thread;
 
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
@@ -17,6 +18,7 @@ pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
 pub struct TaskScope {
     runtime: Handle,
     replication_runtime: Handle,
+    background_runtime: Handle,
     cancellation: CancellationToken,
     is_single_threaded: bool,
     gate: Option<TaskGate>,
@@ -29,6 +31,7 @@ impl TaskScope {
         Self {
             runtime: Handle::current(),
             replication_runtime: Handle::current(),
+            background_runtime: Handle::current(),
             cancellation: CancellationToken::new(),
             is_single_threaded: false,
             gate: None,
@@ -48,7 +51,25 @@ impl TaskScope {
     /// The same scope, spawning on the replication thread if there is one. Its tasks must be brief.
     #[must_use]
     pub fn to_replication_scope(&self) -> Self {
-        Self { runtime: self.replication_runtime.clone(), ..self.clone() }
+        self.to_runtime_scope(self.replication_runtime.clone())
+    }
+
+    /// Gives bulk work threads of its own, with a low CPU priority.
+    pub fn with_background_threads(self) -> std::io::Result<Self> {
+        Ok(Self { background_runtime: start_background_runtime(&self)?, ..self })
+    }
+
+    /// The same scope, spawning on the background threads if there are any. Other threads can preempt these for
+    /// many milliseconds, so their tasks must hold shared locks only briefly.
+    #[must_use]
+    pub fn to_background_scope(&self) -> Self {
+        self.to_runtime_scope(self.background_runtime.clone())
+    }
+
+    /// The same scope, spawning on `runtime`.
+    #[must_use]
+    pub fn to_runtime_scope(&self, runtime: Handle) -> Self {
+        Self { runtime, ..self.clone() }
     }
 
     pub(crate) fn get_runtime(&self) -> &Handle {

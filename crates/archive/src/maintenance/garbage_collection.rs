@@ -167,7 +167,7 @@ impl<'a> Collector<'a> {
         get_start: fn(&PartitionManifest) -> LogPosition,
     ) -> Result<&'s [SegmentReference]> {
         for (index, segment) in segments.iter().enumerate() {
-            for section in self.archive.read_directory(log_id, segment).await?.0 {
+            for section in self.archive.read_directory(log_id, segment).await? {
                 let end = LogPosition { epoch: section.header.epoch, batch: section.header.last_batch };
                 if self.get_leaves(section.header.partition).await?.iter().any(|leaf| get_start(leaf) <= end)
                 {

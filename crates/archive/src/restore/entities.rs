@@ -17,6 +17,8 @@ use crate::store::read_cache::ReadMode;
 const READ_AHEAD_CHUNKS: usize = 8;
 /// A larger database is paged in on demand.
 const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
+/// Decoding this much takes about as long as one slice of an entity worker.
+const MAX_SYNCHRONOUS_BYTES: u64 = 512 << 10;
 
 pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
     metadata.page_count <= MAX_COMPLETE_PAGES
@@ -27,6 +29,12 @@ pub(crate) fn select_chunks(metadata: &EntityMetadata) -> RangeInclusive<u32> {
     0..=if is_restored_completely(metadata) { metadata.page_count.saturating_sub(1) / CHUNK_PAGES } else { 0 }
 }
 
+/// Entities whose blocks are fetched and not yet decoded.
+pub(crate) struct FetchedEntities {
+    pub blocks: BlockSet,
+    pub entities: Vec<(PieceQuery, EntityMetadata)>,
+}
+
 impl PartitionReader {
     /// Restores `keys`, which must be distinct. Damaged data fails only the entities that it belongs to.
     pub async fn restore_entities(
@@ -34,30 +42,43 @@ impl PartitionReader {
         keys: &[EntityKey],
         mode: ReadMode,
     ) -> Result<Vec<Result<RestoredEntity>>> {
+        let FetchedEntities { mut blocks, entities } = self.fetch_entities(keys, mode).await?;
+        let reader = self.clone();
+        let build_entity = move |(query, metadata)| reader.build_entity(&mut blocks, query, metadata, mode);
+        Ok(self.archive.run_decoder(move || entities.into_iter().map(build_entity).collect()).await)
+    }
+
+    /// Restores a small entity on the calling thread, if all of its blocks are in the read cache.
+    pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
+        let (query, metadata) = self.plan_restores(std::slice::from_ref(key)).pop()?;
+        let content_bytes: u64 = query.blocks.iter().map(|block| u64::from(block.content_bytes)).sum();
+        if content_bytes.max(u64::from(metadata.page_count) * PAGE_BYTES as u64) > MAX_SYNCHRONOUS_BYTES {
+            return None;
+        }
+        let mut blocks = self.archive.get_cached_blocks(&query.blocks)?;
+        Some(self.build_entity(&mut blocks, query, metadata, ReadMode::Direct))
+    }
+
+    pub async fn fetch_entities(&self, keys: &[EntityKey], mode: ReadMode) -> Result<FetchedEntities> {
         self.read_with_reload(|| async {
-            let (queries, expected) = self.plan_restores(keys);
-            let mut blocks = self.archive.fetch_blocks(collect_addresses(&queries), mode).await?;
-            let reader = self.clone();
-            let build_entities = move || {
-                std::iter::zip(queries, expected)
-                    .map(|(query, metadata)| reader.build_entity(&mut blocks, query, metadata, mode))
-                    .collect()
-            };
-            Ok(self.archive.run_decoder(build_entities).await)
+            let entities = self.plan_restores(keys);
+            let addresses = collect_addresses(entities.iter().map(|entity| &entity.0));
+            Ok(FetchedEntities { blocks: self.archive.fetch_blocks(addresses, mode).await?, entities })
         })
         .await
     }
 
-    pub fn plan_restores(&self, keys: &[EntityKey]) -> (Vec<PieceQuery>, Vec<EntityMetadata>) {
-        let state = self.state.read();
-        let plan_restore = |key| {
-            let metadata = state.get_entity(key).metadata;
-            (PieceQuery::new(key, select_chunks(&metadata), state.view.iterate_runs()), metadata)
+    pub fn plan_restores(&self, keys: &[EntityKey]) -> Vec<(PieceQuery, EntityMetadata)> {
+        let (view, expected): (_, Vec<_>) = {
+            let state = self.state.read();
+            (state.view.clone(), keys.iter().map(|key| state.get_entity(key).metadata).collect())
         };
-        keys.iter().map(plan_restore).unzip()
+        let plan_restore =
+            |(key, metadata)| (PieceQuery::new(key, select_chunks(&metadata), view.iterate_runs()), metadata);
+        std::iter::zip(keys, expected).map(plan_restore).collect()
     }
 
-    fn build_entity(
+    pub fn build_entity(
         self: &Arc<Self>,
         blocks: &mut BlockSet,
         query: PieceQuery,
@@ -76,7 +97,7 @@ impl PartitionReader {
                 pages: RestoredPages::Complete(replay.build_image()?),
             });
         }
-        if mode == ReadMode::Extents {
+        if mode != ReadMode::Direct {
             self.start_read_ahead(&key, &replay);
         }
         let overlay = replay.into_chunk_deltas()?;

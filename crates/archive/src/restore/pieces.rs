@@ -11,7 +11,7 @@ use super::run::{BlockAddress, Run};
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, decode_block};
-use crate::store::read_cache::ReadMode;
+use crate::store::read_cache::{ReadMode, Region, Slices};
 
 /// Transferring a gap of this size takes less time than another request.
 const MAX_GAP_BYTES: u64 = 256 << 10;
@@ -83,7 +83,36 @@ pub(crate) fn collect_addresses<'a>(
     queries.into_iter().flat_map(|query| &query.blocks).cloned().collect()
 }
 
+pub(crate) fn collect_extents(queries: impl IntoIterator<Item = PieceQuery>) -> BTreeSet<Region> {
+    let mut extents = BTreeSet::new();
+    for query in queries {
+        extents.extend(query.blocks.iter().flat_map(BlockAddress::find_extents));
+    }
+    extents
+}
+
+fn extract_frame(address: &BlockAddress, slices: &Slices) -> Vec<Bytes> {
+    let frame = slices.iter().filter_map(|(offset, slice)| {
+        let start = address.start.saturating_sub(*offset) as usize;
+        let end = slice.len().min(address.end.saturating_sub(*offset) as usize);
+        (start < end).then(|| slice.slice(start..end))
+    });
+    frame.collect()
+}
+
 impl Archive {
+    /// Returns the blocks if all of them are in the read cache.
+    pub(crate) fn get_cached_blocks(&self, addresses: &[BlockAddress]) -> Option<BlockSet> {
+        let get_frame = |address: &BlockAddress| {
+            let slices = self.get_cached_range(&address.region, address.start..address.end)?;
+            Some((address.clone(), extract_frame(address, &slices)))
+        };
+        Some(BlockSet {
+            frames: addresses.iter().map(get_frame).collect::<Option<_>>()?,
+            pieces: BTreeMap::new(),
+        })
+    }
+
     /// Fetches blocks, with one read for those that are close together.
     pub(crate) async fn fetch_blocks(
         &self,
@@ -107,12 +136,7 @@ impl Archive {
         let mut frames = BTreeMap::new();
         while let Some((group, slices)) = reads.try_next().await? {
             for address in group {
-                let frame = slices.iter().filter_map(|(offset, slice)| {
-                    let start = address.start.saturating_sub(*offset) as usize;
-                    let end = slice.len().min(address.end.saturating_sub(*offset) as usize);
-                    (start < end).then(|| slice.slice(start..end))
-                });
-                let frame = frame.collect();
+                let frame = extract_frame(&address, &slices);
                 frames.insert(address, frame);
             }
         }

@@ -1,61 +1,119 @@
 //! Restores all entities of a partition with few, large reads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use pindb_protocol::{EntityKey, PAGE_BYTES, RestoredEntity};
+use pindb_protocol::{EntityFilter, EntityKey, PAGE_BYTES, RestoredEntity};
 
-use super::entities::is_restored_completely;
-use super::pieces::collect_addresses;
-use super::reader::PartitionReader;
-use super::run::BlockAddress;
+use super::entities::{FetchedEntities, is_restored_completely};
+use super::pieces::{PieceQuery, collect_extents};
+use super::reader::{ArchivedEntity, PartitionReader};
 use crate::error::Result;
 use crate::format::run::get_sort_key;
 use crate::store::read_cache::{ReadMode, Region};
 
 const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 const CONCURRENT_GROUPS: usize = 4;
-const CONCURRENT_EXTENT_READS: usize = 16;
+const CONCURRENT_EXTENT_READS: usize = 32;
+/// A database that is paged in on demand is busy if it has this many commits, one for every `PAGES_PER_COMMIT` of
+/// its pages, and one in the last `BUSY_PERIOD_MS`. Its calls would wait for one page fault after another.
+const BUSY_COMMIT_COUNT: u64 = 1000;
+const PAGES_PER_COMMIT: u64 = 16;
+const BUSY_PERIOD_MS: u64 = 30_000;
+
+/// The extents that a partition's first calls need.
+struct ExtentPlan {
+    /// The layers of busy databases that are paged in on demand.
+    paged_in: BTreeSet<Region>,
+    /// The other extents that restores of all entities read.
+    restored: Vec<Region>,
+}
 
 impl PartitionReader {
-    /// Restores all entities, at the pace at which the stream is polled.
-    pub fn stream_entities(self: Arc<Self>) -> impl Stream<Item = Result<RestoredEntity>> {
+    /// Restores the entities for which `is_needed` holds. The task that polls the stream decodes them, one for
+    /// each poll, so that an image is consumed while it is in the CPU cache and its memory is reused.
+    pub fn stream_entities(
+        self: Arc<Self>,
+        is_needed: EntityFilter,
+    ) -> impl Stream<Item = Result<RestoredEntity>> {
+        let (reader, is_still_needed) = (self.clone(), is_needed.clone());
         stream::iter(self.group_keys())
-            .map(move |keys| {
-                let reader = self.clone();
-                self.archive.spawn_operation(async move {
+            .map(move |mut keys| {
+                let (reader, is_needed) = (reader.clone(), is_needed.clone());
+                reader.archive.to_background().spawn_operation(async move {
                     let permit = reader.archive.shared.prefetch_permits.clone().acquire_owned().await.ok();
-                    Ok((reader.restore_entities(&keys, ReadMode::Extents).await?, permit))
+                    keys.retain(|key| is_needed(key));
+                    Ok((reader.fetch_entities(&keys, ReadMode::Prefetch).await?, permit))
                 })
             })
             .buffer_unordered(CONCURRENT_GROUPS)
-            .flat_map(|group| {
-                let (entities, permit) = group.unwrap_or_else(|error| (vec![Err(error)], None));
-                // The closure owns the permit until the group's entities are consumed.
-                stream::iter(entities).inspect(move |_| _ = &permit)
+            .flat_map(move |group| {
+                let (FetchedEntities { mut blocks, entities }, permit) = match group {
+                    Ok(group) => group,
+                    Err(error) => return stream::iter([Err(error)]).left_stream(),
+                };
+                let (reader, is_needed) = (self.clone(), is_still_needed.clone());
+                let entities = entities.into_iter().filter(move |(query, _)| is_needed(&query.key));
+                let entities = entities.map(move |(query, metadata)| {
+                    // The closure owns the permit until the group's entities are consumed.
+                    _ = &permit;
+                    reader.build_entity(&mut blocks, query, metadata, ReadMode::Prefetch)
+                });
+                stream::iter(entities).right_stream()
             })
     }
 
-    /// Reads the extents that restores of all entities need, while the cache has room. The smallest come first.
+    /// Reads the extents that the partition's first calls need, while the cache has room.
     pub async fn fill_read_cache(self: Arc<Self>) {
-        let archive = &self.archive.clone();
-        let plan_reads = move || {
-            let addresses = collect_addresses(&self.plan_restores(&self.group_keys().concat()).0);
-            let mut extents: Vec<_> = addresses.iter().flat_map(BlockAddress::find_extents).collect();
-            extents.dedup();
-            extents.sort_by_key(Region::get_size_bytes);
-            extents
-        };
+        let archive = &self.archive.to_background();
+        let ExtentPlan { paged_in, restored } = self.plan_extents().await;
         let read_extent = |extent| async move {
+            // Restores that calls wait for take no permit, and so overtake these reads.
+            let _permit = archive.shared.read_ahead_permits.acquire().await;
             if let Some(read) = archive.start_shared_read(&extent)
                 && let Err(error) = read.await
             {
                 tracing::debug!(%error, "cannot read ahead of a partition's restores");
             }
         };
-        stream::iter(archive.run_decoder(plan_reads).await)
+        // Short extents hold the latest commits of many entities.
+        let (short, long) = restored.into_iter().partition::<Vec<_>, _>(Region::is_short);
+        stream::iter(short.into_iter().chain(paged_in).chain(long))
             .for_each_concurrent(CONCURRENT_EXTENT_READS, read_extent)
             .await;
+    }
+
+    /// Frees the extents that only the restores of the partition's entities needed.
+    pub async fn release_read_cache(self: Arc<Self>) {
+        let archive = self.archive.clone();
+        self.plan_extents().await.restored.iter().for_each(|extent| archive.release_extent(extent));
+    }
+
+    async fn plan_extents(self: Arc<Self>) -> ExtentPlan {
+        let archive = self.archive.to_background();
+        let time_ms = archive.get_wall_time_ms();
+        let max_pages = (archive.config().read_cache_mib << 20) / 2 / PAGE_BYTES as u64;
+        let is_busy = move |ArchivedEntity { metadata, .. }: &ArchivedEntity| {
+            let page_count = u64::from(metadata.page_count);
+            !is_restored_completely(metadata)
+                && page_count <= max_pages
+                && metadata.sequence.0 >= BUSY_COMMIT_COUNT.max(page_count / PAGES_PER_COMMIT)
+                && time_ms < metadata.commit_time_ms.saturating_add(BUSY_PERIOD_MS)
+        };
+        let plan = move || {
+            let (keys, busy_keys): (Vec<_>, Vec<_>) = {
+                let entities = &self.state.read().entities;
+                let busy_entities = entities.iter().filter(|(_, entity)| is_busy(entity));
+                (entities.keys().cloned().collect(), busy_entities.map(|(key, _)| key.clone()).collect())
+            };
+            let view = self.get_view();
+            let paged_in =
+                collect_extents(busy_keys.iter().map(|key| PieceQuery::new(key, 0..=u32::MAX, &view.layers)));
+            let restored = collect_extents(self.plan_restores(&keys).into_iter().map(|(query, _)| query));
+            ExtentPlan { restored: restored.difference(&paged_in).cloned().collect(), paged_in }
+        };
+        archive.get_client().tasks.run_blocking(plan).await
     }
 
     /// All keys, in groups that are restored together. Databases that are paged in on demand come first, since

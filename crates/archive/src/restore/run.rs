@@ -15,6 +15,9 @@ use crate::format::run::{BlockSpan, BlockSummary, RunIndex};
 use crate::format::segment::{Section, SectionHeader, decode_directory, slice_range};
 use crate::store::read_cache::Region;
 
+/// A segment up to this size is read with one request, which saves a serial request for each partition's blocks.
+const MAX_WHOLE_SEGMENT_BYTES: u64 = 512 << 10;
+
 /// The metadata of each entity that has a commit in a run.
 pub(crate) type EntityUpdates = Vec<(EntityKey, EntityMetadata)>;
 
@@ -162,14 +165,23 @@ impl Archive {
         Ok((Run { summary: Arc::new(summary), regions, first_block_offset: 0 }, updates))
     }
 
-    /// Returns the segment's directory, and its bytes from `index_offset` on.
     pub(crate) async fn read_directory(
         &self,
         log_id: LogId,
         segment: &SegmentReference,
+    ) -> Result<Vec<Section>> {
+        Ok(self.read_suffix(log_id, segment, segment.index_offset).await?.0)
+    }
+
+    /// Returns the segment's directory, and its bytes from `offset` on.
+    async fn read_suffix(
+        &self,
+        log_id: LogId,
+        segment: &SegmentReference,
+        offset: u64,
     ) -> Result<(Vec<Section>, Bytes)> {
         let path = format_segment_path(log_id, segment).into();
-        let suffix = self.read_index_range(&path, segment.index_offset..segment.object_bytes).await?;
+        let suffix = self.read_index_range(&path, offset..segment.object_bytes).await?;
         Ok((decode_directory(&suffix).map_err(|error| ArchiveError::from_damage(&path, error))?, suffix))
     }
 
@@ -181,7 +193,9 @@ impl Archive {
         segment: &SegmentReference,
         known_runs: &[LogRun],
     ) -> Result<(Vec<LogRun>, EntityUpdates)> {
-        let (mut sections, suffix) = self.read_directory(range.log_id, segment).await?;
+        let is_read_whole = segment.object_bytes <= MAX_WHOLE_SEGMENT_BYTES;
+        let suffix_offset = if is_read_whole { 0 } else { segment.index_offset };
+        let (mut sections, suffix) = self.read_suffix(range.log_id, segment, suffix_offset).await?;
         sections.retain(|Section { header, .. }| {
             (header.partition, header.epoch) == (range.partition, range.epoch)
                 && header.last_batch >= range.first_batch
@@ -190,7 +204,10 @@ impl Archive {
             return Ok(Default::default());
         };
         let path: Arc<str> = format_segment_path(range.log_id, segment).into();
-        let region = Region { path: path.clone(), start: first.blocks.start, end: last.blocks.end };
+        // If the whole segment was read, its entry in the read cache is the region's only extent.
+        let (start, end) =
+            if is_read_whole { (0, segment.object_bytes) } else { (first.blocks.start, last.blocks.end) };
+        let region = Region { path: path.clone(), start, end };
         let find_summary = |section: &Section| {
             known_runs
                 .iter()
@@ -199,8 +216,8 @@ impl Archive {
         };
         let summaries: Vec<_> = sections.iter().map(find_summary).collect();
         let (indexes, indexes_offset) =
-            if segment.index_offset <= first.index.start || summaries.iter().all(Option::is_some) {
-                (suffix, segment.index_offset)
+            if suffix_offset <= first.index.start || summaries.iter().all(Option::is_some) {
+                (suffix, suffix_offset)
             } else {
                 (self.read_index_range(&path, first.index.start..last.index.end).await?, first.index.start)
             };

@@ -36,7 +36,7 @@ impl Archive {
     ) -> Result<BoxStream<'_, Result<RestoredEntity>>> {
         let readers = stream::iter(self.read_leaf_manifests(partition).await?)
             .then(|manifest| self.open_snapshot(manifest));
-        Ok(readers.map_ok(PartitionReader::stream_entities).try_flatten().boxed())
+        Ok(readers.map_ok(|reader| reader.stream_entities(Arc::new(|_| true))).try_flatten().boxed())
     }
 
     /// Opens a partition from a recent `manifest`. Its owner can record a checkpoint and prune the log meanwhile,

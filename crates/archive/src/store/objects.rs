@@ -117,15 +117,15 @@ impl Archive {
 
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
     async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
-        let permits =
-            if range.is_some() { &self.shared.range_read_permits } else { &self.shared.request_permits };
+        let client = self.get_client();
+        let permits = if range.is_some() { &client.range_read_permits } else { &self.shared.request_permits };
         let _permit = permits.acquire().await;
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
-        let delay = self.shared.get_latency.get_hedge_delay(2);
-        let request = self.hedge_request(delay, || self.shared.store.get_opts(path, options.clone()));
+        let delay = client.get_latency.get_hedge_delay(2);
+        let request = self.hedge_request(delay, || client.store.get_opts(path, options.clone()));
         let response = apply_timeout(0, request).await?;
-        self.shared.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
+        client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         let version =
             UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };
         let content_bytes = response.range.end.saturating_sub(response.range.start);
@@ -137,7 +137,7 @@ impl Archive {
         let _permit = self.shared.request_permits.acquire().await;
         let content_bytes = payload.content_length() as u64;
         count_request("put", content_bytes);
-        let attempt = || self.shared.store.put_opts(path, payload.clone(), mode.clone().into());
+        let attempt = || self.get_client().store.put_opts(path, payload.clone(), mode.clone().into());
         if content_bytes > MAX_HEDGED_PUT_BYTES {
             return Ok(apply_timeout(content_bytes, attempt()).await?.into());
         }

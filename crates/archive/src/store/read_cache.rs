@@ -17,8 +17,12 @@ use crate::Archive;
 use crate::error::Result;
 
 const EXTENT_BYTES: u64 = 2 << 20;
+/// The multiple of the median latency of a GET for which a call waits for extents alone.
+const EXTENT_WAIT_FACTOR: u64 = 3;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(6);
 
+/// Consecutive parts of an object, each with its offset.
+pub(crate) type Slices = Vec<(u64, Bytes)>;
 type SharedRead = Shared<BoxFuture<'static, Result<Bytes>>>;
 
 #[derive(Default)]
@@ -53,6 +57,11 @@ impl Region {
     pub fn get_size_bytes(&self) -> u64 {
         self.end.saturating_sub(self.start)
     }
+
+    /// Whether the region is smaller than a full extent.
+    pub fn is_short(&self) -> bool {
+        self.get_size_bytes() < EXTENT_BYTES
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +69,9 @@ pub(crate) enum ReadMode {
     /// Reads exactly the range, unless its extents are cached.
     Direct,
     /// Reads and caches the extents around the range, since other reads are about to need them.
-    Extents,
+    Prefetch,
+    /// Like `Prefetch`, but a call waits. If the extents are slow to arrive, it also reads exactly the range.
+    Requested,
 }
 
 impl Archive {
@@ -71,25 +82,62 @@ impl Archive {
         }
     }
 
-    /// Returns consecutive slices, each with its offset in the object, that together contain `range`.
-    /// `region` holds one partition's blocks, and `range` must lie within it.
+    /// Returns slices that together contain `range`. `region` holds one partition's blocks, and `range` must lie
+    /// within it.
     pub(crate) async fn read_data_range(
         &self,
         region: &Region,
         range: Range<u64>,
         mode: ReadMode,
-    ) -> Result<Vec<(u64, Bytes)>> {
+    ) -> Result<Slices> {
         let find_read = |extent: Region| {
             let read = match mode {
-                ReadMode::Direct => self.shared.read_cache.0.lock().reads.get(&extent).cloned(),
-                ReadMode::Extents => self.start_shared_read(&extent),
+                ReadMode::Direct => self.find_shared_read(&extent),
+                ReadMode::Prefetch => self.to_background().start_shared_read(&extent),
+                ReadMode::Requested => self.start_shared_read(&extent),
             };
             Some(read?.map(move |content| Ok((extent.start, content?))))
         };
         let reads: Option<Vec<_>> = region.find_extents(range.clone()).map(find_read).collect();
-        match reads {
-            Some(reads) => try_join_all(reads).await,
-            None => Ok(vec![(range.start, self.get_object_range(&region.path, range).await?)]),
+        let read_directly = async {
+            let archive = if mode == ReadMode::Prefetch { &self.to_background() } else { self };
+            Ok(vec![(range.start, archive.get_object_range(&region.path, range).await?)])
+        };
+        let Some(reads) = reads.map(try_join_all) else { return read_directly.await };
+        if mode != ReadMode::Requested {
+            return reads.await;
+        }
+        let delay = self.get_client().get_latency.get_hedge_delay(EXTENT_WAIT_FACTOR);
+        tokio::select! {
+            biased;
+            slices = reads => slices,
+            Ok(slices) = tokio::time::sleep(delay).then(|()| read_directly) => Ok(slices),
+        }
+    }
+
+    /// Like `read_data_range`, if all extents of `range` have arrived in the cache.
+    pub(crate) fn get_cached_range(&self, region: &Region, range: Range<u64>) -> Option<Slices> {
+        let get_slice =
+            |extent: Region| Some((extent.start, self.find_shared_read(&extent)?.peek()?.clone().ok()?));
+        region.find_extents(range).map(get_slice).collect()
+    }
+
+    fn find_shared_read(&self, region: &Region) -> Option<SharedRead> {
+        self.shared.read_cache.0.lock().reads.get(region).cloned()
+    }
+
+    /// Frees a full extent before its lifetime ends. Shorter ones can be segments that other partitions share.
+    pub(crate) fn release_extent(&self, extent: &Region) {
+        if !extent.is_short() {
+            self.remove_shared_read(extent);
+        }
+    }
+
+    fn remove_shared_read(&self, region: &Region) {
+        let mut cache = self.shared.read_cache.0.lock();
+        if let Some(read) = cache.reads.remove(region) {
+            cache.used_bytes -= region.get_size_bytes();
+            drop((cache, read));
         }
     }
 
@@ -101,7 +149,7 @@ impl Archive {
             return Some(read.clone());
         }
         let (size_bytes, capacity_bytes) = (region.get_size_bytes(), self.config().read_cache_mib << 20);
-        let limit_bytes = if size_bytes < EXTENT_BYTES { capacity_bytes } else { capacity_bytes / 8 * 7 };
+        let limit_bytes = if region.is_short() { capacity_bytes } else { capacity_bytes / 8 * 7 };
         if size_bytes > limit_bytes.saturating_sub(cache.used_bytes) {
             return None;
         }
@@ -109,12 +157,8 @@ impl Archive {
         let (archive, key) = (self.clone(), region.clone());
         let read = self.spawn_operation(async move {
             let result = archive.get_object_range(&key.path, key.start..key.end).await;
-            let tasks = archive.shared.tasks.clone();
-            let remove_entry = move || {
-                let mut cache = archive.shared.read_cache.0.lock();
-                cache.reads.remove(&key);
-                cache.used_bytes -= size_bytes;
-            };
+            let tasks = archive.get_client().tasks.clone();
+            let remove_entry = move || archive.remove_shared_read(&key);
             if result.is_ok() {
                 tasks.spawn(tokio::time::sleep(ENTRY_LIFETIME).map(move |()| remove_entry()));
             } else {

@@ -80,7 +80,8 @@ async fn a_corrupt_block_fails_only_its_entity() {
     store.objects.put(path, content.into()).await.unwrap();
 
     let host = cluster.fail_over(host).await;
-    let mut results: Vec<_> = host.partitions[&ROOT_PARTITION].1.prefetch_entities().collect().await;
+    let mut results: Vec<_> =
+        host.partitions[&ROOT_PARTITION].1.prefetch_entities(std::sync::Arc::new(|_| true)).collect().await;
     assert!(
         matches!(results.remove(0), Err(RestoreError::Corrupt(message)) if message.contains(path.as_ref()))
     );

@@ -252,7 +252,8 @@ impl Host {
     /// Checks that the host's partitions hold exactly the model's entities.
     pub async fn assert_contents(&self, model: &Model) {
         for (partition, (_, source)) in &self.partitions {
-            let mut entities: Vec<_> = source.prefetch_entities().try_collect().await.unwrap();
+            let mut entities: Vec<_> =
+                source.prefetch_entities(Arc::new(|_| true)).try_collect().await.unwrap();
             entities.sort_by(|left, right| left.key.cmp(&right.key));
             let expected_keys = model.entities.keys().filter(|key| partition.contains(key));
             assert!(entities.iter().map(|entity| &entity.key).eq(expected_keys), "keys of {partition}");

@@ -206,7 +206,7 @@ impl ClaimBatch {
                 }
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
-            self.start_index_reads(manifest);
+            self.start_segment_reads(manifest);
             match cluster.archive.change_partition_manifest(partition, claim).await {
                 Ok(manifest) => return Ok(Some(manifest)),
                 Err(UpdateError::Rejected(_)) => {}
@@ -228,10 +228,14 @@ impl ClaimBatch {
             .collect()
     }
 
-    /// Reads the indexes of the last segments while the claim's put is in flight.
-    fn start_index_reads(&self, manifest: PartitionManifest) {
+    /// Reads the last segments while the claim's put is in flight.
+    fn start_segment_reads(&self, manifest: PartitionManifest) {
         let (archive, known_logs) = (self.cluster.archive.clone(), self.get_known_logs());
-        self.owned.tasks.spawn(async move { archive.warm_up_partition(&manifest, &known_logs).await });
+        self.owned.tasks.spawn(async move {
+            if let Ok(read_data) = archive.warm_up_partition(&manifest, &known_logs).await {
+                read_data.await;
+            }
+        });
     }
 
     /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.

@@ -68,5 +68,7 @@ pub(crate) async fn warm_up_partition(cluster: &Cluster, partition: PartitionId)
     let Ok(Some(manifest)) = cluster.archive.read_partition_manifest(partition).await else { return };
     cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
     // A failure only leaves more for the claim to read.
-    let _ = cluster.archive.warm_up_partition(&manifest, &[]).await;
+    if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &[]).await {
+        cluster.membership.context.tasks.spawn(read_data);
+    }
 }

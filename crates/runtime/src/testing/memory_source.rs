@@ -9,7 +9,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
 use pindb_protocol::{
-    EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity, RestoredPages,
+    EntityFilter, EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity,
+    RestoredPages,
 };
 
 #[derive(Default)]
@@ -71,8 +72,19 @@ impl PartitionSource for MemorySource {
         ready(state.restore(key)).boxed()
     }
 
-    fn prefetch_entities(&self) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
+    fn prefetch_entities(
+        &self,
+        is_needed: EntityFilter,
+    ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
         let state = self.0.lock();
-        stream::iter(state.entities.keys().map(|key| state.restore(key)).collect::<Vec<_>>()).boxed()
+        stream::iter(
+            state
+                .entities
+                .keys()
+                .filter(|key| is_needed(key))
+                .map(|key| state.restore(key))
+                .collect::<Vec<_>>(),
+        )
+        .boxed()
     }
 }
