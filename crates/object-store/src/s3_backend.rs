@@ -24,6 +24,8 @@ use crate::object_file::{ObjectMetadata, ObjectWriter};
 use crate::server::ServerState;
 
 const CHUNK_BYTES: usize = 512 * 1024;
+/// Mapping and unmapping a smaller range costs more than copying it.
+const MIN_MAPPED_BYTES: usize = 128 * 1024;
 /// S3's limits.
 const MAX_OBJECT_BYTES: i64 = 5 << 30;
 const MAX_KEYS_PER_REQUEST: usize = 1000;
@@ -67,6 +69,20 @@ fn write_chunks(
     Ok(writer)
 }
 
+/// A mapped range goes from the page cache to the socket with one copy and no allocation.
+fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let length = (range.end - range.start) as usize;
+    if length < MIN_MAPPED_BYTES {
+        let mut content = vec![0; length];
+        file.read_exact_at(&mut content, range.start)?;
+        return Ok(content.into());
+    }
+    // SAFETY: An object's file never changes. It is only replaced by a rename, or unlinked.
+    let mapping =
+        unsafe { memmap2::MmapOptions::new().offset(range.start).len(length).populate().map(file)? };
+    Ok(Bytes::from_owner(mapping))
+}
+
 impl S3Backend {
     fn check_bucket(&self, name: &str) -> S3Result<()> {
         if name == self.bucket_name {
@@ -99,22 +115,19 @@ impl S3Backend {
         Ok((file, metadata))
     }
 
-    fn stream_range(&self, file: File, range: Range<u64>) -> StreamingBlob {
-        let (state, file, end) = (self.state.clone(), Arc::new(file), range.end);
-        StreamingBlob::wrap(futures::stream::iter(range.step_by(CHUNK_BYTES)).then(move |offset| {
-            let (state, file) = (state.clone(), file.clone());
+    async fn stream_range(&self, file: File, range: Range<u64>) -> Result<StreamingBlob, BucketError> {
+        let content = self.run_blocking(move |_| Ok(read_range(&file, range)?)).await?;
+        let state = self.state.clone();
+        let chunks = futures::stream::iter((0..content.len()).step_by(CHUNK_BYTES)).then(move |offset| {
+            let (state, chunk) =
+                (state.clone(), content.slice(offset..content.len().min(offset + CHUNK_BYTES)));
             async move {
-                let length = (end - offset).min(CHUNK_BYTES as u64);
-                state.faults.get_active().wait_for_bandwidth(length as usize).await;
-                state.counters.get_bytes.fetch_add(length, Ordering::Relaxed);
-                tokio::task::spawn_blocking(move || -> io::Result<Bytes> {
-                    let mut chunk = vec![0; length as usize];
-                    file.read_exact_at(&mut chunk, offset)?;
-                    Ok(chunk.into())
-                })
-                .await?
+                state.faults.get_active().wait_for_bandwidth(chunk.len()).await;
+                state.counters.get_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+                io::Result::Ok(chunk)
             }
-        }))
+        });
+        Ok(StreamingBlob::wrap(chunks))
     }
 }
 
@@ -175,7 +188,7 @@ impl S3 for S3Backend {
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, metadata.size)),
             e_tag: Some(ETag::Strong(metadata.entity_tag)),
             last_modified: Some(metadata.modified_at.into()),
-            body: Some(self.stream_range(file, range)),
+            body: Some(self.stream_range(file, range).await?),
             ..Default::default()
         }))
     }
