@@ -1,6 +1,8 @@
 //! Measures the example's JavaScript methods in the runtime alone, with no HTTP and no relays.
 //!
-//! `cargo run --release -p pindb-javascript --example call_cost [CALL_COUNT]`
+//! `cargo run --release -p pindb-javascript --example call_cost [CALL_COUNT] [LABEL]...`
+//!
+//! Labels select the measurements to run. `cold hold` needs `new flight` too.
 
 use std::time::{Duration, Instant};
 
@@ -40,6 +42,10 @@ async fn measure_calls(
     call_count: u32,
     create_request: impl Fn(u32) -> Request,
 ) {
+    let selected_labels: Vec<_> = std::env::args().skip(2).collect();
+    if !selected_labels.is_empty() && !selected_labels.iter().any(|selected| selected == label) {
+        return;
+    }
     let initial_cpu_time = get_worker_cpu_time();
     let mut results = stream::iter(0..call_count)
         .map(|index| host.execute_json(create_request(index)))
