@@ -6,9 +6,9 @@ import "./globals.ts";
 import { env, getClass } from "./classes.ts";
 import { parseError } from "./errors.ts";
 import { closedGate } from "./gate.ts";
-import { runHandler, sendResponses } from "./handler.ts";
-import { loadModule } from "./host.ts";
-import { formatExactJson, parseExactJson } from "./json.ts";
+import { finishHandlers, type Responder, runHandler } from "./handler.ts";
+import { host, loadModule } from "./host.ts";
+import { parseExactJson, queueResult } from "./json.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
 import { completeOperation, getSession, hasOperations, type Instance, startSession } from "./session.ts";
 import { EntityState } from "./state.ts";
@@ -22,7 +22,7 @@ export function attachEntity(className: string, name: string): void {
 
 function finishTurn(): boolean {
   runJobs();
-  sendResponses();
+  finishHandlers();
   if (handlerPromises.size > 0 || closedGate !== undefined) return false;
   // No handler is left that could return these.
   getSession().webSockets?.unboundSockets.clear();
@@ -31,17 +31,19 @@ function finishTurn(): boolean {
 
 function runEvent(
   callId: number,
-  handler: (instance: Instance) => unknown,
-  formatResult?: (result: unknown) => string,
+  handler: typeof invokeMethod,
+  respond?: Responder,
+  method?: string,
+  parameters?: unknown,
 ): boolean {
   const session = getSession();
   if (session.instance === undefined) {
     session.instance = new session.entityClass.construct(new EntityState(session), env);
     recordConstruction(session);
   }
-  const invokeHandler = handler.bind(undefined, session.instance);
-  if (closedGate === undefined) runHandler(callId, invokeHandler, formatResult);
-  else void closedGate.promise.then(() => runHandler(callId, invokeHandler, formatResult));
+  const instance = session.instance;
+  if (closedGate === undefined) runHandler(callId, handler, respond, instance, method, parameters);
+  else void closedGate.promise.then(() => runHandler(callId, handler, respond, instance, method, parameters));
   return finishTurn();
 }
 
@@ -53,14 +55,14 @@ function invokeMethod(instance: Instance, method: string, parameters: unknown): 
 }
 
 export function handleCall(callId: number, method: string, parameters: unknown[]): boolean {
-  return runEvent(callId, (instance) => invokeMethod(instance, method, parameters), formatExactJson);
+  return runEvent(callId, invokeMethod, queueResult, method, parameters);
 }
 
 /** `json` may have a tagged object or an integer that a double cannot hold. */
 export function handleUnparsedCall(callId: number, method: string, json: string): boolean {
   if (!json.startsWith(CLONED_ARGUMENTS_PREFIX)) {
     const handler = (instance: Instance): unknown => invokeMethod(instance, method, parseExactJson(json));
-    return runEvent(callId, handler, formatExactJson);
+    return runEvent(callId, handler, queueResult);
   }
   const { deserializeValue, serializeValue } = loadModule("clone");
   const handleStubCall = (instance: Instance): unknown => {
@@ -70,9 +72,10 @@ export function handleUnparsedCall(callId: number, method: string, json: string)
     if (method !== FETCH_METHOD) return invokeMethod(instance, method, parameters);
     return invokeMethod(instance, "fetch", [loadModule("http").unpackRequest(parameters)]);
   };
-  return runEvent(callId, handleStubCall, (result) =>
-    serializeValue(method === FETCH_METHOD ? loadModule("http").packResponse(result) : result),
-  );
+  return runEvent(callId, handleStubCall, (_, result) => {
+    const value = method === FETCH_METHOD ? loadModule("http").packResponse(result) : result;
+    host.queueJson(callId, serializeValue(value));
+  });
 }
 
 export function handleAlarm(callId: number, retryCount: number): boolean {
@@ -109,9 +112,9 @@ export function handleWebSocketOpen(
   return runEvent(
     callId,
     (instance) => invokeMethod(instance, "fetch", [createUpgradeRequest(url, headers)]),
-    (response) => {
+    (_, response) => {
       bindWebSocket(response, socketId);
-      return "null";
+      queueResult(callId, null);
     },
   );
 }

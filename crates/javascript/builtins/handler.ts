@@ -16,30 +16,37 @@ import {
   rollBackJobThatThrew,
 } from "./transaction.ts";
 
-/** A response commits, so it waits until the turn's exceptions have reached their handlers. */
-const responses: [callId: number, isSuccess: boolean, text: string][] = [];
+/** Queues the response for a handler's result. */
+export type Responder = (callId: number, result: unknown) => void;
 
 const unhandledRejections = new Map<Promise<unknown>, { reason: unknown; handlerId: number }>();
 
 function reportFailure(callId: number | undefined, ...errors: unknown[]): void {
   const description = errors.map(describeError).join("\nafter the rollback for ");
   if (callId === undefined) host.log("error", `uncaught exception: ${description}`);
-  else responses.push([callId, false, description]);
+  else host.queueFailure(callId, description);
 }
 
-/** Runs `handler`. Its result, in the JSON that `formatResult` returns, answers `callId` if there is one. */
-export function runHandler(
+/**
+ * Runs `handler(first, second, third)`; separate arguments cost less than a closure or an array. If there is a
+ * `callId`, `respond` answers it, by default with `null`.
+ */
+export function runHandler<First, Second, Third>(
   callId: number | undefined,
-  handler: () => unknown,
-  formatResult?: (result: unknown) => string,
+  handler: (first: First, second: Second, third: Third) => unknown,
+  respond?: Responder,
+  first?: First,
+  second?: Second,
+  third?: Third,
 ): void {
   const handlerId = beginHandler();
   try {
-    const result = handler();
+    const result = handler(first as First, second as Second, third as Third);
     if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
-      awaitResult(callId, handlerId, Promise.resolve(result), formatResult);
+      awaitResult(callId, handlerId, Promise.resolve(result), respond);
     } else if (callId !== undefined) {
-      responses.push([callId, true, formatResult ? formatResult(result) : "null"]);
+      if (respond) respond(callId, result);
+      else host.queueJson(callId, "null");
       keepTransaction();
     }
   } catch (error) {
@@ -52,7 +59,7 @@ function awaitResult(
   callId: number | undefined,
   handlerId: number,
   promise: Promise<unknown>,
-  formatResult?: (result: unknown) => string,
+  respond?: Responder,
 ): void {
   if (host.isRejected(promise)) rollBackCurrentJob();
   handlerPromises.set(handlerId, promise);
@@ -69,7 +76,7 @@ function awaitResult(
     promise,
     (result) => {
       handlerPromises.delete(handlerId);
-      runHandler(callId, () => result, formatResult);
+      runHandler(callId, () => result, respond);
     },
     (error: unknown) => {
       rollBackJobThatThrew(error, handlerId);
@@ -93,14 +100,8 @@ function reportUnhandledRejections(): void {
   unhandledRejections.clear();
 }
 
-export function sendResponses(): void {
+/** Precedes the commit and the queued responses, which follow each turn. */
+export function finishHandlers(): void {
   if (unhandledRejections.size > 0) reportUnhandledRejections();
   endTransaction();
-  for (let index = 0; index < responses.length; index++) {
-    // Destructuring would allocate an iterator for each call.
-    const response = responses[index];
-    if (response[1]) host.respond(response[0], response[2]);
-    else host.fail(response[0], response[2]);
-  }
-  responses.length = 0;
 }

@@ -2,8 +2,7 @@
 
 export type SqlValue = ArrayBuffer | bigint | number | string | null;
 
-/** The column names, the number of rows written, and then all values in row-major order. */
-export type SqlRows = [string[], number, ...SqlValue[]];
+export type SqlRow = Record<string, SqlValue>;
 
 export interface Host {
   // modules.rs
@@ -14,20 +13,33 @@ export interface Host {
   isRejected(promise: Promise<unknown>): boolean;
   runJob(): boolean;
 
-  // sql.rs. A statement without columns returns only the number of rows written.
-  executeSql(sql: string, bindings: unknown[], bindsIntegers: boolean): SqlRows | number;
+  // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.
+  createExec<Storage, Cursor>(
+    enterStorage: (this: Storage) => boolean,
+    cursorPrototype: Cursor,
+    singleWriteCursor: Cursor,
+  ): (sql: string, ...bindings: unknown[]) => Cursor;
   getDatabaseSize(): number;
 
-  // json.rs
-  formatJson(
-    value: unknown,
+  // cursor.rs
+  createSingleWriteCursor<Cursor>(prototype: Cursor): Cursor;
+  readNextRow: (this: object) => IteratorResult<SqlRow, undefined>;
+  readRawRow: (this: object) => SqlValue[] | undefined;
+  readAllRows: (this: object) => SqlRow[];
+  readSingleRow: (this: object) => SqlRow;
+  getColumnNames: (this: object) => string[];
+  getReadRowCount: (this: object) => number;
+  getWrittenRowCount: (this: object) => number;
+
+  // responses.rs
+  createQueueResult(
     objectPrototype: object,
     generalEncoder: (value: unknown) => string | undefined,
-  ): string;
+  ): (callId: number, result: unknown) => void;
+  queueJson(callId: number, json: string): void;
+  queueFailure(callId: number, message: string): void;
 
   // entity.rs
-  respond(callId: number, json: string): void;
-  fail(callId: number, message: string): void;
   abort(message: string): void;
   commit(): void;
   rollBack(): void;
@@ -45,6 +57,7 @@ export interface Host {
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
 
   // web_socket.rs
+  hasWebSockets(): boolean;
   listWebSockets(tag: string | undefined): number[];
   getWebSocketState(socketId: number): [tags: string[], attachment: string] | undefined;
   setWebSocketState(socketId: number, tags: string[], attachment: string): void;

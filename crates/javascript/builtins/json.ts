@@ -38,6 +38,5 @@ function formatGeneralValue(value: unknown): string | undefined {
   return JSON.stringify(value, replaceValue);
 }
 
-export function formatExactJson(value: unknown): string {
-  return host.formatJson(value, Object.prototype, formatGeneralValue);
-}
+/** Answers a call with the JSON of a value. */
+export const queueResult = host.createQueueResult(Object.prototype, formatGeneralValue);

@@ -1,98 +1,58 @@
 // `ctx.storage.sql`. A statement runs to its end in `exec`, and the cursor iterates over the buffered rows.
 
-import { host, type SqlRows, type SqlValue } from "./host.ts";
+import { host, type SqlRow, type SqlValue } from "./host.ts";
 import type { Session } from "./session.ts";
 import { enterTransaction } from "./transaction.ts";
 
-type Row = Record<string, SqlValue>;
-
-const FIRST_VALUE_INDEX = 2;
-
+/** `src/host/cursor.rs` creates the instances. */
 class SqlCursor {
-  readonly #result: SqlRows | number;
-  #valueIndex = FIRST_VALUE_INDEX;
-
-  constructor(result: SqlRows | number) {
-    this.#result = result;
-  }
-
-  get columnNames(): string[] {
-    return typeof this.#result === "number" ? [] : [...this.#result[0]];
-  }
-
-  get rowsRead(): number {
-    return typeof this.#result === "number"
-      ? 0
-      : (this.#result.length - FIRST_VALUE_INDEX) / this.#result[0].length;
-  }
-
-  get rowsWritten(): number {
-    return typeof this.#result === "number" ? this.#result : this.#result[1];
-  }
-
-  next(): IteratorResult<Row, undefined> {
-    const value = this.#readRow();
-    return value === undefined ? { done: true, value } : { done: false, value };
-  }
-
-  toArray(): Row[] {
-    const rows = [];
-    for (let row = this.#readRow(); row !== undefined; row = this.#readRow()) rows.push(row);
-    return rows;
-  }
-
-  one(): Row {
-    const row = this.#readRow();
-    if (row === undefined || this.#valueIndex < (this.#result as SqlRows).length) {
-      throw new Error(
-        `one() expected exactly one result row, but the query returned ${row ? "several" : "none"}`,
-      );
-    }
-    return row;
-  }
+  declare readonly columnNames: string[];
+  declare readonly rowsRead: number;
+  declare readonly rowsWritten: number;
+  declare next: () => IteratorResult<SqlRow, undefined>;
+  declare toArray: () => SqlRow[];
+  declare one: () => SqlRow;
 
   *raw(): Generator<SqlValue[], undefined> {
-    const result = this.#result;
-    while (typeof result !== "number" && this.#valueIndex < result.length) {
-      yield result.slice(this.#valueIndex, (this.#valueIndex += result[0].length)) as SqlValue[];
-    }
+    for (let row; (row = host.readRawRow.call(this));) yield row;
   }
 
   toJSON(): never {
     throw new TypeError("a SQL cursor cannot be serialized; call its toArray() or one()");
   }
-
-  #readRow(): Row | undefined {
-    const result = this.#result;
-    const valueIndex = this.#valueIndex;
-    if (typeof result === "number" || valueIndex >= result.length) return undefined;
-    const columnNames = result[0];
-    const row: Row = {};
-    for (let index = 0; index < columnNames.length; index++)
-      row[columnNames[index]] = result[valueIndex + index] as SqlValue;
-    this.#valueIndex = valueIndex + columnNames.length;
-    return row;
-  }
 }
 
-// This gives a cursor the iterator helpers without the cost of a superclass constructor.
-Object.setPrototypeOf(SqlCursor.prototype, Iterator.prototype);
+function describeMethod(value: unknown): PropertyDescriptor {
+  return { value, configurable: true, writable: true };
+}
 
-/** A cursor without rows has no state, so all statements that write one row can share it. */
-const SINGLE_WRITE_CURSOR = new SqlCursor(1);
+Object.setPrototypeOf(SqlCursor.prototype, Iterator.prototype);
+Object.defineProperties(SqlCursor.prototype, {
+  columnNames: { get: host.getColumnNames, configurable: true },
+  rowsRead: { get: host.getReadRowCount, configurable: true },
+  rowsWritten: { get: host.getWrittenRowCount, configurable: true },
+  next: describeMethod(host.readNextRow),
+  toArray: describeMethod(host.readAllRows),
+  one: describeMethod(host.readSingleRow),
+});
 
 export class SqlStorage {
   readonly #session: Session;
+  declare exec: (sql: string, ...bindings: unknown[]) => SqlCursor;
+
+  static {
+    function enterStorage(this: SqlStorage): boolean {
+      const session = this.#session;
+      enterTransaction(session);
+      return !session.entityClass.isDurableObject;
+    }
+    const singleWriteCursor = host.createSingleWriteCursor(SqlCursor.prototype);
+    const exec = host.createExec(enterStorage, SqlCursor.prototype, singleWriteCursor);
+    Object.defineProperty(this.prototype, "exec", describeMethod(exec));
+  }
 
   constructor(session: Session) {
     this.#session = session;
-  }
-
-  exec(sql: string, ...bindings: unknown[]): SqlCursor {
-    const session = this.#session;
-    enterTransaction(session);
-    const result = host.executeSql(sql, bindings, !session.entityClass.isDurableObject);
-    return result === 1 ? SINGLE_WRITE_CURSOR : new SqlCursor(result);
   }
 
   get databaseSize(): number {

@@ -40,7 +40,7 @@ export class EntityState {
 
   getWebSockets(tag?: string): WebSocket[] {
     // Most entities have no socket, and need not load the module.
-    if (this.#session.webSockets === undefined && host.listWebSockets(tag).length === 0) return [];
+    if (this.#session.webSockets === undefined && !host.hasWebSockets()) return [];
     return this.#getWebSocketRegistry().list(tag);
   }
 

@@ -1,5 +1,6 @@
 //! Passes the runtime's events to the functions of `builtins/dispatch.ts`.
 
+use pindb_protocol::EntityKey;
 use pindb_runtime::{Event, OperationOutput, WebSocketEvent, WebSocketMessage};
 use rquickjs::function::IntoArgs;
 use rquickjs::{ArrayBuffer, FromJs, Object, Result};
@@ -7,6 +8,7 @@ use serde_json::json;
 
 use crate::host::FetchOutput;
 use crate::plain_json::parse_plain_json;
+use crate::raw::{Kind, OwnedValue, RawContext, RawValue};
 
 pub(crate) fn call_export<'js, R: FromJs<'js>>(
     exports: &Object<'js>,
@@ -16,13 +18,38 @@ pub(crate) fn call_export<'js, R: FromJs<'js>>(
     exports.get::<_, rquickjs::Function>(name)?.call(arguments)
 }
 
+/// A faster `call_export`, which returns whether the result is `true`.
+fn call_raw_export<const N: usize>(
+    exports: &Object<'_>,
+    name: &str,
+    arguments: [OwnedValue<'_>; N],
+) -> Result<bool> {
+    // SAFETY: `exports` is alive until this function returns.
+    let exports = unsafe { RawValue::new(exports.ctx().into(), exports.as_raw()) };
+    let function = exports.get_property(exports.context.create_atom(name)?.borrow())?;
+    let result = function.borrow().call(exports, arguments.each_ref().map(OwnedValue::borrow))?;
+    Ok(matches!(result.borrow().get_kind(), Kind::Boolean(true)))
+}
+
+pub(crate) fn attach_entity(dispatch: &Object<'_>, key: &EntityKey) -> Result<()> {
+    let context = RawContext::from(dispatch.ctx());
+    let arguments = [context.create_string(key.class())?, context.create_string(key.name())?];
+    call_raw_export(dispatch, "attachEntity", arguments).map(drop)
+}
+
+fn dispatch_call(dispatch: &Object<'_>, call_id: u64, method: &str, arguments: &str) -> Result<bool> {
+    let context = RawContext::from(dispatch.ctx());
+    let Some(parameters) = parse_plain_json(context, arguments) else {
+        return call_export(dispatch, "handleUnparsedCall", (call_id, method, arguments));
+    };
+    let arguments = [context.create_number(call_id as f64), context.create_string(method)?, parameters];
+    call_raw_export(dispatch, "handleCall", arguments)
+}
+
 /// Runs one turn, and returns whether the instance is then idle.
 pub(crate) fn dispatch_event(dispatch: &Object<'_>, event: Event<'_>) -> Result<bool> {
     match event {
-        Event::Call { call_id, method, arguments } => match parse_plain_json(dispatch.ctx(), arguments) {
-            Some(parameters) => call_export(dispatch, "handleCall", (call_id.0, method, parameters)),
-            None => call_export(dispatch, "handleUnparsedCall", (call_id.0, method, arguments)),
-        },
+        Event::Call { call_id, method, arguments } => dispatch_call(dispatch, call_id.0, method, arguments),
         Event::Alarm { call_id, retry_count } => {
             call_export(dispatch, "handleAlarm", (call_id.0, retry_count))
         }

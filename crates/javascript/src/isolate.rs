@@ -8,7 +8,7 @@ use pindb_runtime::{EntityError, Event, Turn};
 use rquickjs::{Object, Persistent};
 
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
-use crate::dispatch::{call_export, dispatch_event};
+use crate::dispatch::{attach_entity, call_export, dispatch_event};
 use crate::engine::Engine;
 use crate::host::{self, Activity, FetchClient};
 use crate::module_table::ModuleTable;
@@ -94,7 +94,7 @@ impl Isolate {
             let classes_json =
                 call_export(&isolate.dispatch.clone().restore(ctx)?, "registerClasses", arguments)?;
             // Jobs that top-level code left behind must not run in an entity's turn.
-            while host::run_job(ctx.clone())? {}
+            while host::run_job(ctx.into())? {}
             Ok(classes_json)
         })?;
         isolate.startup_bytes = isolate.engine.get_heap_bytes();
@@ -108,9 +108,11 @@ impl Isolate {
         self.is_idle = self.engine.enter(Activity::Turn(turn), |ctx| {
             let dispatch = self.dispatch.clone().restore(ctx)?;
             if let Some(key) = key {
-                call_export::<()>(&dispatch, "attachEntity", (key.class(), key.name()))?;
+                attach_entity(&dispatch, &key)?;
             }
-            dispatch_event(&dispatch, event)
+            let is_idle = dispatch_event(&dispatch, event)?;
+            host::send_responses(ctx)?;
+            Ok(is_idle)
         })?;
         Ok(())
     }

@@ -20,6 +20,7 @@ mod module_table;
 mod nesting;
 mod plain_json;
 mod pool;
+mod raw;
 mod templates;
 
 pub use application::{LoadError, load_application};

@@ -1,25 +1,19 @@
-//! Responses, transactions, alarms, timers, entity calls and logging.
+//! Transactions, alarms, timers, entity calls and logging.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallId, EntityError, OperationId, Turn};
+use pindb_runtime::{OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::scope::{count_outgoing_bytes, fail_scope, with_scope, with_turn};
+use super::scope::{count_outgoing_bytes, fail_scope, with_raw_turn, with_scope, with_turn};
+use crate::raw::{Call, OwnedValue, RawContext, RawResult};
 
 /// Longer `console` messages are truncated.
 const MAX_LOG_MESSAGE_BYTES: usize = 16 << 10;
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
-    host.define("respond", |ctx: Ctx<'js>, call_id: u64, json: String| {
-        use_turn(&ctx, |turn| turn.respond(CallId(call_id), Ok(Bytes::from(json))))
-    })?;
-    host.define("fail", |ctx: Ctx<'js>, call_id: u64, message: String| {
-        use_turn(&ctx, |turn| turn.respond(CallId(call_id), Err(EntityError::new(message))))
-    })?;
     host.define("abort", fail_scope)?;
 
     host.define("commit", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.commit()))?;
@@ -29,13 +23,11 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("rollBackSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.roll_back_savepoint()))?;
     host.define("deleteAll", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.delete_all()))?;
 
-    host.define("getAlarm", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.get_alarm_time_ms()))?;
+    host.define_native(c"getAlarm", get_alarm)?;
     host.define("setAlarm", |ctx: Ctx<'js>, time_ms: Option<f64>| {
         use_turn(&ctx, |turn| turn.set_alarm_time_ms(time_ms.map(|time_ms| time_ms as u64)))
     })?;
-    host.define("getTime", || {
-        with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten()
-    })?;
+    host.define_native(c"getTime", get_time)?;
 
     host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
         count_outgoing_bytes(method.len() + json.len());
@@ -51,6 +43,19 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
     })?;
     host.define("log", write_log)
+}
+
+fn get_alarm<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    with_raw_turn(call.context, |turn| Ok(convert_time(call.context, turn.get_alarm_time_ms())))
+}
+
+fn get_time<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let time_ms = with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten();
+    Ok(convert_time(call.context, time_ms))
+}
+
+fn convert_time(context: RawContext<'_>, time_ms: Option<u64>) -> OwnedValue<'_> {
+    time_ms.map_or_else(|| context.create_undefined(), |time_ms| context.create_number(time_ms as f64))
 }
 
 /// [`with_turn`] for a `body` that cannot fail.

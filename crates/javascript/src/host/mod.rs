@@ -1,32 +1,39 @@
 //! The Rust functions that the built-in modules call. `builtins/host.ts` declares their types.
 
 mod crypto;
+mod cursor;
 mod encoding;
 mod entity;
 mod fetch;
 mod json;
 mod modules;
+mod responses;
 mod scope;
 mod sql;
 mod url;
 mod web_socket;
 
+use std::ffi::CStr;
+
 use rquickjs::function::IntoJsFunc;
-use rquickjs::{Ctx, Function, Object, Result, TypedArray};
+use rquickjs::{Ctx, Function, Object, Result, TypedArray, Value};
 
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::modules::{declare_importer, import_module, run_job};
-pub(crate) use self::scope::{Activity, run_in_scope, should_stop};
+pub(crate) use self::responses::send_responses;
+pub(crate) use self::scope::{Activity, defer_panic, run_in_scope, should_stop};
 use crate::isolate::Program;
+use crate::raw::{NativeFunction, RawContext};
 
 pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> {
     let host = HostObject(Object::new(ctx.clone())?);
     crypto::install_functions(&host)?;
+    cursor::install_functions(&host)?;
     encoding::install_functions(&host)?;
     entity::install_functions(&host)?;
     fetch::install_functions(&host, program.fetch_client.clone())?;
-    json::install_functions(&host)?;
     modules::install_functions(&host, &program.modules)?;
+    responses::install_functions(&host)?;
     sql::install_functions(&host)?;
     url::install_functions(&host)?;
     web_socket::install_functions(&host)?;
@@ -38,6 +45,17 @@ struct HostObject<'js>(Object<'js>);
 impl<'js> HostObject<'js> {
     fn define<P>(&self, name: &str, function: impl IntoJsFunc<'js, P> + 'js) -> Result<()> {
         self.0.set(name, Function::new(self.0.ctx().clone(), function)?)
+    }
+
+    /// For the functions that most calls use.
+    fn define_native(&self, name: &CStr, function: impl NativeFunction<0>) -> Result<()> {
+        let function = self.get_context().create_function(name, [], function)?;
+        // SAFETY: the value takes over the reference.
+        self.0.set(name.to_str()?, unsafe { Value::from_raw(self.0.ctx().clone(), function.into_raw()) })
+    }
+
+    fn get_context(&self) -> RawContext<'js> {
+        self.0.ctx().into()
     }
 }
 

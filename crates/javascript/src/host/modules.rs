@@ -1,12 +1,13 @@
 //! Access to the engine: synchronous imports, promise jobs and source positions.
 
 use rquickjs::promise::PromiseState;
-use rquickjs::{Ctx, Error, Exception, Module, Object, Promise, Result, qjs};
+use rquickjs::{Ctx, Exception, Module, Object, Promise, Result, qjs};
 
 use super::HostObject;
 use super::scope::{fail_scope, with_scope};
 use crate::builtins::BUILTIN_PREFIX;
 use crate::module_table::{EXACT_NAME_PREFIX, ModuleTable};
+use crate::raw::{Call, OwnedValue, RawContext, RawResult, Thrown};
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTable) -> Result<()> {
     host.define("importModule", |ctx: Ctx<'js>, name: String| {
@@ -18,7 +19,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTab
         namespace
     })?;
     host.define("isRejected", |promise: Promise<'js>| promise.state() == PromiseState::Rejected)?;
-    host.define("runJob", run_job)?;
+    host.define_native(c"runJob", run_next_job)?;
     let table = modules.clone();
     host.define("resolveImport", move |ctx: Ctx<'js>, importer: String, specifier: String| {
         table.resolve_import(&ctx, &importer, &specifier)
@@ -43,18 +44,20 @@ pub(crate) fn import_module<'js>(ctx: &Ctx<'js>, name: &str) -> Result<Object<'j
     }
 }
 
+fn run_next_job<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    Ok(call.context.create_boolean(run_job(call.context)?))
+}
+
 /// Runs one promise job, and returns whether there was one.
-pub(crate) fn run_job(ctx: Ctx<'_>) -> Result<bool> {
+pub(crate) fn run_job(context: RawContext<'_>) -> RawResult<bool> {
     // An endless chain of jobs may swallow the interrupt's exception as a rejection.
     if with_scope(|scope| scope.has_failed()) == Some(true) {
-        return Err(Exception::throw_message(&ctx, "the instance has ended"));
+        return Err(context.throw_error("the instance has ended"));
     }
     let mut job_context = std::ptr::null_mut();
-    // SAFETY: `ctx` proves that this thread has exclusive use of the runtime.
-    match unsafe {
-        qjs::JS_ExecutePendingJob(qjs::JS_GetRuntime(ctx.as_raw().as_ptr()), &raw mut job_context)
-    } {
-        ..0 => Err(Error::Exception),
+    // SAFETY: `context` proves that this thread has exclusive use of the runtime.
+    match unsafe { qjs::JS_ExecutePendingJob(qjs::JS_GetRuntime(context.as_ptr()), &raw mut job_context) } {
+        ..0 => Err(Thrown),
         status => Ok(status > 0),
     }
 }

@@ -1,15 +1,18 @@
 //! Gives host functions access to the turn that their thread is running.
 
+use std::any::Any;
 use std::cell::Cell;
 use std::ptr::NonNull;
 use std::time::Instant;
 
 use pindb_runtime::{EntityError, ErrorCode, Turn};
-use rquickjs::{Ctx, Exception, Result};
+use rquickjs::{Ctx, Result};
 
+use super::responses::QueuedResponse;
 use crate::allocator::HeapUsage;
+use crate::raw::{RawContext, RawResult, Thrown};
 
-/// The limit on the messages and requests of one turn, which are copies outside the JavaScript heap.
+/// The limit on the messages, requests and responses of one turn, which are copies outside the JavaScript heap.
 const MAX_OUTGOING_MIB: usize = 512;
 /// The memory of an outgoing message, beyond its payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -25,6 +28,8 @@ pub(super) struct Scope<'a> {
     outgoing_bytes: usize,
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,
+    pub responses: Vec<QueuedResponse>,
+    panic_payload: Option<Box<dyn Any + Send>>,
 }
 
 pub(crate) enum Activity<'a> {
@@ -63,10 +68,20 @@ pub(crate) fn run_in_scope<'a, T>(
     heap_usage: &'a HeapUsage,
     body: impl FnOnce() -> std::result::Result<T, EntityError>,
 ) -> std::result::Result<T, EntityError> {
-    let mut scope = Scope { activity, heap_usage, outgoing_bytes: 0, failure: None };
+    let mut scope = Scope {
+        activity,
+        heap_usage,
+        outgoing_bytes: 0,
+        failure: None,
+        responses: Vec::new(),
+        panic_payload: None,
+    };
     let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));
     let result = body();
     drop(guard);
+    if let Some(payload) = scope.panic_payload {
+        std::panic::resume_unwind(payload);
+    }
     scope.failure.map_or_else(|| heap_usage.check_limit(), Err).and(result)
 }
 
@@ -86,12 +101,19 @@ pub(super) fn fail_scope(message: String) {
     });
 }
 
-/// Counts a message or request that the turn sends. Past the limit, the instance ends.
+/// Ends the instance, and resumes a panic once no frame of QuickJS is on the stack.
+pub(crate) fn defer_panic(payload: Box<dyn Any + Send>) {
+    fail_scope("a host function panicked".into());
+    with_scope(|scope| scope.panic_payload = Some(payload));
+}
+
+/// Counts a message, request or response that the turn sends. Past the limit, the instance ends.
 pub(super) fn count_outgoing_bytes(payload_bytes: usize) {
     with_scope(|scope| {
         scope.outgoing_bytes += payload_bytes + MESSAGE_OVERHEAD_BYTES;
         if scope.outgoing_bytes > MAX_OUTGOING_MIB << 20 {
-            let message = format!("one turn sent more than {MAX_OUTGOING_MIB} MiB of messages and requests");
+            let message =
+                format!("one turn sent more than {MAX_OUTGOING_MIB} MiB of messages, requests and responses");
             scope.failure.get_or_insert(EntityError::new(message).with_code(ErrorCode::LimitExceeded));
         }
     });
@@ -104,18 +126,22 @@ pub(super) fn with_turn<T>(
     ctx: &Ctx<'_>,
     body: impl FnOnce(&mut dyn Turn) -> std::result::Result<T, EntityError>,
 ) -> Result<T> {
+    Ok(with_raw_turn(ctx.into(), body)?)
+}
+
+pub(super) fn with_raw_turn<T>(
+    context: RawContext<'_>,
+    body: impl FnOnce(&mut dyn Turn) -> std::result::Result<T, EntityError>,
+) -> RawResult<T> {
     match with_scope(|scope| Some(body(scope.get_turn()?))).flatten() {
         Some(Ok(value)) => Ok(value),
-        Some(Err(_)) if ctx.has_exception() => Err(rquickjs::Error::Exception),
+        Some(Err(_)) if context.to_ctx().has_exception() => Err(Thrown),
         Some(Err(error)) => {
             // If the statement was interrupted, a loop that catches the error must not start another one.
             should_stop();
-            Err(Exception::throw_message(ctx, &error.message))
+            Err(context.throw_error(&error.message))
         }
-        None => Err(Exception::throw_message(
-            ctx,
-            "this function is available only while an entity handles an event",
-        )),
+        None => Err(context.throw_error("this function is available only while an entity handles an event")),
     }
 }
 

@@ -2,167 +2,180 @@
 
 use pindb_runtime::{EntityError, Session};
 use pindb_storage::split_first_statement;
-use rquickjs::{Array, ArrayBuffer, BigInt, Coerced, Ctx, Object, Type, Value};
+use rquickjs::{ArrayBuffer, Coerced, Exception, Object, Type, Value};
 use rusqlite::Statement;
 use rusqlite::types::{Null, ValueRef};
 
 use super::HostObject;
-use super::scope::with_turn;
+use super::cursor::CursorBuilder;
+use super::scope::{with_raw_turn, with_turn};
+use crate::raw::{Call, Kind, OwnedValue, RawResult, RawValue, Thrown};
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> rquickjs::Result<()> {
-    host.define("getDatabaseSize", |ctx: Ctx<'js>| {
+    host.define("getDatabaseSize", |ctx: rquickjs::Ctx<'js>| {
         with_turn(&ctx, |turn| Ok(turn.get_session()?.get_size_bytes()))
     })?;
-    host.define(
-        "executeSql",
-        |ctx: Ctx<'js>, sql: rquickjs::String<'js>, values: Array<'js>, binds_integers: bool| {
-            let sql = sql.to_cstring()?.validate()?;
-            let query = Query { ctx: &ctx, values, binds_integers };
-            with_turn(&ctx, |turn| query.execute(turn.get_session()?, sql.as_str()))
-        },
-    )
+    host.define_native(c"createExec", create_exec)
+}
+
+fn create_exec<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    call.context.create_function(c"exec", std::array::from_fn(|index| call.get_argument(index)), execute_sql)
+}
+
+fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
+    let [enter_storage, cursor_prototype, single_write_cursor] = call.captures;
+    let binds_integers =
+        matches!(enter_storage.call(call.this, [])?.borrow().get_kind(), Kind::Boolean(true));
+    let sql = call.get_argument(0);
+    let text = matches!(sql.get_kind(), Kind::String).then(|| sql.to_text()).transpose()?;
+    let Some(sql) = text.as_ref().and_then(|text| text.to_str()) else {
+        Exception::throw_type(&call.context.to_ctx(), "the SQL must be a string without unpaired surrogates");
+        return Err(Thrown);
+    };
+    let query = Query { call, cursor_prototype, single_write_cursor, binds_integers };
+    with_raw_turn(call.context, |turn| query.execute(turn.get_session()?, sql))
 }
 
 struct Query<'a, 'js> {
-    ctx: &'a Ctx<'js>,
-    values: Array<'js>,
+    /// Its arguments are the SQL and then the values.
+    call: &'a Call<'js, 3>,
+    cursor_prototype: RawValue<'js>,
+    /// A cursor without rows has no state, so all statements that write one row share this one.
+    single_write_cursor: RawValue<'js>,
     /// Whether whole numbers and booleans are bound as INTEGER. Durable Objects bind them as REAL and TEXT.
     binds_integers: bool,
 }
 
 impl<'js> Query<'_, 'js> {
     /// Runs each statement of `sql`. The values and the result belong to the last one.
-    fn execute(&self, session: &Session, mut sql: &str) -> Result<Value<'js>, EntityError> {
+    fn execute(&self, session: &Session, mut sql: &str) -> Result<OwnedValue<'js>, EntityError> {
         if sql.contains('\0') {
             return Err(EntityError::new("the SQL contains a NUL character; pass such text as a binding"));
         }
-        let mut result = Value::new_int(self.ctx.clone(), 0);
+        let value_count = self.call.get_argument_count() - 1;
         while let Some((mut statement, remainder)) = session.prepare_first(sql)? {
             if split_first_statement(remainder).is_none() {
-                return self.run_statement(session, &mut statement, self.values.len());
+                return self.run_statement(session, &mut statement, value_count);
             }
             if statement.parameter_count() > 0 {
                 return Err(EntityError::new("only the last of several SQL statements can have parameters"));
             }
-            result = self.run_statement(session, &mut statement, 0)?;
+            self.run_statement(session, &mut statement, 0)?;
             sql = remainder;
         }
-        check_parameter_count(0, self.values.len())?;
-        Ok(result)
+        check_parameter_count(0, value_count)?;
+        Ok(CursorBuilder::new(self.cursor_prototype)?.finish(0))
     }
 
-    /// Returns the number of rows written or, for a statement with columns, the `SqlRows` of `builtins/host.ts`.
+    /// Returns a cursor.
     fn run_statement(
         &self,
         session: &Session,
         statement: &mut Statement<'_>,
         value_count: usize,
-    ) -> Result<Value<'js>, EntityError> {
+    ) -> Result<OwnedValue<'js>, EntityError> {
         check_parameter_count(statement.parameter_count(), value_count)?;
         for number in 1..=value_count {
-            self.bind_value(statement, number, self.values.get(number - 1)?)
+            self.bind_value(statement, number, self.call.get_argument(number))
                 .map_err(|error| EntityError::new(format!("cannot bind SQL parameter {number}: {error}")))?;
         }
         let initial_change_count = session.get_total_changes();
-        let count_changes = || {
-            Value::new_number(self.ctx.clone(), (session.get_total_changes() - initial_change_count) as f64)
-        };
+        let count_changes = || session.get_total_changes() - initial_change_count;
         if statement.column_count() == 0 {
             statement.raw_execute()?;
-            return Ok(count_changes());
+            return Ok(match count_changes() {
+                1 => self.single_write_cursor.to_owned(),
+                change_count => CursorBuilder::new(self.cursor_prototype)?.finish(change_count),
+            });
         }
 
-        let result = Array::new(self.ctx.clone())?;
-        let column_names = Array::new(self.ctx.clone())?;
-        result.set(0, column_names.clone())?;
-        result.set(1, 0)?;
-        let mut length = 2;
+        let mut cursor = CursorBuilder::new(self.cursor_prototype)?;
         let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
             for index in 0..row.as_ref().column_count() {
-                result.set(length, self.convert_column(row.get_ref(index)?)?)?;
-                length += 1;
+                cursor.push_value(self.convert_column(row.get_ref(index)?)?)?;
             }
         }
         drop(rows);
         // After a schema change, a cached statement has its new columns only once it has run.
         for index in 0..statement.column_count() {
-            column_names.set(index, statement.column_name(index)?)?;
+            cursor.push_column_name(statement.column_name(index)?)?;
         }
-        result.set(1, count_changes())?;
-        Ok(result.into_value())
+        Ok(cursor.finish(count_changes()))
     }
 
     fn bind_value(
         &self,
         statement: &mut Statement<'_>,
         number: usize,
-        value: Value<'js>,
+        value: RawValue<'_>,
     ) -> Result<(), EntityError> {
-        if let Some(real) = value.as_number() {
-            let integer = real as i64;
-            if real.is_nan() && self.binds_integers {
+        match value.get_kind() {
+            Kind::Number(real) if !self.binds_integers => statement.raw_bind_parameter(number, real)?,
+            Kind::Number(real) if real as i64 as f64 == real && real.abs() <= MAX_SAFE_INTEGER as f64 => {
+                statement.raw_bind_parameter(number, real as i64)?
+            }
+            Kind::Number(real) if real.is_nan() => {
                 return Err(EntityError::new("SQLite would store NaN as NULL"));
-            } else if self.binds_integers
-                && integer as f64 == real
-                && integer.unsigned_abs() <= MAX_SAFE_INTEGER
-            {
-                statement.raw_bind_parameter(number, integer)?;
-            } else {
-                statement.raw_bind_parameter(number, real)?;
             }
-        } else if let Some(text) = value.as_string() {
-            let text = text.clone().to_cstring()?.validate();
-            let text = text.map_err(|_| {
-                EntityError::new("the string has an unpaired surrogate, which UTF-8 cannot encode")
-            })?;
-            statement.raw_bind_parameter(number, text.as_str())?;
-        } else if value.type_of().is_void() {
-            statement.raw_bind_parameter(number, Null)?;
-        } else if let Some(boolean) = value.as_bool() {
-            if self.binds_integers {
-                statement.raw_bind_parameter(number, boolean)?;
-            } else {
-                statement.raw_bind_parameter(number, boolean.to_string())?;
+            Kind::Number(real) => statement.raw_bind_parameter(number, real)?,
+            Kind::String => {
+                let text = value.to_text()?;
+                let text = text.to_str().ok_or_else(|| {
+                    EntityError::new("the string has an unpaired surrogate, which UTF-8 cannot encode")
+                })?;
+                statement.raw_bind_parameter(number, text)?
             }
-        } else if value.type_of() == Type::BigInt {
-            // The direct conversion wraps around.
-            let digits = value.get::<Coerced<String>>()?.0;
-            let integer: i64 =
-                digits.parse().map_err(|_| EntityError::new(format!("{digits} does not fit in 64 bits")))?;
-            statement.raw_bind_parameter(number, integer)?;
-        } else if let Some(bytes) = value.as_object().and_then(copy_blob) {
-            statement.raw_bind_parameter(number, bytes)?;
-        } else {
-            return Err(EntityError::new(format!(
-                "expected a string, number, bigint, boolean, ArrayBuffer, typed array or null, found {}",
-                value.type_name()
-            )));
+            Kind::Undefined | Kind::Null => statement.raw_bind_parameter(number, Null)?,
+            Kind::Boolean(boolean) if self.binds_integers => statement.raw_bind_parameter(number, boolean)?,
+            Kind::Boolean(boolean) => statement.raw_bind_parameter(number, boolean.to_string())?,
+            Kind::Object | Kind::Other => bind_big_integer_or_blob(statement, number, &value.to_value())?,
         }
         Ok(())
     }
 
-    fn convert_column(&self, column: ValueRef<'_>) -> Result<Value<'js>, EntityError> {
-        let ctx = self.ctx.clone();
+    fn convert_column(&self, column: ValueRef<'_>) -> Result<OwnedValue<'js>, EntityError> {
+        let context = self.call.context;
         Ok(match column {
-            ValueRef::Null => Value::new_null(ctx),
+            ValueRef::Null => context.create_null(),
             ValueRef::Integer(integer) if integer.unsigned_abs() <= MAX_SAFE_INTEGER => {
-                Value::new_number(ctx, integer as f64)
+                context.create_number(integer as f64)
             }
-            ValueRef::Integer(integer) => BigInt::from_i64(ctx, integer)?.into_value(),
-            ValueRef::Real(real) => Value::new_float(ctx, real),
+            ValueRef::Integer(integer) => context.create_big_integer(integer)?,
+            ValueRef::Real(real) => context.create_number(real),
             ValueRef::Text(bytes) => {
                 let text = std::str::from_utf8(bytes);
                 let text = text.map_err(|_| {
                     EntityError::new("a TEXT value is not valid UTF-8; select it with CAST(… AS BLOB)")
                 })?;
-                rquickjs::String::from_str(ctx, text)?.into_value()
+                context.create_string(text)?
             }
-            ValueRef::Blob(bytes) => ArrayBuffer::new_copy(ctx, bytes)?.into_value(),
+            ValueRef::Blob(bytes) => context.create_array_buffer(bytes)?,
         })
     }
+}
+
+fn bind_big_integer_or_blob(
+    statement: &mut Statement<'_>,
+    number: usize,
+    value: &Value<'_>,
+) -> Result<(), EntityError> {
+    if value.type_of() == Type::BigInt {
+        // The direct conversion wraps around.
+        let digits = value.get::<Coerced<String>>()?.0;
+        let integer: i64 =
+            digits.parse().map_err(|_| EntityError::new(format!("{digits} does not fit in 64 bits")))?;
+        return Ok(statement.raw_bind_parameter(number, integer)?);
+    }
+    let bytes = value.as_object().and_then(copy_blob).ok_or_else(|| {
+        EntityError::new(format!(
+            "expected a string, number, bigint, boolean, ArrayBuffer, typed array or null, found {}",
+            value.type_name()
+        ))
+    })?;
+    Ok(statement.raw_bind_parameter(number, bytes)?)
 }
 
 fn check_parameter_count(parameter_count: usize, value_count: usize) -> Result<(), EntityError> {

@@ -5,10 +5,18 @@ use rquickjs::convert::List;
 use rquickjs::{Ctx, Result, Value};
 
 use super::entity::use_turn;
-use super::scope::{count_outgoing_bytes, with_turn};
+use super::scope::{count_outgoing_bytes, with_raw_turn, with_turn};
 use super::{HostObject, copy_bytes};
+use crate::raw::{Call, OwnedValue, RawResult};
+
+fn has_web_sockets<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    with_raw_turn(call.context, |turn| {
+        Ok(call.context.create_boolean(!turn.list_web_sockets(None).is_empty()))
+    })
+}
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define_native(c"hasWebSockets", has_web_sockets)?;
     host.define("listWebSockets", |ctx: Ctx<'js>, tag: Option<String>| {
         use_turn(&ctx, |turn| {
             turn.list_web_sockets(tag.as_deref()).into_iter().map(|id| id.0).collect::<Vec<_>>()

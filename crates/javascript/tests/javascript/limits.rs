@@ -82,6 +82,7 @@ async fn endless_allocation_hits_the_memory_limit() {
         "new ArrayBuffer(1e9);",
         "let list; for (;;) try { for (;;) try { list = { list }; } catch {} } catch {}",
         "this.sql.exec('WITH n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT randomblob(1000) FROM n');",
+        "this.sql.exec('WITH n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT 1, 2, 3 FROM n');",
     ] {
         check_runaway(body, HostConfig::default(), ErrorCode::LimitExceeded, "javascript.max_heap_mib = 8")
             .await;

@@ -114,3 +114,21 @@ async fn ordinary_arguments_match_json_parse() {
         assert_eq!(descriptions[0], descriptions[1], "{text}");
     }
 }
+
+#[tokio::test]
+async fn cursor_methods_share_one_position_and_keep_every_column_name() {
+    let host = start_class(
+        r#"run() {
+           const cursor = this.sql.exec(`SELECT column1 AS "é", 'a' AS "Ã©", 'b' AS __proto__, 'c' AS "0", 'd' AS "0"
+                                         FROM (VALUES (1), (2), (3), (4))`);
+           const rows = [cursor.next().value, cursor.raw().next().value, cursor.toArray().map((row) => row.é)];
+           let error;
+           try { cursor.next.call({}); } catch ({ name }) { error = name; }
+           return [cursor.columnNames, rows, cursor.next(), cursor.rowsRead, cursor.rowsWritten, error];
+         }"#,
+    );
+    let rows = json!([{"é": 1, "Ã©": "a", "__proto__": "b", "0": "d"}, [2, "a", "b", "c", "d"], [3, 4]]);
+    let expected = json!([["é", "Ã©", "__proto__", "0", "0"], rows, {"done": true}, 4, 0, "TypeError"]);
+    let request = create_call_request("Test", "a", "run", &json!([]));
+    assert_eq!(host.execute_json(request).await.unwrap(), expected);
+}
