@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::SystemTime;
@@ -12,6 +13,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 const FORMAT_VERSION: u32 = 1;
 const LENGTH_BYTES: u64 = 2;
+/// An upload goes to the disk in steps of this size. A local cluster's relays share that disk, and their fdatasync
+/// would otherwise wait for a whole object (journal/isolation.md).
+const WRITEBACK_STEP_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectMetadata {
@@ -49,8 +53,22 @@ impl ObjectWriter {
 
     pub fn append(&mut self, data: &[u8]) -> io::Result<()> {
         self.hasher.update(data);
+        self.file.write_all(data)?;
+        let first_step = self.size / WRITEBACK_STEP_BYTES;
         self.size += data.len() as u64;
-        self.file.write_all(data)
+        (first_step..self.size / WRITEBACK_STEP_BYTES).try_for_each(|step| self.write_back_step(step))
+    }
+
+    /// This makes nothing durable, but an error that it reports is not reported again by the final fdatasync.
+    fn write_back_step(&self, step: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let (offset, length) = ((step * WRITEBACK_STEP_BYTES) as i64, WRITEBACK_STEP_BYTES as i64);
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset, length, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 
     /// Appends the trailer and syncs the file.
