@@ -12,7 +12,10 @@ use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Respon
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::forwarding_limits::ForwardingLimits;
 use crate::deployments::Deployments;
+
+mod forwarding_limits;
 
 const MESSAGE_VERSION: u8 = 1;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
@@ -42,6 +45,7 @@ pub(crate) struct CallRouter {
     deployments: Arc<Deployments>,
     default_timeout_ms: u64,
     forwarded_count: metrics::Counter,
+    limits: ForwardingLimits,
 }
 
 impl CallRouter {
@@ -53,8 +57,15 @@ impl CallRouter {
         default_timeout_ms: u64,
     ) -> Arc<Self> {
         let forwarded_count = metrics::counter!("pindb_forwarded_requests_total");
-        let router =
-            Arc::new(Self { context, cluster, runtime, deployments, default_timeout_ms, forwarded_count });
+        let router = Arc::new(Self {
+            context,
+            cluster,
+            runtime,
+            deployments,
+            default_timeout_ms,
+            forwarded_count,
+            limits: ForwardingLimits::default(),
+        });
         let receiver = router.clone();
         let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
             if let Some(responder) = responder {
@@ -164,11 +175,12 @@ impl CallRouter {
         request: &mut Request,
         deadline: Instant,
     ) -> CallResult {
-        self.forwarded_count.increment(1);
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
         let payload =
             encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
+        let _permit = self.limits.admit_request(&request.key, payload.len(), deadline).await?;
+        self.forwarded_count.increment(1);
         let exchange = async {
             let reply = self.send_payload(owner, payload.clone(), deadline).await;
             if reply != Err(RequestError::NotSent) {
@@ -195,9 +207,13 @@ impl CallRouter {
             () = replacement => Err(RequestError::NoReply),
         };
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
-        decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
+        let result: CallResult = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
             CallError::unknown(ErrorCode::Internal, format!("invalid reply from node {owner}: {error}"))
-        })?
+        })?;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            self.limits.handle_owner_refusal(&request.key);
+        }
+        result
     }
 
     async fn send_payload(

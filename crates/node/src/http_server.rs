@@ -15,18 +15,18 @@ use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use pindb_runtime::observe_refusals;
-use pindb_transport::{ClusterAuthority, IssuedCertificate};
+use pindb_runtime::RefusalObserver;
+use pindb_transport::{ClusterAuthority, IssuedCertificate, start_runtime_thread};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use self::movable_socket::MovableSocket;
 use self::overload_threads::OverloadThreads;
 use crate::SecurityConfig;
 use crate::api::{LoggedError, call_method, split_call_path};
@@ -34,6 +34,7 @@ use crate::draining_body::DrainingBody;
 use crate::http_threads::HttpThreads;
 use crate::node::Node;
 
+mod movable_socket;
 mod overload_threads;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
@@ -127,7 +128,7 @@ impl HttpServer {
     }
 
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut threads = HttpThreads::new();
+        let mut threads = HttpThreads::new(|tasks| start_runtime_thread("http", tasks));
         while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
             if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket, &mut threads)) {
                 tracing::warn!(%error, "cannot accept a client connection");
@@ -146,10 +147,15 @@ impl HttpServer {
             return Ok(());
         }
         let runtime = threads.select_runtime()?;
-        let (server, thread_reference, refusals) = (self.clone(), runtime.clone(), Arc::new(Notify::new()));
-        let connection = self.clone().serve_socket(socket.into_std()?, refusals.clone()).map(drop).boxed();
+        let (server, thread_reference) = (self.clone(), runtime.clone());
+        let (observer, has_moved) = (RefusalObserver::new(rand::random()), Arc::<AtomicBool>::default());
+        let connection = self
+            .clone()
+            .serve_socket(socket.into_std()?, observer.clone(), has_moved.clone())
+            .map(drop)
+            .boxed();
         let serve = async move {
-            server.overload_threads.run_connection(connection, refusals).await;
+            server.overload_threads.run_connection(connection, observer, &has_moved).await;
             drop(thread_reference);
         };
         self.connections.spawn_on(serve, &runtime);
@@ -159,16 +165,18 @@ impl HttpServer {
     async fn serve_socket(
         self: Arc<Self>,
         socket: std::net::TcpStream,
-        refusals: Arc<Notify>,
+        observer: Arc<RefusalObserver>,
+        has_moved: Arc<AtomicBool>,
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
+        let socket = MovableSocket::new(socket, has_moved);
         let read_timeout = Duration::from_millis(self.node.config.http.read_timeout_ms);
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, read_timeout, &refusals).await,
+            None => self.serve_connection(socket, read_timeout, &observer).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), read_timeout, &refusals).await;
+                self.serve_connection(Box::new(stream), read_timeout, &observer).await;
             }
         }
         Ok(())
@@ -192,23 +200,22 @@ impl HttpServer {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         read_timeout: Duration,
-        refusals: &Arc<Notify>,
+        observer: &Arc<RefusalObserver>,
     ) {
         let has_request = AtomicBool::new(false);
         let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
             has_request.store(true, Ordering::Relaxed);
             let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-            observe_refusals(
-                refusals.clone(),
-                self.route_request(DrainingBody::wrap_request(request).map(Body::new)),
-            )
-            .map_ok(move |mut response| {
-                if let Some(error) = response.extensions().get::<LoggedError>() {
-                    error.write_log(&request_id, uri.path());
-                }
-                response.headers_mut().insert(REQUEST_ID, request_id);
-                response
-            })
+            observer
+                .clone()
+                .observe_requests(self.route_request(DrainingBody::wrap_request(request).map(Body::new)))
+                .map_ok(move |mut response| {
+                    if let Some(error) = response.extensions().get::<LoggedError>() {
+                        error.write_log(&request_id, uri.path());
+                    }
+                    response.headers_mut().insert(REQUEST_ID, request_id);
+                    response
+                })
         });
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {

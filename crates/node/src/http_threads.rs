@@ -6,20 +6,22 @@
 use std::io;
 use std::sync::Arc;
 
-use pindb_transport::{TaskScope, start_runtime_thread};
+use pindb_transport::TaskScope;
 use tokio::runtime::Handle;
 
 pub(crate) struct HttpThreads {
     /// Each connection holds a reference to its thread's handle.
     runtimes: Vec<Arc<Handle>>,
     max_thread_count: usize,
+    start_thread: fn(&TaskScope) -> io::Result<Handle>,
     tasks: TaskScope,
 }
 
 impl HttpThreads {
     /// Allows as many threads as the current runtime has.
-    pub fn new() -> Self {
+    pub fn new(start_thread: fn(&TaskScope) -> io::Result<Handle>) -> Self {
         Self {
+            start_thread,
             runtimes: Vec::new(),
             max_thread_count: Handle::current().metrics().num_workers(),
             tasks: TaskScope::new(),
@@ -31,7 +33,7 @@ impl HttpThreads {
         if self.runtimes.len() < self.max_thread_count
             && self.runtimes.iter().all(|runtime| Arc::strong_count(runtime) > 1)
         {
-            self.runtimes.push(Arc::new(start_runtime_thread("http", &self.tasks)?));
+            self.runtimes.push(Arc::new((self.start_thread)(&self.tasks)?));
         }
         Ok(self
             .runtimes

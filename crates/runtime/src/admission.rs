@@ -5,31 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use tokio::sync::Notify;
-
+use crate::CallError;
+use crate::refusals::{create_overload_error, delay_refusal, report_refusal};
 use crate::slot::Slot;
-use crate::{CallError, ErrorCode};
 
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
 const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
-const REFUSAL_INTERVAL: Duration = Duration::from_micros(500);
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
-
-tokio::task_local! {
-    static REFUSALS: Arc<Notify>;
-}
-
-/// Notifies `refusals` as soon as a request that `future` makes is refused for overload. The refusal itself may be
-/// delayed.
-pub fn observe_refusals<F: Future>(refusals: Arc<Notify>, future: F) -> impl Future<Output = F::Output> {
-    REFUSALS.scope(refusals, future)
-}
 
 #[derive(Default)]
 pub(crate) struct HostLoad {
+    /// Includes `refused_count`.
     pub request_count: AtomicU32,
+    /// Refusals that wait for their delay. They have a bound of their own, and take no capacity from other entities.
+    refused_count: AtomicU32,
     byte_count: AtomicU64,
 }
 
@@ -52,7 +42,8 @@ pub(crate) struct AdmissionPermit {
 impl AdmissionPermit {
     pub async fn acquire(slot: &Arc<Slot>, byte_count: u64, timeout: Duration) -> Result<Self, CallError> {
         let host = slot.get_host();
-        let host_requests = host.load.request_count.fetch_add(1, Relaxed);
+        let host_refusals = host.load.refused_count.load(Relaxed);
+        let host_requests = host.load.request_count.fetch_add(1, Relaxed).saturating_sub(host_refusals);
         let host_bytes = host.load.byte_count.fetch_add(byte_count, Relaxed);
         let entity_requests = slot.load.request_count.fetch_add(1, Relaxed);
         let entity_bytes = slot.load.byte_count.fetch_add(byte_count, Relaxed);
@@ -68,23 +59,19 @@ impl AdmissionPermit {
             return Ok(permit);
         }
         host.metrics.refused_requests.increment(1);
-        _ = REFUSALS.try_with(|refusals| refusals.notify_one());
+        report_refusal();
+        if host_bytes < byte_limit && host_refusals < host.config.max_requests / 2 {
+            permit.leave_queue();
+            permit.is_refused = true;
+            host.load.refused_count.fetch_add(1, Relaxed);
+            delay_refusal(slot.load.refused_count.fetch_add(1, Relaxed) + 1, timeout).await;
+        }
         let message = if is_host_full {
             "the host has too many unanswered requests"
         } else {
-            permit.delay_refusal(timeout).await;
             "the entity has too many waiting requests"
         };
-        Err(CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(RETRY_AFTER_MS))
-    }
-
-    /// Clients that retry at once would turn instant refusals into a load that fills the HTTP threads. So each
-    /// refusal waits in proportion to the entity's other waiting refusals, which bounds their rate.
-    async fn delay_refusal(&mut self, timeout: Duration) {
-        self.leave_queue();
-        self.is_refused = true;
-        let delay = REFUSAL_INTERVAL * (self.slot.load.refused_count.fetch_add(1, Relaxed) + 1);
-        tokio::time::sleep(delay.min(MAX_REFUSAL_DELAY).min(timeout * 3 / 4)).await;
+        Err(create_overload_error(message))
     }
 
     pub fn leave_queue(&mut self) {
@@ -104,11 +91,12 @@ impl AdmissionPermit {
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
         self.leave_queue();
-        if self.is_refused {
-            self.slot.load.refused_count.fetch_sub(1, Relaxed);
-        }
         let host_load = &self.slot.get_host().load;
         host_load.request_count.fetch_sub(1, Relaxed);
+        if self.is_refused {
+            host_load.refused_count.fetch_sub(1, Relaxed);
+            self.slot.load.refused_count.fetch_sub(1, Relaxed);
+        }
         host_load.byte_count.fetch_sub(self.byte_count, Relaxed);
         self.slot.load.request_count.fetch_sub(1, Relaxed);
         self.slot.load.byte_count.fetch_sub(self.byte_count, Relaxed);

@@ -11,6 +11,7 @@ use crate::application::Class;
 use crate::gate::Output;
 use crate::idempotency::Bucket;
 use crate::initial_database::InitialDatabase;
+use crate::large_buffer::defer_large_release;
 use crate::panic_guard::abort_on_panic;
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Interrupt};
@@ -62,7 +63,7 @@ impl StoredEntity {
             partition: owned.partition,
             epoch: owned.epoch,
             metadata,
-            deltas: commit.deltas,
+            deltas: defer_large_release(commit.deltas, &host.pool),
         };
         let (token, confirmed_slot) = (slot.partition.begin_commit()?, slot.clone());
         let on_confirmed = Box::new(move |result| {

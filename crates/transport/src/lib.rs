@@ -25,7 +25,7 @@ pub use network::{
     Lane, MAX_MESSAGE_BYTES, MessageHandler, Network, PeerAddress, RequestError, Responder, Service,
 };
 pub use node_context::NodeContext;
-pub use runtime_thread::start_runtime_thread;
+pub use runtime_thread::{start_runtime_thread, start_runtime_thread_with};
 pub use seeded_environment::SeededEnvironment;
 pub use simulated_conditions::{NetworkFaults, SimulatedConditions};
 pub use task_scope::TaskScope;

@@ -9,9 +9,18 @@ use crate::TaskScope;
 /// Starts a single-threaded tokio runtime that runs until `tasks` is cancelled. Its tasks wake each other
 /// without a system call, and never wait for those of another runtime.
 pub fn start_runtime_thread(name: &str, tasks: &TaskScope) -> io::Result<Handle> {
+    start_runtime_thread_with(name, tasks, |builder| builder)
+}
+
+/// Like [`start_runtime_thread`], with further settings from `configure`.
+pub fn start_runtime_thread_with(
+    name: &str,
+    tasks: &TaskScope,
+    configure: impl FnOnce(&mut Builder) -> &mut Builder,
+) -> io::Result<Handle> {
     // Tasks that another thread wakes together, such as the calls of one batch, all run before the connection
     // that they wake in turn. It then sends their output with one system call.
-    let runtime = Builder::new_current_thread()
+    let runtime = configure(&mut Builder::new_current_thread())
         .global_queue_interval(1)
         .thread_name("blocking")
         .enable_all()

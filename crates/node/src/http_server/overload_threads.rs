@@ -3,20 +3,25 @@
 //! A refused request still has to be read and parsed. On the usual threads, a storm of them would delay every other
 //! client. Here it delays only itself, and TCP pushes back on it.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use pindb_runtime::RefusalObserver;
+use pindb_transport::{TaskScope, start_runtime_thread_with};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 
 use crate::http_threads::HttpThreads;
 
 /// A connection returns to its usual thread after this long without a refusal.
-const RETURN_DELAY: Duration = Duration::from_secs(2);
+const RETURN_DELAY: Duration = Duration::from_secs(1);
 const NICE_VALUE: i32 = 5;
+/// An idle overload thread looks for work only this often, so that requests share wake-ups and system calls.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 type Connection = BoxFuture<'static, ()>;
 
@@ -24,33 +29,50 @@ pub(crate) struct OverloadThreads(Mutex<HttpThreads>);
 
 impl OverloadThreads {
     pub fn new() -> Self {
-        Self(Mutex::new(HttpThreads::new()))
+        Self(Mutex::new(HttpThreads::new(start_overload_thread)))
     }
 
-    /// Runs `connection` to its end. `refusals` is notified whenever one of its requests is refused for overload.
-    pub async fn run_connection(&self, mut connection: Connection, refusals: Arc<Notify>) {
+    /// Runs `connection` to its end, and sets `has_moved` whenever it changes threads.
+    pub async fn run_connection(
+        &self,
+        mut connection: Connection,
+        observer: Arc<RefusalObserver>,
+        has_moved: &AtomicBool,
+    ) {
         loop {
             tokio::select! {
                 biased;
-                () = refusals.notified() => {}
+                () = observer.wait_for_refusal() => {}
                 () = &mut connection => return,
             }
             let runtime: io::Result<Arc<Handle>> = self.0.lock().select_runtime();
             let Ok(runtime) = runtime else { return connection.await };
-            match runtime.spawn(run_while_refused(connection, refusals.clone())).await {
+            has_moved.store(true, Ordering::Relaxed);
+            match runtime.spawn(run_while_refused(connection, observer.clone())).await {
                 Ok(Some(unfinished)) => connection = unfinished,
                 _ => return,
             }
+            has_moved.store(true, Ordering::Relaxed);
         }
     }
 }
 
-/// Returns `connection` if it outlasts its refusals.
-async fn run_while_refused(mut connection: Connection, refusals: Arc<Notify>) -> Option<Connection> {
+fn start_overload_thread(tasks: &TaskScope) -> io::Result<Handle> {
+    thread_local!(static NEXT_POLL_TIME: Cell<Instant> = Cell::new(Instant::now()));
+    let runtime = start_runtime_thread_with("http-overload", tasks, |builder| {
+        builder
+            .on_thread_park(|| std::thread::sleep(NEXT_POLL_TIME.get() - Instant::now()))
+            .on_thread_unpark(|| NEXT_POLL_TIME.set(Instant::now() + POLL_INTERVAL))
+    })?;
     // On Linux this affects only the calling thread. It fails if the process has a lower priority already.
-    let _ = rustix::process::setpriority_process(None, NICE_VALUE);
+    runtime.spawn(async { rustix::process::setpriority_process(None, NICE_VALUE) });
+    Ok(runtime)
+}
+
+/// Returns `connection` if it outlasts its refusals.
+async fn run_while_refused(mut connection: Connection, observer: Arc<RefusalObserver>) -> Option<Connection> {
     let refusals_end =
-        async { while tokio::time::timeout(RETURN_DELAY, refusals.notified()).await.is_ok() {} };
+        async { while tokio::time::timeout(RETURN_DELAY, observer.wait_for_refusal()).await.is_ok() {} };
     tokio::select! {
         biased;
         () = refusals_end => Some(connection),
@@ -66,10 +88,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_leaves_its_thread_after_a_refusal_and_returns() {
-        let (refusals, usual_thread) = (Arc::new(Notify::new()), std::thread::current().id());
-        let (connection_refusals, (sender, receiver)) = (refusals.clone(), tokio::sync::oneshot::channel());
+        let (observer, usual_thread) = (RefusalObserver::new(0.0), std::thread::current().id());
+        let (connection_observer, (sender, receiver)) = (observer.clone(), tokio::sync::oneshot::channel());
         let connection = async move {
-            connection_refusals.notify_one();
+            connection_observer.observe_requests(async { pindb_runtime::report_refusal() }).await;
             for is_on_usual_thread in [true, false] {
                 while (std::thread::current().id() == usual_thread) == is_on_usual_thread {
                     tokio::time::sleep(Duration::from_millis(1)).await;
@@ -78,9 +100,12 @@ mod tests {
             sender.send(()).unwrap();
         };
         let threads = OverloadThreads::new();
-        tokio::time::timeout(Duration::from_secs(60), threads.run_connection(connection.boxed(), refusals))
-            .await
-            .unwrap();
+        tokio::time::timeout(
+            Duration::from_secs(60),
+            threads.run_connection(connection.boxed(), observer, &false.into()),
+        )
+        .await
+        .unwrap();
         receiver.await.expect("the connection was dropped");
     }
 }
