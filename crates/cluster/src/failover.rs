@@ -15,7 +15,9 @@ use tokio::sync::broadcast::error::RecvError;
 
 use crate::Cluster;
 use crate::fact::{Fact, FailoverEvent};
-use crate::messages::{Claim, NotAccepting, RequestBody, Suspect, WarmUp, send_message, send_request};
+use crate::messages::{
+    Claim, NotAccepting, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
+};
 use crate::node_record::NodeRecord;
 use crate::placement::successors::{Assignment, assign_successors};
 
@@ -102,6 +104,9 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
                 }
                 add_suspicion(&cluster, build_suspect(), membership.node_id().clone());
             }
+            Ok(Ok(RelayEvent::TailUploaded { predicted_manifest })) => {
+                announce_tail(&cluster, Arc::new(predicted_manifest))
+            }
             Ok(Ok(RelayEvent::LogClosed { manifest })) => {
                 membership.context.tasks.spawn(fail_over(cluster.clone(), Arc::new(manifest)));
             }
@@ -122,6 +127,16 @@ pub(crate) fn add_suspicion(cluster: &Arc<Cluster>, Suspect { writer, log_id }: 
         cluster.membership.context.tasks.spawn(async move {
             send_to_successors(&task_cluster, &writer, log_id, |partitions| WarmUp { partitions }).await;
         });
+    }
+}
+
+fn announce_tail(cluster: &Cluster, predicted_log: Arc<LogManifest>) {
+    let (writer, log_id) = (&predicted_log.writer.node_id, predicted_log.log_id);
+    let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
+    let assignment = get_plan(cluster, log_id).lock().assign(cluster, writer, log_id, &partitions);
+    for (successor, partitions) in assignment {
+        let request = WarmUpTail { partitions, predicted_log: predicted_log.clone() };
+        send_message(&cluster.membership.context, &successor, request);
     }
 }
 

@@ -60,6 +60,7 @@ define_requests! {
     SetDrained on Control -> Option<Arc<NodeRecord>>;
     GetLoad on Control -> HostLoad;
     Suspect on Control -> ();
+    WarmUpTail on Control -> ();
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -145,10 +146,18 @@ pub(crate) struct Suspect {
     pub log_id: LogId,
 }
 
-/// Asks a likely successor to read the partitions' manifests and indexes. The reply does not wait for that.
+/// Asks a likely successor to read the partitions' manifests, indexes and data. The reply does not wait for that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WarmUp {
     pub partitions: Vec<PartitionId>,
+}
+
+/// Tells a likely successor about the uploaded tail of a log that is not closed yet.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WarmUpTail {
+    pub partitions: Vec<PartitionId>,
+    /// Only a list of objects to read. No claim may rely on it.
+    pub predicted_log: Arc<LogManifest>,
 }
 
 /// Asks a host to claim partitions. The reply does not wait for that; the new routes follow in a `Notify`.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
 use pindb_transport::{Responder, Service};
 
@@ -11,7 +10,7 @@ use crate::failover::add_suspicion;
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody};
 use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
-use crate::ownership::warm_up::{start_warm_up, warm_up_partition};
+use crate::ownership::warm_up::{prepare_move, start_tail_warm_up, start_warm_up};
 use crate::placement::rebalance::donate_partitions;
 
 pub(crate) fn register_service(cluster: &Arc<Cluster>) {
@@ -77,6 +76,10 @@ fn handle_request(
                 cluster.get_accepting_log().map(|owned| start_warm_up(&cluster, &owned, request.partitions));
             send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
         }
+        Request::WarmUpTail(request) => {
+            start_tail_warm_up(&cluster, request);
+            send_reply::<messages::WarmUpTail>(responder, ());
+        }
         Request::Claim(claim) => {
             let reply = cluster
                 .get_accepting_log()
@@ -85,8 +88,7 @@ fn handle_request(
         }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {
             if cluster.get_accepting_log().is_some() {
-                join_all(request.partitions.iter().map(|&partition| warm_up_partition(&cluster, partition)))
-                    .await;
+                prepare_move(&cluster, &request.partitions).await;
             }
             send_reply::<messages::PrepareMove>(
                 responder,

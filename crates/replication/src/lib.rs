@@ -8,6 +8,7 @@ mod host_log;
 mod log_monitor;
 mod messaging;
 mod operator_decisions;
+mod prepared_tail;
 mod probe_messages;
 mod read_lease;
 mod recovery;

@@ -15,6 +15,7 @@ use pindb_transport::{Lane, NodeContext, Service};
 use crate::archive_requests::{change_manifest, upload_segment};
 use crate::blocked_recoveries::report_blocked_recovery;
 use crate::messaging::send_to_relays;
+use crate::prepared_tail::PreparedTail;
 use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
 use crate::{OperatorDecisions, read_operator_decisions};
 
@@ -42,7 +43,7 @@ pub async fn recover_log(
     archive: &Archive,
     log_id: LogId,
 ) -> Result<LogManifest, RecoveryError> {
-    run_recovery(context, archive, read_manifest(archive, log_id).await?).await
+    run_recovery(context, archive, read_manifest(archive, log_id).await?, &PreparedTail::default()).await
 }
 
 /// Like [`recover_log`], but returns `None` and seals nothing unless the relays confirm that the writer has lost
@@ -69,7 +70,7 @@ pub async fn recover_log_if_silent(
             }
         }
     }
-    run_recovery(context, archive, manifest).await.map(Some)
+    run_recovery(context, archive, manifest, &PreparedTail::default()).await.map(Some)
 }
 
 async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, RecoveryError> {
@@ -81,6 +82,7 @@ pub(crate) async fn run_recovery(
     context: &NodeContext,
     archive: &Archive,
     manifest: LogManifest,
+    prepared_tail: &PreparedTail,
 ) -> Result<LogManifest, RecoveryError> {
     if manifest.is_closed() {
         return Ok(manifest);
@@ -105,6 +107,12 @@ pub(crate) async fn run_recovery(
                     }
                 },
                 RecoveryAction::Request { id, recipient, request, timeout } => {
+                    if let RecoveryRequest::Read { first_index, last_index, .. } = request
+                        && let Some(batches) = prepared_tail.find_batches(first_index..=last_index)
+                    {
+                        recovery.handle_reply(get_time(), id, Some(RecoveryReply::Batches(batches)));
+                        continue;
+                    }
                     let lane = if matches!(request, RecoveryRequest::Seal { .. }) {
                         Lane::Lease
                     } else {
@@ -127,7 +135,11 @@ pub(crate) async fn run_recovery(
                 RecoveryAction::UploadSegment { id, batches } => {
                     until_tail_read = get_time() - start_time;
                     pending.push(Box::pin(async move {
-                        Completion::SegmentUploaded(id, upload_segment(archive, log_id, &batches).await)
+                        let segment = match prepared_tail.wait_for_segment(&batches).await {
+                            Some(segment) => segment,
+                            None => upload_segment(archive, log_id, &batches).await,
+                        };
+                        Completion::SegmentUploaded(id, segment)
                     }));
                 }
                 RecoveryAction::ChangeManifest(change) => {

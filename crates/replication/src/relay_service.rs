@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_protocol::{
@@ -23,6 +22,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::action_queue::ActionQueue;
 use crate::floor_probe::ProbeServer;
 use crate::messaging::{register_service, send_to_relays, send_to_writer};
+use crate::prepared_tail::{MAX_PREPARED_BYTES, PreparedTail, read_longer_tails};
 use crate::probe_messages::{ProbeReply, ProbeRequest};
 use crate::recovery::run_recovery;
 use crate::wakeup::Wakeup;
@@ -31,13 +31,18 @@ use crate::{RelayConfig, read_operator_decisions, recover_log};
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_QUEUED_EVENTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 64;
+const MAX_PREPARED_TAILS: usize = 4;
 const MAX_READ_BYTES: u64 = 16 << 20;
+/// A log's tail is prepared at most once in this time.
+const PREPARED_TAIL_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What the relay's failure detector finds.
 #[derive(Clone, Debug)]
 pub enum RelayEvent {
     /// The writer is silent. This is only a hint to prepare for a failover.
     LogSuspected { log_id: LogId, writer: NodeInstance },
+    /// The tail of a silent log is uploaded. `predicted_manifest` names its segments, and is not recorded.
+    TailUploaded { predicted_manifest: LogManifest },
     /// This relay's recovery ended with the log closed.
     LogClosed { manifest: LogManifest },
 }
@@ -56,6 +61,7 @@ struct Relay {
     wakeup: Wakeup,
     /// The manifests of silent logs, which save a recovery its first read.
     manifests: Mutex<BTreeMap<LogId, LogManifest>>,
+    prepared_tails: Mutex<BTreeMap<LogId, PreparedTail>>,
     disk_log: Arc<DiskLog>,
     read_permits: Arc<Semaphore>,
     probe_server: ProbeServer,
@@ -91,6 +97,7 @@ impl RelayService {
             actions: ActionQueue::new(),
             wakeup: Wakeup::default(),
             manifests: Mutex::default(),
+            prepared_tails: Mutex::default(),
             disk_log,
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             probe_server: ProbeServer::new(disk),
@@ -165,6 +172,9 @@ impl Relay {
             RelayAction::ReadManifest { log_id } => {
                 drop(self.context.tasks.spawn(self.clone().read_manifest(log_id)))
             }
+            RelayAction::PrepareRecovery { log_id } => {
+                drop(self.context.tasks.spawn(self.clone().prepare_recovery(log_id)))
+            }
             RelayAction::Recover { log_id } => {
                 drop(self.context.tasks.spawn(self.clone().run_recovery(log_id)))
             }
@@ -183,10 +193,39 @@ impl Relay {
         self.update_core(|core, now| core.handle_manifest(now, log_id, manifest.as_ref()));
     }
 
+    async fn prepare_recovery(self: Arc<Self>, log_id: LogId) {
+        let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
+        {
+            let mut tails = self.prepared_tails.lock();
+            if tails.len() >= MAX_PREPARED_TAILS || tails.contains_key(&log_id) {
+                return;
+            }
+            tails.insert(log_id, PreparedTail::default());
+        }
+        let (tasks, relay) = (&self.context.tasks, self.clone());
+        let indexes = manifest.archived_index.next()..=BatchIndex(u64::MAX);
+        let batches =
+            tasks.run_blocking(move || relay.read_batches(log_id, indexes, MAX_PREPARED_BYTES)).await;
+        let last_index = batches.last().map_or(manifest.archived_index, |batch| batch.index);
+        let mut tail = PreparedTail::default();
+        let mut start_uploads = |parts: &[Vec<Batch>]| {
+            tail.start_uploads(tasks, &self.archive, log_id, parts);
+            self.prepared_tails.lock().insert(log_id, tail.clone());
+        };
+        start_uploads(&[batches]);
+        start_uploads(&read_longer_tails(&self.context, &manifest, last_index).await);
+        if let Some(predicted_manifest) = tail.predict_manifest(&manifest).await {
+            drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
+        }
+        tokio::time::sleep(PREPARED_TAIL_LIFETIME).await;
+        self.prepared_tails.lock().remove(&log_id);
+    }
+
     async fn run_recovery(self: Arc<Self>, log_id: LogId) {
         let manifest = self.manifests.lock().remove(&log_id);
+        let tail = self.prepared_tails.lock().get(&log_id).cloned().unwrap_or_default();
         let result = match manifest {
-            Some(manifest) => run_recovery(&self.context, &self.archive, manifest).await,
+            Some(manifest) => run_recovery(&self.context, &self.archive, manifest, &tail).await,
             None => recover_log(&self.context, &self.archive, log_id).await,
         };
         self.update_core(|core, now| core.handle_recovery_ended(now, log_id, result.as_ref().ok()));
@@ -260,27 +299,27 @@ impl Relay {
                 let Ok(permit) = self.read_permits.clone().try_acquire_owned() else { return };
                 self.context.tasks.clone().spawn(async move {
                     let tasks = self.context.tasks.clone();
-                    respond(
-                        tasks
-                            .run_blocking(move || self.read_tail(log_id, first_index..=last_index, max_bytes))
-                            .await,
-                    );
+                    let max_bytes = max_bytes.clamp(1, MAX_READ_BYTES) as usize;
+                    let read = move || {
+                        RecoveryReply::Batches(self.read_batches(log_id, first_index..=last_index, max_bytes))
+                            .encode()
+                    };
+                    respond(tasks.run_blocking(read).await);
                     drop(permit);
                 });
             }
         }
     }
 
-    fn read_tail(
+    fn read_batches(
         self: &Arc<Self>,
         log_id: LogId,
         indexes: RangeInclusive<BatchIndex>,
-        max_bytes: u64,
-    ) -> Bytes {
-        let result = self.disk_log.read_batches(log_id, indexes, max_bytes.clamp(1, MAX_READ_BYTES) as usize);
+        max_bytes: usize,
+    ) -> Vec<Batch> {
+        let result = self.disk_log.read_batches(log_id, indexes, max_bytes);
         let stored = result.inspect_err(|error| self.handle_disk_failure(error)).unwrap_or_default();
-        let batches = stored.into_iter().map(|StoredBatch { index, payload, .. }| Batch { index, payload });
-        RecoveryReply::Batches(batches.collect()).encode()
+        stored.into_iter().map(|StoredBatch { index, payload, .. }| Batch { index, payload }).collect()
     }
 
     fn handle_probe_request(

@@ -11,6 +11,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
+use super::warm_up::read_partition;
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
 use crate::failover::close_if_silent;
@@ -230,12 +231,7 @@ impl ClaimBatch {
 
     /// Reads the last segments while the claim's put is in flight.
     fn start_segment_reads(&self, manifest: PartitionManifest) {
-        let (archive, known_logs) = (self.cluster.archive.clone(), self.get_known_logs());
-        self.owned.tasks.spawn(async move {
-            if let Ok(read_data) = archive.warm_up_partition(&manifest, &known_logs).await {
-                read_data.await;
-            }
-        });
+        self.owned.tasks.spawn(read_partition(self.cluster.archive.clone(), manifest, self.get_known_logs()));
     }
 
     /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.

@@ -20,6 +20,9 @@ use crate::messages::{Claim, PrepareMove, Release, send_request};
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
 
+/// Each round archives the log, and has the successors read what is new. The second is short, so it leaves little
+/// to upload and to read while calls wait.
+const PREPARATION_ROUND_COUNT: usize = 2;
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that a successor which accepted a partition has to serve it, before others may claim it.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,17 +37,19 @@ pub(crate) async fn move_partitions(
     owned: &Arc<OwnedLog>,
     mut assignment: Assignment,
 ) -> Vec<NodeId> {
-    // This leaves little to upload, and little for the successors to read, while calls wait.
-    if assignment.is_empty() || owned.log.archive_all().await.is_err() {
-        return Vec::new();
+    let mut refusals = Vec::new();
+    for _ in 0..PREPARATION_ROUND_COUNT {
+        if assignment.is_empty() || owned.log.archive_all().await.is_err() {
+            return refusals;
+        }
+        let preparations = assignment.iter().map(|(successor, partitions)| async move {
+            let request = PrepareMove { partitions: partitions.clone() };
+            let reply = send_request(&cluster.membership.context, successor, request, PREPARE_TIMEOUT).await;
+            (!matches!(reply, Ok(Ok(())))).then(|| successor.clone())
+        });
+        refusals.extend(join_all(preparations).await.into_iter().flatten());
+        assignment.retain(|successor, _| !refusals.contains(successor));
     }
-    let preparations = assignment.iter().map(|(successor, partitions)| async move {
-        let request = PrepareMove { partitions: partitions.clone() };
-        let reply = send_request(&cluster.membership.context, successor, request, PREPARE_TIMEOUT).await;
-        (!matches!(reply, Ok(Ok(())))).then(|| successor.clone())
-    });
-    let refusals: Vec<NodeId> = join_all(preparations).await.into_iter().flatten().collect();
-    assignment.retain(|successor, _| !refusals.contains(successor));
     let _ = owned.tasks.spawn(close_and_hand_over(cluster.clone(), owned.clone(), assignment)).await;
     refusals
 }

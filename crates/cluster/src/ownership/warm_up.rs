@@ -4,17 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::PartitionId;
-use pindb_protocol::partition_manifest::PartitionManifest;
+use futures::future::join_all;
+use pindb_archive::Archive;
+use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use pindb_protocol::{LogManifest, PartitionId};
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
+use crate::messages::{Ping, WarmUpTail, send_request};
 
 const MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A host warms up one partition per `WARM_UP_INTERVAL`, after a burst. In an overloaded cluster every log is
 /// suspected, and unlimited speculative reads would add to the overload.
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
 const WARM_UP_BURST: u32 = 32;
+/// A suspected owner has this long to answer before its data is read, so that a short pause costs only index reads.
+const DATA_READ_DELAY: Duration = Duration::from_millis(180);
+/// A planned move waits this long for its reads. The manifests that it read must still be cached afterwards.
+const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct WarmManifests {
@@ -59,16 +66,65 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
             warm.refill_time = warm.refill_time.max(now) + WARM_UP_INTERVAL;
             warm.manifests.insert(partition, (now, None));
             let cluster = cluster.clone();
-            owned.tasks.spawn(async move { warm_up_partition(&cluster, partition).await });
+            owned.tasks.spawn(async move { warm_up_while_silent(&cluster, partition).await });
         }
     }
 }
 
-pub(crate) async fn warm_up_partition(cluster: &Cluster, partition: PartitionId) {
-    let Ok(Some(manifest)) = cluster.archive.read_partition_manifest(partition).await else { return };
-    cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
-    // A failure only leaves more for the claim to read.
-    if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &[]).await {
-        cluster.membership.context.tasks.spawn(read_data);
+/// Ends as soon as the partition's owner answers.
+async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
+    let data_read_time = tokio::time::Instant::now() + DATA_READ_DELAY;
+    let Some(manifest) = read_manifest(cluster, partition).await else { return };
+    let Ownership::Owned { node_id, log_id } = &manifest.ownership else { return };
+    let is_owner_alive = async {
+        let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
+        matches!(reply, Ok(Some(record)) if record.log_id == Some(*log_id))
+    };
+    let warm_up = async {
+        if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &[]).await {
+            tokio::time::sleep_until(data_read_time).await;
+            read_data.await;
+        }
+    };
+    tokio::select! {
+        biased;
+        true = is_owner_alive => {}
+        () = warm_up => {}
     }
+}
+
+/// Continues the warm-ups that `start_warm_up` has admitted.
+pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, predicted_log }: WarmUpTail) {
+    let warm = cluster.warm_manifests.lock();
+    for manifest in partitions.iter().filter_map(|partition| warm.manifests.get(partition)?.1.clone()) {
+        let read =
+            read_partition(cluster.archive.clone(), manifest, vec![LogManifest::clone(&predicted_log)]);
+        cluster.membership.context.tasks.spawn(read);
+    }
+}
+
+pub(crate) async fn prepare_move(cluster: &Cluster, partitions: &[PartitionId]) {
+    let reads = partitions.iter().map(|&partition| async move {
+        let read =
+            read_partition(cluster.archive.clone(), read_manifest(cluster, partition).await?, Vec::new());
+        cluster.membership.context.tasks.spawn(read).await.ok()
+    });
+    _ = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, join_all(reads)).await;
+}
+
+/// Reads a partition's indexes and data into the read cache. A failure only leaves more for the claim to read.
+pub(crate) async fn read_partition(
+    archive: Archive,
+    manifest: PartitionManifest,
+    known_logs: Vec<LogManifest>,
+) {
+    if let Ok(read_data) = archive.warm_up_partition(&manifest, &known_logs).await {
+        read_data.await;
+    }
+}
+
+async fn read_manifest(cluster: &Cluster, partition: PartitionId) -> Option<PartitionManifest> {
+    let manifest = cluster.archive.read_partition_manifest(partition).await.ok()??;
+    cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
+    Some(manifest)
 }

@@ -14,7 +14,9 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A member whose last vote is older than this is dead or has heard from the writer again.
 const VOTE_LIFETIME: Duration = Duration::from_millis(350);
 /// Suspicion begins after this percentage of a lease period, so that successors can prepare.
-const SUSPICION_PERCENT: u32 = 60;
+const SUSPICION_PERCENT: u32 = 34;
+/// After this percentage a log counts as silent, and its recovery is prepared.
+const SILENCE_PERCENT: u32 = 60;
 /// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
 const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
@@ -44,6 +46,7 @@ struct Suspicion {
     /// Whether a manifest read has confirmed the membership. Without the object store, a seal would only turn an
     /// outage that may end by itself into one that cannot.
     has_read_manifest: bool,
+    is_recovery_prepared: bool,
     /// Since when a recovery has been justified.
     justified_time: Option<Duration>,
 }
@@ -110,7 +113,7 @@ impl FailureDetector {
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.get_silence(now) >= self.get_suspicion_delay()
+        self.get_silence(now) >= self.get_lease_period() * SILENCE_PERCENT / 100
     }
 
     /// Whether a former member may forget the log. Each late message would create a forgotten log anew, and
@@ -186,16 +189,16 @@ impl FailureDetector {
         actions: &mut VecDeque<RelayAction>,
     ) -> Duration {
         self.votes.retain(|vote| now < vote.receive_time + VOTE_LIFETIME);
-        let is_silent = self.is_silent(now);
+        let is_suspected = self.get_silence(now) >= self.get_suspicion_delay();
         let own_index =
             self.description.as_ref().and_then(|description| description.ensemble.find_node(own_node));
         match own_index {
-            Some(own_index) if is_silent => self.pursue_suspicion(now, log_id, own_index, config, actions),
+            Some(own_index) if is_suspected => self.pursue_suspicion(now, log_id, own_index, config, actions),
             _ => self.suspicion = None,
         }
         // A former member takes no part in a recovery, so its read is not urgent.
         let is_former_member = self.description.is_some() && own_index.is_none();
-        let needs_manifest = if is_former_member { self.is_abandoned(now) } else { is_silent };
+        let needs_manifest = if is_former_member { self.is_abandoned(now) } else { is_suspected };
         if (needs_manifest || self.successful_read_count.is_some())
             && self.manifest_read_time.take_if(|time| *time <= now).is_some()
         {
@@ -203,7 +206,7 @@ impl FailureDetector {
         }
         match &self.suspicion {
             Some(suspicion) => suspicion.next_vote_time,
-            None if is_silent => now + CHECK_INTERVAL,
+            None if is_suspected => now + CHECK_INTERVAL,
             None => self.heard_time + self.get_suspicion_delay(),
         }
     }
@@ -217,6 +220,7 @@ impl FailureDetector {
         actions: &mut VecDeque<RelayAction>,
     ) {
         let (silence, lease_period) = (self.get_silence(now), self.get_lease_period());
+        let is_silent = self.is_silent(now);
         let Some(description) = &self.description else { return };
         let ensemble = &description.ensemble;
         let suspicion = self.suspicion.get_or_insert_with(|| {
@@ -229,7 +233,12 @@ impl FailureDetector {
             if !has_read_manifest {
                 self.manifest_read_time = self.manifest_read_time.map(|_| now);
             }
-            Suspicion { next_vote_time: now, has_read_manifest, justified_time: None }
+            Suspicion {
+                next_vote_time: now,
+                has_read_manifest,
+                is_recovery_prepared: false,
+                justified_time: None,
+            }
         });
 
         // Votes before the lease period has passed do not count. They show which members are alive.
@@ -245,6 +254,15 @@ impl FailureDetector {
         }
 
         let voters = || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote)));
+        if is_silent
+            && suspicion.has_read_manifest
+            && !self.is_sealed
+            && voters().count() + 1 >= ensemble.get_seal_quorum()
+            && voters().all(|(index, _)| index > own_index)
+            && !std::mem::replace(&mut suspicion.is_recovery_prepared, true)
+        {
+            actions.push_back(RelayAction::PrepareRecovery { log_id });
+        }
         // When a partition heals, the writer's next heartbeat must be able to overtake the votes.
         let is_valid =
             |vote: &Vote| vote.silence >= lease_period && vote.first_receive_time + lease_period / 4 <= now;

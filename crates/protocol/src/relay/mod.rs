@@ -74,6 +74,10 @@ pub enum RelayAction {
     ReadManifest {
         log_id: LogId,
     },
+    /// This relay will probably run a recovery when the lease period ends. It may upload its batches now.
+    PrepareRecovery {
+        log_id: LogId,
+    },
     /// Run a recovery, then call `handle_recovery_ended`.
     Recover {
         log_id: LogId,

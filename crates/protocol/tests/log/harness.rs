@@ -361,7 +361,9 @@ impl Harness {
                 harness.relays[index].core.handle_manifest(harness.now, log_id, manifest);
             }),
             RelayAction::Recover { .. } => self.start_recovery(RecoveryOptions::default()),
-            RelayAction::Suspected { .. } | RelayAction::Closed { .. } => {}
+            RelayAction::PrepareRecovery { .. }
+            | RelayAction::Suspected { .. }
+            | RelayAction::Closed { .. } => {}
         }
     }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{CommitLog, RecoveryBlocked};
+use pindb_protocol::{CommitLog, LogManifest, RecoveryBlocked};
 use pindb_replication::{
-    HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, accept_loss, list_blocked_recoveries,
-    probe_floor, recover_log, recover_log_if_silent, remove_node,
+    HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, RelayService, accept_loss,
+    list_blocked_recoveries, probe_floor, recover_log, recover_log_if_silent, remove_node,
 };
 use pindb_transport::Service;
 use tokio::time::sleep;
@@ -42,9 +42,49 @@ async fn writes_survive_the_owner_and_the_two_most_advanced_relays() {
     assert!(
         matches!(events.try_recv(), Ok(RelayEvent::LogSuspected { log_id, .. }) if log_id == log.log_id())
     );
+    assert!(matches!(events.try_recv(), Ok(RelayEvent::TailUploaded { .. })));
     assert!(
         matches!(events.try_recv(), Ok(RelayEvent::LogClosed { manifest: closed }) if closed == manifest)
     );
+}
+
+async fn wait_for_uploaded_tail(relay: &RelayService) -> LogManifest {
+    let mut events = relay.subscribe_events();
+    loop {
+        let event = tokio::time::timeout(SECOND, events.recv()).await.expect("no tail was uploaded");
+        if let Ok(RelayEvent::TailUploaded { predicted_manifest }) = event {
+            return predicted_manifest;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_records_the_segments_that_were_uploaded_during_the_lease() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.get_node(0).crash();
+    let predicted_manifest = wait_for_uploaded_tail(&cluster.get_node(1).relay).await;
+    assert!(!cluster.read_manifest(log.log_id()).await.is_closed());
+    assert_eq!(cluster.wait_until_closed(log.log_id(), SECOND).await, predicted_manifest);
+    entity.assert_restored(&cluster, &predicted_manifest).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_was_uploaded_on_a_false_suspicion_hides_no_later_write() {
+    // Within 9 s, the writer archives the same batches itself.
+    for delay in [SECOND, 9 * SECOND] {
+        let (cluster, log, entity) = start_writing().await;
+        cluster.network.set_delivery_policy(|message| {
+            if *message.sender == format_node_id(0) { vec![] } else { vec![ONE_WAY_DELAY] }
+        });
+        let predicted_manifest = wait_for_uploaded_tail(&cluster.get_node(1).relay).await;
+        cluster.network.set_delivery_policy(|_| vec![ONE_WAY_DELAY]);
+        sleep(delay).await;
+        assert!(log.has_lease(None));
+        cluster.get_node(0).crash();
+        let manifest = cluster.wait_until_closed(log.log_id(), 2 * SECOND).await;
+        assert!(manifest.end_index > predicted_manifest.end_index);
+        entity.assert_restored(&cluster, &manifest).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
