@@ -99,7 +99,7 @@ impl Options {
         };
         let count_if_loaded = |pace: Pace, count: usize| if pace == open(None, 0) { 0 } else { count };
         let has_failover = self.scenario.has_failover();
-        let policy = if self.retry || has_failover || self.scenario == Handoff {
+        let policy = if self.retry || has_failover {
             let mut policy = CallPolicy::RETRY;
             if let Some(timeout_ms) = self.attempt_timeout_ms {
                 policy.attempt_timeout = Duration::from_millis(timeout_ms.get());
