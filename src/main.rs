@@ -7,6 +7,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
+mod allocator;
 mod archive;
 mod bench;
 mod call;
@@ -31,9 +32,6 @@ mod sql;
 mod status;
 mod token;
 mod top;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]

@@ -43,5 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ] {
         overrides.extend(value.map(|value| format!("node.{key}={}", toml::Value::from(value))));
     }
-    run_node(NodeConfig::load(arguments.config.as_deref(), &overrides)?, None)
+    let config = NodeConfig::load(arguments.config.as_deref(), &overrides)?;
+    crate::allocator::start_purge_thread(&config)?;
+    run_node(config, None)
 }

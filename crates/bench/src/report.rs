@@ -78,6 +78,9 @@ pub struct ServerUsage {
     pub host_cpu_seconds: f64,
     /// The largest loaded host's memory at the end.
     pub host_resident_bytes: u64,
+    /// The highest memory of any node since it started, so also while the entities were created.
+    #[serde(default)]
+    pub peak_resident_bytes: u64,
     /// Nodes that are left out because they did not answer.
     pub unmeasured_node_count: usize,
     pub object_store: Option<Counters>,

@@ -109,6 +109,7 @@ impl Report {
             )?,
             count => writeln!(output, " (nodes left out because they did not answer: {count})")?,
         }
+        writeln!(output, "Peak memory of any node: {} MiB", usage.peak_resident_bytes >> 20)?;
         let Some((store, put_rate)) = usage.object_store.zip(self.object_store_puts_per_1000_writes) else {
             return Ok(());
         };

@@ -15,6 +15,7 @@ use crate::report::ServerUsage;
 pub struct NodeUsage {
     cpu_seconds: f64,
     pub resident_bytes: u64,
+    peak_resident_bytes: u64,
 }
 
 pub struct UsageSample {
@@ -50,6 +51,7 @@ async fn read_node_usage(client: &Client) -> Option<NodeUsage> {
     Some(NodeUsage {
         cpu_seconds: find_metric("process_cpu_seconds_total")?,
         resident_bytes: find_metric("process_resident_memory_bytes")? as u64,
+        peak_resident_bytes: find_metric("process_peak_resident_memory_bytes").unwrap_or_default() as u64,
     })
 }
 
@@ -93,6 +95,7 @@ impl<'a> UsageMonitor<'a> {
             };
             let cpu_seconds = (after.cpu_seconds - before.cpu_seconds).max(0.0);
             usage.cpu_seconds += cpu_seconds;
+            usage.peak_resident_bytes = usage.peak_resident_bytes.max(after.peak_resident_bytes);
             if self.placement.is_loaded(&node.id) {
                 usage.host_cpu_seconds += cpu_seconds;
                 usage.host_resident_bytes = usage.host_resident_bytes.max(after.resident_bytes);

@@ -33,5 +33,6 @@ pub use identity::initialize_bucket;
 pub use metric_catalog::{METRIC_CATALOG, MetricDescription, MetricKind};
 pub use metric_history::ActivitySample;
 pub use process::run_node;
+pub use process_metrics::{read_cpu_seconds, read_resident_bytes};
 pub use secrets::Secret;
 pub use tokens::{Permissions, Scope};

@@ -138,5 +138,6 @@ define_catalog! {
 
     Counter process_cpu_seconds_total: "The process's user and system CPU time.";
     Gauge process_open_fds: "Open file descriptors.";
+    Gauge process_peak_resident_memory_bytes: "The process's highest resident memory since it started.";
     Gauge process_resident_memory_bytes: "The process's resident memory.";
 }

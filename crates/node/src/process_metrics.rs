@@ -40,6 +40,7 @@ pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
         let value = match name {
             "process_cpu_seconds_total" => Some(read_cpu_seconds()),
             "process_resident_memory_bytes" => read_resident_bytes(),
+            "process_peak_resident_memory_bytes" => read_peak_resident_bytes(),
             "process_open_fds" => descriptor_count,
             _ => None,
         };
@@ -51,13 +52,18 @@ pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
     text
 }
 
-pub(crate) fn read_cpu_seconds() -> f64 {
+pub fn read_cpu_seconds() -> f64 {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9
 }
 
-pub(crate) fn read_resident_bytes() -> Option<f64> {
+pub fn read_resident_bytes() -> Option<f64> {
     let page_count: f64 =
         std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as f64)
+}
+
+fn read_peak_resident_bytes() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0)
 }
