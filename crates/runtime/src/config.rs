@@ -67,7 +67,7 @@ pub struct HostConfig {
 impl Default for HostConfig {
     fn default() -> Self {
         Self {
-            cache_mib: 384,
+            cache_mib: 256,
             spill_mib: 32 << 10,
             max_database_mib: 10 << 10,
             max_response_mib: 32,

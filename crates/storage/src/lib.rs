@@ -21,7 +21,7 @@ mod transaction;
 
 pub use cache::BlockingObserver;
 pub use config::StorageConfig;
-pub use database::Database;
+pub use database::{Database, IdleDatabase};
 pub use error::StorageError;
 pub use import::Import;
 pub use session::Session;

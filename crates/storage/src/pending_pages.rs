@@ -50,6 +50,12 @@ impl PendingPages {
         }
     }
 
+    /// An upper bound on the number of pages that are not all zero, if the commit is large.
+    pub fn count_large_pages(&self) -> Option<u32> {
+        let Self::Large(table) = self else { return None };
+        Some(table.count_cached_pages()).filter(|&page_count| page_count as usize > MAX_SMALL_PAGES)
+    }
+
     pub fn contains_page(&self, page_index: u32) -> bool {
         match self {
             Self::Small(frames) => frames.iter().any(|entry| entry.0 == page_index),

@@ -64,7 +64,12 @@ impl Transaction {
         }
 
         let snapshots = self.database.list_snapshots();
-        let mut builder = DeltaBuilder::with_capacity(1024);
+        let large_page_count = self.pending.count_large_pages();
+        let _permit = large_page_count.map(|count| cache.acquire_staging_permit(count));
+        // New pages are mostly logged whole, and a large buffer that grows leaves copies of itself behind.
+        let new_bytes = large_page_count.map_or(0, |_| convert_to_bytes(page_count - old_end));
+        let new_bytes = new_bytes.min(cache.config.max_commit_bytes) as usize;
+        let mut builder = DeltaBuilder::with_capacity(1024 + new_bytes + new_bytes / 64);
         let mut changes_schema = self.layout.file_page_count == 0;
         let mut header_page_count = self.layout.file_page_count;
         self.pending.visit_pages(|page_index, page_checksum, page| {

@@ -5,6 +5,8 @@ use std::sync::Weak;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
+use pindb_protocol::page_delta::Page;
+
 use super::Cache;
 use super::page_table::{EvictionStep, PageTable};
 
@@ -62,6 +64,8 @@ pub(super) struct Evictor {
     wakeups: Receiver<()>,
     waiters: Receiver<Sender<()>>,
     queues: [VecDeque<Weak<PageTable>>; 2],
+    /// Reused, so that copying a run under its table's lock causes no page fault.
+    page_buffer: Vec<Page>,
 }
 
 pub(super) fn create_evictor() -> (EvictorHandle, Evictor) {
@@ -69,7 +73,7 @@ pub(super) fn create_evictor() -> (EvictorHandle, Evictor) {
     let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
     let (waiter_sender, waiters) = mpsc::channel();
     let handle = EvictorHandle { tables: table_sender, wakeups: wakeup_sender, waiters: waiter_sender };
-    (handle, Evictor { tables, wakeups, waiters, queues: Default::default() })
+    (handle, Evictor { tables, wakeups, waiters, queues: Default::default(), page_buffer: Vec::new() })
 }
 
 impl Evictor {
@@ -125,7 +129,10 @@ impl Evictor {
                 && !cache.is_eviction_complete()
                 && let Some(table) = tables.front()
             {
-                match table.upgrade().map_or(EvictionStep::Dequeue, |table| table.evict_next_run(queue)) {
+                match table
+                    .upgrade()
+                    .map_or(EvictionStep::Dequeue, |table| table.evict_next_run(queue, &mut self.page_buffer))
+                {
                     EvictionStep::Continue => continue,
                     EvictionStep::Requeue => tables.rotate_left(1),
                     EvictionStep::Dequeue => drop(tables.pop_front()),

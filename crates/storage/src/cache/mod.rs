@@ -7,9 +7,11 @@
 mod disk_fault_tests;
 mod evictor;
 mod extent_allocator;
+mod frame;
 mod page_table;
 mod slot;
 mod spill;
+mod staging;
 
 use std::io;
 use std::sync::Arc;
@@ -17,9 +19,10 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use pindb_protocol::PAGE_BYTES;
 
-pub(crate) use self::page_table::PageTable;
-pub(crate) use self::slot::{Frame, Origin, copy_to_frame};
-use self::{evictor::EvictorHandle, spill::SpillStore};
+pub(crate) use self::frame::{Frame, copy_to_frame};
+pub(crate) use self::page_table::{PageTable, SpilledPages};
+pub(crate) use self::slot::Origin;
+use self::{evictor::EvictorHandle, spill::SpillStore, staging::StagingLimit};
 use crate::error::{Result, StorageError};
 use crate::{StorageConfig, StorageUsage};
 
@@ -38,6 +41,7 @@ pub(crate) struct Cache {
     resident_pages: AtomicI64,
     spill: SpillStore,
     evictor: EvictorHandle,
+    staging_limits: [StagingLimit; 2],
     observer: Option<Arc<dyn BlockingObserver>>,
 }
 
@@ -56,6 +60,7 @@ impl Cache {
             resident_pages: AtomicI64::new(0),
             spill: SpillStore::create(&config)?,
             evictor: handle,
+            staging_limits: Default::default(),
             observer,
             config,
         });

@@ -9,10 +9,15 @@ use parking_lot::Mutex;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
 
 use super::evictor::Queue;
-use super::slot::{Frame, Origin, RUN_PAGES, Slot, SlotArray, copy_to_frame, recycle_frame};
+use super::frame::{Frame, copy_to_frame};
+use super::slot::{Origin, RUN_PAGES, Slot, SlotArray};
 use super::spill::SpillAddress;
 use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
+
+mod spilled_pages;
+
+pub(crate) use self::spilled_pages::SpilledPages;
 
 pub(crate) struct PageTable {
     pub cache: Arc<Cache>,
@@ -22,8 +27,6 @@ pub(crate) struct PageTable {
 #[derive(Default)]
 struct TableState {
     slots: SlotArray,
-    resident_count: u32,
-    spilled_count: u32,
     /// The page index at which eviction continues.
     clock_hand: u32,
     /// Indexed by `Queue`.
@@ -31,20 +34,9 @@ struct TableState {
 }
 
 impl TableState {
-    /// Every change to a slot's frame or address goes through here, which keeps the counts exact.
-    fn update_slot<T>(&mut self, page_index: u32, update: impl FnOnce(&mut Slot) -> T) -> T {
-        let slot = self.slots.get_or_create(page_index);
-        self.resident_count -= u32::from(slot.frame.is_some());
-        self.spilled_count -= u32::from(slot.address.is_some());
-        let result = update(slot);
-        self.resident_count += u32::from(slot.frame.is_some());
-        self.spilled_count += u32::from(slot.address.is_some());
-        result
-    }
-
     /// Returns the address that is no longer in use, if any.
     fn store_slot(&mut self, page_index: u32, mut new: Slot) -> Option<SpillAddress> {
-        self.update_slot(page_index, |old| {
+        self.slots.update_slot(page_index, |old| {
             // A fetch can complete after a commit has changed the page.
             let is_needed = old.origin.is_none() || (!old.has_content() && old.checksum == new.checksum);
             if new.origin == Some(Origin::Fetched) && !is_needed {
@@ -53,23 +45,9 @@ impl TableState {
             if new.is_dirty && new.address.is_none() {
                 new.address = old.address.take();
             }
-            if let (Some(old_frame), Some(new_frame)) = (&mut old.frame, &mut new.frame) {
-                // Keeping the old allocation frees the new one, which is this thread's and is in its CPU cache.
-                **old_frame = **new_frame;
-                std::mem::swap(old_frame, new_frame);
-            }
             new.is_being_spilled = false;
-            recycle_frame(old.frame.take());
             std::mem::replace(old, new).address
         })
-    }
-
-    fn take_slots(&mut self, first_index: u32, mut visitor: impl FnMut(u32, Slot)) {
-        for (page_index, slot) in self.slots.iterate_from(first_index) {
-            self.resident_count -= u32::from(slot.frame.is_some());
-            self.spilled_count -= u32::from(slot.address.is_some());
-            visitor(page_index, std::mem::take(slot));
-        }
     }
 }
 
@@ -87,9 +65,13 @@ impl PageTable {
         Arc::new(Self { cache: cache.clone(), state: Mutex::default() })
     }
 
+    pub fn count_cached_pages(&self) -> u32 {
+        let slots = &self.state.lock().slots;
+        slots.resident_count + slots.spilled_count
+    }
+
     pub fn get_cached_bytes(&self) -> u64 {
-        let state = self.state.lock();
-        convert_to_bytes(state.resident_count + state.spilled_count)
+        convert_to_bytes(self.count_cached_pages())
     }
 
     pub fn contains_page(&self, page_index: u32) -> bool {
@@ -101,7 +83,7 @@ impl PageTable {
         self.state
             .lock()
             .slots
-            .iterate_from(0)
+            .iterate_slots()
             .map(|(page_index, slot)| (page_index, slot.checksum))
             .collect()
     }
@@ -151,7 +133,7 @@ impl PageTable {
                     if !is_fetched {
                         return Err(StorageError::CacheDamaged(format!("page {page_index}: {error}")));
                     }
-                    state.update_slot(page_index, |slot| slot.address = None);
+                    state.slots.update_slot(page_index, |slot| slot.address = None);
                     self.cache.spill.free(&[address]);
                     return Ok(None);
                 }
@@ -165,7 +147,7 @@ impl PageTable {
         address: SpillAddress,
         checksum: u64,
     ) -> std::io::Result<Frame> {
-        let (spill, mut frame) = (&self.cache.spill, copy_to_frame(&ZERO_PAGE));
+        let (spill, mut frame) = (&self.cache.spill, Frame::allocate());
         if !spill.read_without_blocking(address, &mut frame) {
             self.cache.run_blocking(|| {
                 let run_start = -i64::from(page_index % RUN_PAGES as u32);
@@ -184,7 +166,7 @@ impl PageTable {
             return;
         }
         self.update_state(|state, _| {
-            state.update_slot(page_index, |slot| {
+            state.slots.update_slot(page_index, |slot| {
                 if slot.frame.is_none() && slot.address.is_some() && slot.checksum == checksum {
                     slot.frame = Some(frame);
                 }
@@ -238,6 +220,7 @@ impl PageTable {
         self.update_state(|state, unused| {
             source.update_state(|source_state, _| {
                 source_state
+                    .slots
                     .take_slots(0, |page_index, slot| unused.extend(state.store_slot(page_index, slot)));
             });
         });
@@ -245,7 +228,7 @@ impl PageTable {
 
     pub fn truncate(self: &Arc<Self>, page_count: u32) {
         self.update_state(|state, unused| {
-            state.take_slots(page_count, |_, slot| unused.extend(slot.address))
+            state.slots.take_slots(page_count, |_, slot| unused.extend(slot.address))
         });
     }
 
@@ -253,11 +236,11 @@ impl PageTable {
     fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut TableState, &mut Vec<SpillAddress>)) {
         let mut unused_addresses = Vec::new();
         let mut state = self.state.lock();
-        let previous_count = state.resident_count;
+        let previous_count = state.slots.resident_count;
         update(&mut state, &mut unused_addresses);
-        let difference = i64::from(state.resident_count) - i64::from(previous_count);
+        let difference = i64::from(state.slots.resident_count) - i64::from(previous_count);
         for queue in Queue::ALL {
-            if !state.is_queued[queue as usize] && queue.admits(&self.cache, state.resident_count) {
+            if !state.is_queued[queue as usize] && queue.admits(&self.cache, state.slots.resident_count) {
                 state.is_queued[queue as usize] = true;
                 self.cache.evictor.enqueue(queue, Arc::downgrade(self));
             }
@@ -269,24 +252,25 @@ impl PageTable {
         self.cache.spill.free(&unused_addresses);
     }
 
-    /// Advances the clock hand over one run. Only the eviction thread calls this.
-    pub(super) fn evict_next_run(self: &Arc<Self>, queue: Queue) -> EvictionStep {
+    /// Advances the clock hand over one run. Only the eviction thread calls this, with its buffer `pages`.
+    pub(super) fn evict_next_run(self: &Arc<Self>, queue: Queue, pages: &mut Vec<Page>) -> EvictionStep {
         let mut state = self.state.lock();
-        if !queue.admits(&self.cache, state.resident_count) {
+        if !queue.admits(&self.cache, state.slots.resident_count) {
             state.is_queued[queue as usize] = false;
             return EvictionStep::Dequeue;
         }
         let clock_hand = std::mem::take(&mut state.clock_hand);
-        let Some((run_start, run)) = state.slots.find_run(clock_hand) else { return EvictionStep::Requeue };
+        let Some((run_start, run)) = state.slots.find_resident_run(clock_hand) else {
+            return EvictionStep::Requeue;
+        };
         let run_indexes = run_start..run_start + run.len() as u32;
         let can_spill_fetched = self.cache.can_spill_fetched_pages();
         let needs_write =
             |slot: &Slot| slot.is_dirty && (can_spill_fetched || slot.origin == Some(Origin::Local));
 
-        let (mut pages, mut addresses) = (Vec::new(), Vec::new());
-        let mut written_indexes = Vec::new();
+        pages.clear();
+        let (mut written_indexes, mut addresses) = (Vec::new(), Vec::new());
         if run.iter().any(|slot| needs_write(slot) && !slot.is_referenced) {
-            pages.reserve_exact(run.len());
             for (page_index, slot) in run_indexes.clone().zip(run) {
                 // Referenced pages join their run's first write, which gives the run one extent.
                 if needs_write(slot) && (!slot.is_referenced || slot.address.is_none()) {
@@ -297,16 +281,18 @@ impl PageTable {
             }
             // This thread owns the addresses during the write, so nothing can free and reuse them.
             addresses.extend(
-                written_indexes.iter().map(|&index| state.update_slot(index, |slot| slot.address.take())),
+                written_indexes
+                    .iter()
+                    .map(|&index| state.slots.update_slot(index, |slot| slot.address.take())),
             );
         }
         state.clock_hand = run_start + RUN_PAGES as u32;
         drop(state);
 
-        let is_written = self.cache.spill.write_pages(&pages, &mut addresses).is_ok();
+        let is_written = self.cache.spill.write_pages(pages, &mut addresses).is_ok();
         self.update_state(|state, unused| {
             for (page_index, address) in written_indexes.into_iter().zip(addresses) {
-                state.update_slot(page_index, |slot| {
+                state.slots.update_slot(page_index, |slot| {
                     if std::mem::take(&mut slot.is_being_spilled) && is_written {
                         (slot.address, slot.is_dirty) = (address, false);
                     } else {
@@ -315,7 +301,7 @@ impl PageTable {
                 });
             }
             for page_index in run_indexes {
-                state.update_slot(page_index, |slot| {
+                state.slots.update_slot(page_index, |slot| {
                     if !std::mem::take(&mut slot.is_referenced) && !needs_write(slot) {
                         (slot.frame, slot.is_dirty) = (None, false);
                     }
@@ -329,8 +315,8 @@ impl PageTable {
 impl Drop for PageTable {
     fn drop(&mut self) {
         let state = self.state.get_mut();
-        self.cache.add_resident_pages(-i64::from(state.resident_count));
-        let addresses: Vec<_> = state.slots.iterate_from(0).filter_map(|(_, slot)| slot.address).collect();
+        self.cache.add_resident_pages(-i64::from(state.slots.resident_count));
+        let addresses: Vec<_> = state.slots.iterate_slots().filter_map(|(_, slot)| slot.address).collect();
         self.cache.spill.free(&addresses);
     }
 }

@@ -1,37 +1,11 @@
 //! The state of one cached page, and a sparse array of such states.
 
-use std::cell::RefCell;
-
-use pindb_protocol::page_delta::Page;
-
+use super::frame::Frame;
 use super::spill::SpillAddress;
 
 /// Aligned runs of this many pages are evicted, written and read ahead together.
 pub(super) const RUN_PAGES: usize = 16;
 const GROUP_PAGES: usize = 512;
-
-pub(crate) type Frame = Box<Page>;
-
-const MAX_RECYCLED_FRAMES: usize = 16;
-
-thread_local! {
-/// Frames that a commit has just compared and replaced. Unlike the allocator's, they are in this core's cache.
-static RECYCLED_FRAMES: RefCell<Vec<Frame>> = const { RefCell::new(Vec::new()) };
-}
-
-pub(super) fn recycle_frame(frame: Option<Frame>) {
-    RECYCLED_FRAMES
-        .with_borrow_mut(|frames| frames.extend(frame.filter(|_| frames.len() < MAX_RECYCLED_FRAMES)));
-}
-
-pub(crate) fn copy_to_frame(page: &Page) -> Frame {
-    if let Some(mut frame) = RECYCLED_FRAMES.with_borrow_mut(Vec::pop) {
-        frame.copy_from_slice(page);
-        return frame;
-    }
-    // `Box::new(*page)` would copy twice, through the stack.
-    Box::<[u8]>::from(page.as_slice()).try_into().expect("the length is that of a page")
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -64,37 +38,72 @@ impl Slot {
     }
 }
 
+#[derive(Default)]
+struct SlotGroup {
+    slots: Vec<Slot>,
+    /// Lets eviction skip the parts of a large database that have no page in memory.
+    resident_count: u32,
+}
+
 /// Two levels keep a large database that is mostly in the object store small, and make growth incremental.
 #[derive(Default)]
 pub(super) struct SlotArray {
-    groups: Vec<Vec<Slot>>,
+    groups: Vec<SlotGroup>,
+    pub resident_count: u32,
+    pub spilled_count: u32,
 }
 
 impl SlotArray {
     pub fn get_mut(&mut self, page_index: u32) -> Option<&mut Slot> {
-        self.groups.get_mut(page_index as usize / GROUP_PAGES)?.get_mut(page_index as usize % GROUP_PAGES)
+        self.groups
+            .get_mut(page_index as usize / GROUP_PAGES)?
+            .slots
+            .get_mut(page_index as usize % GROUP_PAGES)
     }
 
-    pub fn get_or_create(&mut self, page_index: u32) -> &mut Slot {
+    /// Every change to a slot's frame or address goes through here or `take_slots`, which keeps the counts exact.
+    pub fn update_slot<T>(&mut self, page_index: u32, update: impl FnOnce(&mut Slot) -> T) -> T {
         let group = grow_to_index(&mut self.groups, page_index as usize / GROUP_PAGES);
-        grow_to_index(group, page_index as usize % GROUP_PAGES)
+        let slot = grow_to_index(&mut group.slots, page_index as usize % GROUP_PAGES);
+        let (was_resident, was_spilled) =
+            (u32::from(slot.frame.is_some()), u32::from(slot.address.is_some()));
+        let result = update(slot);
+        let is_resident = u32::from(slot.frame.is_some());
+        group.resident_count = group.resident_count + is_resident - was_resident;
+        self.resident_count = self.resident_count + is_resident - was_resident;
+        self.spilled_count = self.spilled_count + u32::from(slot.address.is_some()) - was_spilled;
+        result
     }
 
-    /// Returns the first run that has slots and starts at or after `page_index`, with its first index.
-    pub fn find_run(&mut self, page_index: u32) -> Option<(u32, &mut [Slot])> {
-        let mut groups = self.groups.iter_mut().enumerate().skip(page_index as usize / GROUP_PAGES);
-        groups.find_map(|(group_index, group)| {
-            let start = (page_index as usize).saturating_sub(group_index * GROUP_PAGES);
-            let run = group.get_mut(start..)?.chunks_mut(RUN_PAGES).next()?;
-            Some(((group_index * GROUP_PAGES + start) as u32, run))
-        })
+    pub fn take_slots(&mut self, first_index: u32, mut visitor: impl FnMut(u32, Slot)) {
+        for group_index in first_index as usize / GROUP_PAGES..self.groups.len() {
+            let start = (group_index * GROUP_PAGES) as u32;
+            for page_index in start.max(first_index)..start + self.groups[group_index].slots.len() as u32 {
+                let slot = self.update_slot(page_index, std::mem::take);
+                if slot.origin.is_some() {
+                    visitor(page_index, slot);
+                }
+            }
+        }
     }
 
-    pub fn iterate_from(&mut self, first_index: u32) -> impl Iterator<Item = (u32, &mut Slot)> {
-        let groups = self.groups.iter_mut().enumerate().skip(first_index as usize / GROUP_PAGES);
+    /// Returns the first run that starts at or after `page_index` and has a page in memory, with its first index.
+    pub fn find_resident_run(&mut self, page_index: u32) -> Option<(u32, &mut [Slot])> {
+        let groups = self.groups.iter_mut().enumerate().skip(page_index as usize / GROUP_PAGES);
         groups
-            .flat_map(|(group_index, group)| ((group_index * GROUP_PAGES) as u32..).zip(group))
-            .filter(move |(page_index, slot)| *page_index >= first_index && slot.origin.is_some())
+            .filter(|(_, group)| group.resident_count > 0)
+            .flat_map(|(group_index, group)| {
+                ((group_index * GROUP_PAGES) as u32..)
+                    .step_by(RUN_PAGES)
+                    .zip(group.slots.chunks_mut(RUN_PAGES))
+            })
+            .find(|(start, run)| *start >= page_index && run.iter().any(|slot| slot.frame.is_some()))
+    }
+
+    pub fn iterate_slots(&self) -> impl Iterator<Item = (u32, &Slot)> {
+        (self.groups.iter().enumerate())
+            .flat_map(|(group_index, group)| ((group_index * GROUP_PAGES) as u32..).zip(&group.slots))
+            .filter(|(_, slot)| slot.origin.is_some())
     }
 }
 

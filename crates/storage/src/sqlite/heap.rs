@@ -1,22 +1,17 @@
 //! Process-wide SQLite settings, and the limit on one statement's heap memory.
 //!
 //! SQLite's own heap limit is global and takes a global mutex on every allocation. This one counts per thread.
+//! The memory comes from the process's allocator, because a second allocator would keep its own unused memory.
 
+use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::sync::{Once, OnceLock};
+use std::sync::Once;
 
 use rusqlite::ffi;
 
-struct DefaultAllocator {
-    allocate: unsafe extern "C" fn(c_int) -> *mut c_void,
-    reallocate: unsafe extern "C" fn(*mut c_void, c_int) -> *mut c_void,
-    free: unsafe extern "C" fn(*mut c_void),
-    get_size: unsafe extern "C" fn(*mut c_void) -> c_int,
-}
-
-static DEFAULT_ALLOCATOR: OnceLock<DefaultAllocator> = OnceLock::new();
-
+/// Each allocation starts with its size. SQLite needs no stricter alignment than this.
+const HEADER_BYTES: usize = 8;
 const UNLIMITED_BYTES: i64 = i64::MAX / 2;
 
 thread_local! {
@@ -59,24 +54,17 @@ pub(crate) fn configure_library() {
 fn install_allocator() -> Option<()> {
     let check = |code| (code == ffi::SQLITE_OK).then_some(());
     // SAFETY: Each option gets the argument type that its documentation names, and SQLite copies the struct.
-    // The new functions only wrap the default ones, so either can free what the other allocated.
+    // It accepts an allocator only before its initialization, so it has allocated nothing with the default one.
     unsafe {
         check(ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int))?;
         let mut methods: ffi::sqlite3_mem_methods = std::mem::zeroed();
         check(ffi::sqlite3_config(ffi::SQLITE_CONFIG_GETMALLOC, &raw mut methods))?;
-        let allocator = DefaultAllocator {
-            allocate: methods.xMalloc.replace(allocate)?,
-            reallocate: methods.xRealloc.replace(reallocate)?,
-            free: methods.xFree.replace(free)?,
-            get_size: methods.xSize?,
-        };
-        DEFAULT_ALLOCATOR.set(allocator).ok()?;
+        methods.xMalloc = Some(allocate);
+        methods.xRealloc = Some(reallocate);
+        methods.xFree = Some(free);
+        methods.xSize = Some(get_size);
         check(ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods))
     }
-}
-
-fn get_default_allocator() -> &'static DefaultAllocator {
-    DEFAULT_ALLOCATOR.get().expect("it is set before the wrappers are installed")
 }
 
 fn reserve_bytes(byte_count: c_int) -> bool {
@@ -87,30 +75,56 @@ fn reserve_bytes(byte_count: c_int) -> bool {
     remaining_bytes >= 0
 }
 
+fn create_layout(byte_count: c_int) -> Layout {
+    Layout::from_size_align(HEADER_BYTES + byte_count as u32 as usize, HEADER_BYTES)
+        .expect("the size has 32 bits")
+}
+
+/// # Safety
+/// `block` must be null, or have `create_layout(byte_count)`.
+unsafe fn write_header(block: *mut u8, byte_count: c_int) -> *mut c_void {
+    if block.is_null() {
+        return block.cast();
+    }
+    // SAFETY: The block is aligned and has room for the header.
+    unsafe {
+        block.cast::<c_int>().write(byte_count);
+        block.add(HEADER_BYTES).cast()
+    }
+}
+
+unsafe extern "C" fn get_size(pointer: *mut c_void) -> c_int {
+    // SAFETY: SQLite passes a live allocation, which follows its header.
+    unsafe { pointer.byte_sub(HEADER_BYTES).cast::<c_int>().read() }
+}
+
 unsafe extern "C" fn allocate(byte_count: c_int) -> *mut c_void {
     if !reserve_bytes(byte_count) {
         return std::ptr::null_mut();
     }
-    // SAFETY: SQLite's argument is passed on unchanged.
-    unsafe { (get_default_allocator().allocate)(byte_count) }
+    // SAFETY: The layout's size is not zero.
+    unsafe { write_header(alloc::alloc(create_layout(byte_count)), byte_count) }
 }
 
 unsafe extern "C" fn reallocate(pointer: *mut c_void, byte_count: c_int) -> *mut c_void {
-    let allocator = get_default_allocator();
-    // SAFETY: SQLite passes a live allocation of the default allocator.
+    // SAFETY: SQLite passes a live allocation, whose header gives its layout.
     unsafe {
-        if !reserve_bytes(byte_count - (allocator.get_size)(pointer)) {
+        let (block, old_byte_count) = (pointer.byte_sub(HEADER_BYTES).cast(), get_size(pointer));
+        if !reserve_bytes(byte_count - old_byte_count) {
             return std::ptr::null_mut();
         }
-        (allocator.reallocate)(pointer, byte_count)
+        write_header(
+            alloc::realloc(block, create_layout(old_byte_count), create_layout(byte_count).size()),
+            byte_count,
+        )
     }
 }
 
 unsafe extern "C" fn free(pointer: *mut c_void) {
-    let allocator = get_default_allocator();
-    // SAFETY: SQLite passes a live allocation of the default allocator.
+    // SAFETY: SQLite passes a live allocation, whose header gives its layout.
     unsafe {
-        reserve_bytes(-(allocator.get_size)(pointer));
-        (allocator.free)(pointer);
+        let byte_count = get_size(pointer);
+        reserve_bytes(-byte_count);
+        alloc::dealloc(pointer.byte_sub(HEADER_BYTES).cast(), create_layout(byte_count));
     }
 }
