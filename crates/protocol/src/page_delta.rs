@@ -361,16 +361,32 @@ pub fn merge_deltas<'a>(
     commits: impl IntoIterator<Item = &'a [u8]>,
     page_count: u32,
 ) -> Result<Bytes, DeltaError> {
+    Ok(merge_deltas_into_chunks(commits, page_count, u32::MAX)?.pop().unwrap_or_default().1)
+}
+
+/// Like `merge_deltas`, but returns the index and the deltas of each changed chunk of `chunk_pages` pages.
+pub fn merge_deltas_into_chunks<'a>(
+    commits: impl IntoIterator<Item = &'a [u8]>,
+    page_count: u32,
+    chunk_pages: u32,
+) -> Result<Vec<(u32, Bytes)>, DeltaError> {
     let mut deltas = commits.into_iter().flat_map(iterate_deltas).collect::<Result<Vec<_>, _>>()?;
     deltas.retain(|delta| delta.page_index < page_count);
     // The sort is stable, so each page's entries stay in commit order.
     deltas.sort_by_key(|delta| delta.page_index);
-    let mut builder = DeltaBuilder::default();
-    for history in deltas.chunk_by(|left, right| left.page_index == right.page_index) {
-        let first_needed = history.iter().rposition(|delta| delta.has_zero_base).unwrap_or(0);
-        merge_page_history(&mut builder, &history[first_needed..])?;
+    let (mut chunks, mut builder) = (Vec::new(), DeltaBuilder::default());
+    for chunk in
+        deltas.chunk_by(|left, right| left.page_index / chunk_pages == right.page_index / chunk_pages)
+    {
+        for history in chunk.chunk_by(|left, right| left.page_index == right.page_index) {
+            let first_needed = history.iter().rposition(|delta| delta.has_zero_base).unwrap_or(0);
+            merge_page_history(&mut builder, &history[first_needed..])?;
+        }
+        chunks.push((chunk[0].page_index / chunk_pages, Bytes::copy_from_slice(&builder.encoded)));
+        builder.encoded.clear();
+        builder.previous_index = None;
     }
-    Ok(builder.finish())
+    Ok(chunks)
 }
 
 fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> Result<(), DeltaError> {

@@ -5,6 +5,7 @@
 //! ```
 
 use std::cell::RefCell;
+use std::io::Cursor;
 
 use bytes::Bytes;
 use pindb_protocol::{DecodeError, decode_versioned, encode_versioned};
@@ -28,15 +29,25 @@ pub(crate) fn report_malformed(problem: impl ToString) -> DecodeError {
 }
 
 pub(crate) fn encode_frame(content: &[u8]) -> Bytes {
-    assert!(content.len() <= MAX_CONTENT_BYTES, "a frame cannot hold {} bytes", content.len());
-    let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
-    let compressed = compressed.expect("compression into memory cannot fail");
-    let mut frame = Vec::with_capacity(compressed.len() + 9);
-    frame.push(FORMAT_VERSION);
-    frame.extend_from_slice(&(content.len() as u32).to_le_bytes());
-    frame.extend_from_slice(&compressed);
-    frame.extend_from_slice(&crc32c::crc32c(&frame).to_le_bytes());
+    let mut frame = Vec::new();
+    append_frame(content, &mut frame);
     frame.into()
+}
+
+/// Returns the size of the frame.
+pub(crate) fn append_frame(content: &[u8], output: &mut Vec<u8>) -> usize {
+    assert!(content.len() <= MAX_CONTENT_BYTES, "a frame cannot hold {} bytes", content.len());
+    let start = output.len();
+    output.reserve(zstd::zstd_safe::compress_bound(content.len()) + 9);
+    output.push(FORMAT_VERSION);
+    output.extend_from_slice(&(content.len() as u32).to_le_bytes());
+    let mut cursor = Cursor::new(&mut *output);
+    cursor.set_position(cursor.get_ref().len() as u64);
+    COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress_to_buffer(content, &mut cursor))
+        .expect("compression into memory cannot fail");
+    output.extend_from_slice(&crc32c::crc32c(&output[start..]).to_le_bytes());
+    output.len() - start
 }
 
 pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {

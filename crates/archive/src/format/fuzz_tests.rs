@@ -71,7 +71,7 @@ proptest! {
     fn a_mutated_block_never_yields_wrong_pages(mutations in generate_mutations()) {
         let block = split_segment(&create_segment()).unwrap().remove(0).blocks;
         let mut replay = Replay::new(&EntityKey::new("Flight", "one").unwrap(), Sequence(0));
-        if let Ok(pieces) = decode_block(&mutate_frame(&block, &mutations))
+        if let Ok(pieces) = decode_block(&mutate_frame(&block[0], &mutations))
             && replay.add_pieces(pieces).is_ok()
             && replay.metadata.page_count > 0
             && is_restored_completely(&replay.metadata)

@@ -5,13 +5,15 @@ use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::block::{Piece, PieceKind};
-use super::frame::{decode_value, encode_frame, encode_value};
+use super::frame::{append_frame, decode_value, encode_value};
 
 const FORMAT_VERSION: u8 = 1;
 /// A block ends between two entities once it has this size, so a restore decompresses little of other entities.
 const MIN_BLOCK_BYTES: usize = 16 << 10;
 /// Only a block with a single piece is larger than this.
 const LARGE_BLOCK_BYTES: usize = 128 << 10;
+/// Output is collected in slices of about this size. The allocator reuses those, unlike buffers of many megabytes.
+const SLICE_BYTES: usize = 96 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RunIndex {
@@ -64,13 +66,23 @@ pub(crate) struct RunWriter {
     index: RunIndex,
     block_content: Vec<u8>,
     part_index: u32,
-    part_content: Vec<u8>,
+    part_bytes: usize,
+    part_slices: Vec<Bytes>,
+    /// The frames after `part_slices`.
+    frames: Vec<u8>,
 }
 
 impl RunWriter {
     pub fn new(time_ms: u64) -> Self {
         let index = RunIndex { time_ms, ..RunIndex::default() };
-        Self { index, block_content: Vec::new(), part_index: 0, part_content: Vec::new() }
+        Self {
+            index,
+            block_content: Vec::new(),
+            part_index: 0,
+            part_bytes: 0,
+            part_slices: Vec::new(),
+            frames: Vec::new(),
+        }
     }
 
     /// Adds a piece. Entities must come in `get_sort_key` order, and their pieces in log or chunk order.
@@ -122,31 +134,43 @@ impl RunWriter {
     }
 
     pub fn get_part_bytes(&self) -> usize {
-        self.part_content.len()
+        self.part_bytes
     }
 
     /// Returns the finished blocks of the current part. Later blocks belong to the next part.
-    pub fn take_part(&mut self) -> Bytes {
+    pub fn take_part(&mut self) -> Vec<Bytes> {
         self.part_index += 1;
-        std::mem::take(&mut self.part_content).into()
+        self.part_bytes = 0;
+        self.finish_slice();
+        std::mem::take(&mut self.part_slices)
     }
 
     /// Returns the blocks of the last part, and the encoded index.
-    pub fn finish(mut self) -> (Bytes, Bytes) {
+    pub fn finish(mut self) -> (Vec<Bytes>, Bytes) {
         if !self.block_content.is_empty() {
             self.finish_block();
         }
-        (self.part_content.into(), encode_value(FORMAT_VERSION, &self.index))
+        (self.take_part(), encode_value(FORMAT_VERSION, &self.index))
     }
 
     fn finish_block(&mut self) {
-        let frame = encode_frame(&self.block_content);
+        let frame_bytes = append_frame(&self.block_content, &mut self.frames);
         self.index.blocks.push(BlockSummary {
             part_index: self.part_index,
-            stored_bytes: frame.len() as u32,
+            stored_bytes: frame_bytes as u32,
             content_bytes: self.block_content.len() as u32,
         });
-        self.part_content.extend_from_slice(&frame);
+        self.part_bytes += frame_bytes;
         self.block_content.clear();
+        if self.frames.len() >= SLICE_BYTES {
+            self.finish_slice();
+        }
+    }
+
+    fn finish_slice(&mut self) {
+        if !self.frames.is_empty() {
+            self.part_slices.push(Bytes::copy_from_slice(&self.frames));
+            self.frames.clear();
+        }
     }
 }

@@ -40,7 +40,7 @@ pub(crate) struct Section {
 
 pub(crate) struct EncodedSection {
     pub header: SectionHeader,
-    pub blocks: Bytes,
+    pub blocks: Vec<Bytes>,
     pub index: Bytes,
 }
 
@@ -56,27 +56,27 @@ impl EncodedSegment {
         sections.sort_by_key(|section| section.header);
         let mut segment = Self::default();
         let block_ranges: Vec<_> =
-            sections.iter().map(|section| segment.append_slice(section.blocks.clone())).collect();
+            sections.iter().map(|section| segment.append_slices(&section.blocks)).collect();
         segment.index_offset = segment.object_bytes;
         let directory: Vec<_> = std::iter::zip(sections, block_ranges)
             .map(|(section, blocks)| Section {
                 header: section.header,
                 blocks,
-                index: segment.append_slice(section.index),
+                index: segment.append_slices(&[section.index]),
             })
             .collect();
         if segment.object_bytes - segment.index_offset > MAX_INLINE_INDEX_BYTES {
             segment.index_offset = segment.object_bytes;
         }
         let frame = encode_value(FORMAT_VERSION, &directory);
-        segment.append_slice([&frame[..], &(frame.len() as u32).to_le_bytes()].concat().into());
+        segment.append_slices(&[[&frame[..], &(frame.len() as u32).to_le_bytes()].concat().into()]);
         segment
     }
 
-    fn append_slice(&mut self, slice: Bytes) -> Range<u64> {
+    fn append_slices(&mut self, slices: &[Bytes]) -> Range<u64> {
         let start = self.object_bytes;
-        self.object_bytes += slice.len() as u64;
-        self.slices.push(slice);
+        self.object_bytes += slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
+        self.slices.extend_from_slice(slices);
         start..self.object_bytes
     }
 
@@ -112,12 +112,12 @@ pub(crate) fn decode_directory(suffix: &[u8]) -> Result<Vec<Section>, DecodeErro
     decode_value(FORMAT_VERSION, frame.ok_or_else(|| report_malformed("a segment's directory is truncated"))?)
 }
 
-/// Splits a whole segment into its sections without decompressing them.
+/// Splits a whole segment into its sections without decompressing them. Each has its blocks in one slice.
 pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, DecodeError> {
     let extract_section = |Section { header, blocks, index }| {
         Ok(EncodedSection {
             header,
-            blocks: slice_range(segment, 0, &blocks)?,
+            blocks: vec![slice_range(segment, 0, &blocks)?],
             index: slice_range(segment, 0, &index)?,
         })
     };
@@ -129,7 +129,7 @@ pub(crate) fn decode_entries(segment: &Bytes) -> Result<Vec<Entry>, DecodeError>
     let mut entries = Vec::new();
     for section in split_segment(segment)? {
         let SectionHeader { partition, epoch, .. } = section.header;
-        let mut frames = &section.blocks[..];
+        let mut frames = &section.blocks[0][..];
         for block in RunIndex::decode(&section.index)?.blocks {
             let frame = frames
                 .split_off(..block.stored_bytes as usize)

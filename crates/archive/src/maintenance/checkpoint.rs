@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange};
 use pindb_protocol::{EntityKey, Sequence};
 
-use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities};
+use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merge_chunk};
 use crate::error::Result;
 use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
@@ -17,6 +18,7 @@ use crate::restore::view::View;
 
 /// One checkpoint takes no more uncompressed input than this, unless a single commit needs more.
 const MAX_INPUT_BYTES: u64 = 64 << 20;
+const QUERY_BYTES: u64 = 4 << 20;
 /// Opening a partition reads one log manifest for each range.
 const MAX_REPLAY_RANGES: usize = 4;
 
@@ -89,27 +91,70 @@ fn plan_checkpoint(view: &View) -> Option<(usize, LogPosition)> {
     plan
 }
 
+/// The commits of one entity that have been read so far.
+struct EntityChanges {
+    key: EntityKey,
+    base_sequence: Sequence,
+    replay: Replay,
+    /// For each chunk, the merged deltas from each query that changed it.
+    chunks: BTreeMap<u32, Vec<Bytes>>,
+}
+
 struct CommitMerger {
     layer_sequences: BTreeMap<EntityKey, Sequence>,
+    current: Option<EntityChanges>,
 }
 
 impl PieceTransform for CommitMerger {
     fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()> {
-        let base_sequence = self.layer_sequences[&query.key];
-        let mut replay = Replay::new(&query.key, base_sequence);
-        replay.add_pieces(pieces)?;
+        let key = &query.key;
+        if self.current.as_ref().is_some_and(|entity| entity.key != *key) {
+            self.finish(writer)?;
+        }
+        let entity = self.current.get_or_insert_with(|| {
+            let base_sequence = self.layer_sequences[key];
+            let (replay, chunks) = (Replay::new(key, base_sequence), [(0, Vec::new())].into());
+            EntityChanges { key: key.clone(), base_sequence, replay, chunks }
+        });
+        entity.replay.add_pieces(pieces)?;
+        for (chunk_index, deltas) in entity.replay.take_chunk_deltas()? {
+            entity.chunks.entry(chunk_index).or_default().push(deltas);
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, writer: &mut RunWriter) -> Result<()> {
+        let Some(EntityChanges { key, base_sequence, replay, chunks }) = self.current.take() else {
+            return Ok(());
+        };
         let metadata = replay.metadata;
         if metadata.sequence == base_sequence {
             return Ok(());
         }
-        let mut chunks = replay.into_chunk_deltas()?;
-        chunks.entry(0).or_default();
-        for (chunk_index, data) in chunks {
-            let kind = PieceKind::Chunk { chunk_index, base_sequence };
-            writer.add_piece(&Piece { key: query.key.clone(), metadata, kind, data });
+        for (chunk_index, versions) in chunks {
+            let data = merge_chunk(&key, chunk_index, &versions, metadata.page_count)?;
+            if chunk_index == 0 || !data.is_empty() {
+                let kind = PieceKind::Chunk { chunk_index, base_sequence };
+                writer.add_piece(&Piece { key: key.clone(), metadata, kind, data });
+            }
         }
         Ok(())
     }
+}
+
+/// Splits the reading of one entity's commits into queries of bounded size.
+fn split_query(PieceQuery { key, chunks, blocks }: PieceQuery) -> impl Iterator<Item = PieceQuery> {
+    let mut remaining = blocks.into_iter();
+    std::iter::from_fn(move || {
+        let (mut blocks, mut query_bytes) = (Vec::new(), 0);
+        while query_bytes < QUERY_BYTES
+            && let Some(address) = remaining.next()
+        {
+            query_bytes += u64::from(address.content_bytes);
+            blocks.push(address);
+        }
+        (!blocks.is_empty()).then(|| PieceQuery { key: key.clone(), chunks: chunks.clone(), blocks })
+    })
 }
 
 pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceResult {
@@ -123,8 +168,8 @@ pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceRes
         let id = state.view.manifest.body.create_layer_id(LayerKind::Checkpoint, archive.generate_random());
         (id, runs, entities, replay_start)
     };
-    let merger = CommitMerger { layer_sequences: entities.iter().cloned().collect() };
-    let queries = entities.into_iter().map(|(key, _)| PieceQuery::new(&key, 0..=0, &runs));
-    let layer = archive.write_layer(id, Box::new(queries), merger).await?;
+    let merger = CommitMerger { layer_sequences: entities.iter().cloned().collect(), current: None };
+    let queries = entities.into_iter().flat_map(|(key, _)| split_query(PieceQuery::new(&key, 0..=0, &runs)));
+    let layer = archive.to_background().write_layer(id, Box::new(queries), merger).await?;
     reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
 }

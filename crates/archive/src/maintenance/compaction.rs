@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pindb_protocol::page_delta::{iterate_deltas, merge_deltas};
+use pindb_protocol::page_delta::iterate_deltas;
 use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
-use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities};
-
+use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merge_chunk};
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
@@ -19,7 +18,12 @@ use crate::restore::run::Run;
 const MIN_MERGED_LAYERS: usize = 4;
 /// With more layers than this, checkpoints are followed by compactions of up to `MAX_INLINE_BYTES`.
 const MAX_LAYERS: usize = 12;
-const MAX_INLINE_BYTES: u64 = 1 << 30;
+const MAX_INLINE_BYTES: u64 = 256 << 20;
+/// Layers of this size in all are merged whether or not they overlap.
+const MAX_SMALL_MERGE_BYTES: u64 = 32 << 20;
+/// A layer that shares few chunks with the newer ones is merged once they outweigh it by this factor.
+const DISJOINT_WEIGHT_FACTOR: u64 = 24;
+const MAX_DISJOINT_LAYERS: usize = 48;
 const CHUNKS_PER_QUERY: u32 = 8;
 /// An upper bound on the size of a piece without its data.
 const MAX_PIECE_HEADER_BYTES: u64 = 1024;
@@ -28,6 +32,8 @@ const MAX_PIECE_HEADER_BYTES: u64 = 1024;
 ///
 /// A layer is merged once the newer ones outweigh it. Sizes therefore fall geometrically, and both the number
 /// of layers and the number of times that a byte is rewritten are logarithmic in the partition's size.
+/// Merging large layers that hold different chunks, as a bulk load writes them, saves a restore only their
+/// indexes, so many more of those may accumulate (journal/archive-layout.md).
 ///
 /// A compaction of gigabytes runs for minutes. So that layers do not accumulate meanwhile, the task that writes
 /// checkpoints merges the newest ones itself once there are many; its output has the kind `Checkpoint`.
@@ -47,7 +53,7 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
             .find(|&index| sizes[index..].iter().sum::<u64>() <= MAX_INLINE_BYTES)?;
     }
     if kind == LayerKind::Checkpoint || last_input.is_some() {
-        return Some(first_index + find_outweighed_layer(&sizes[first_index..])?);
+        return Some(first_index + find_outweighed_layer(&state.view.layers[first_index..])?);
     }
 
     // Deletions, truncations and splits leave data in old layers that only a full compaction removes.
@@ -58,15 +64,34 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     let age_seconds = archive.get_wall_time_ms().saturating_sub(oldest.summary.time_ms) / 1000;
     let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
         && newer.iter().any(|layer| layer.summary.has_deletions);
-    if sizes.iter().any(|&size| size > live_bytes / 2 * 3) || has_old_deletions {
+    let has_garbage = sizes.iter().any(|&size| size > live_bytes / 2 * 3)
+        || sizes.iter().sum::<u64>() > (3 * live_bytes).max(MAX_SMALL_MERGE_BYTES);
+    if has_garbage || has_old_deletions {
         return Some(0);
     }
-    find_outweighed_layer(&sizes)
+    find_outweighed_layer(&state.view.layers)
 }
 
-fn find_outweighed_layer(sizes: &[u64]) -> Option<usize> {
-    (0..=sizes.len().checked_sub(MIN_MERGED_LAYERS)?)
-        .find(|&index| sizes[index] <= sizes[index + 1..].iter().sum())
+fn find_outweighed_layer(layers: &[Run]) -> Option<usize> {
+    let (mut selected, mut total_bytes) = (None, 0);
+    let (mut distinct_chunks, mut chunk_count) = (BTreeSet::new(), 0);
+    for (index, layer) in layers.iter().enumerate().rev() {
+        for &(fingerprint, span) in &layer.summary.spans {
+            distinct_chunks.extend((span.first_chunk..=span.last_chunk).map(|chunk| (fingerprint, chunk)));
+            chunk_count += (span.first_chunk..=span.last_chunk).count();
+        }
+        let (layer_bytes, newer_bytes) = (layer.summary.content_bytes, total_bytes);
+        total_bytes += layer_bytes;
+        let layer_count = layers.len() - index;
+        let is_disjoint = total_bytes > MAX_SMALL_MERGE_BYTES
+            && chunk_count < 2 * distinct_chunks.len()
+            && layer_count <= MAX_DISJOINT_LAYERS;
+        let factor = if is_disjoint { DISJOINT_WEIGHT_FACTOR } else { 1 };
+        if layer_count >= MIN_MERGED_LAYERS && layer_bytes * factor <= newer_bytes {
+            selected = Some(index);
+        }
+    }
+    selected
 }
 
 /// Splits the reading of one entity into queries of bounded size. The first one has chunk 0.
@@ -104,7 +129,7 @@ impl PieceTransform for LayerMerger {
         }
         for (chunk_index, versions) in chunks {
             if let PieceKind::Chunk { chunk_index: 0, base_sequence } = versions[0].kind {
-                self.check_output()?;
+                self.finish(writer)?;
                 let mut replay = Replay::new(key, base_sequence);
                 replay.add_pieces(versions.iter().cloned())?;
                 let metadata = replay.metadata;
@@ -118,8 +143,8 @@ impl PieceTransform for LayerMerger {
             }
             let entity = self.current.as_mut().filter(|entity| entity.key == *key);
             let entity = entity.ok_or_else(|| ArchiveError::from_damage(key, "a layer lacks chunk 0"))?;
-            let data = merge_deltas(versions.iter().map(|piece| &piece.data[..]), entity.metadata.page_count)
-                .map_err(|error| ArchiveError::from_damage(key, error))?;
+            let versions: Vec<_> = versions.into_iter().map(|piece| piece.data).collect();
+            let data = merge_chunk(key, chunk_index, &versions, entity.metadata.page_count)?;
             for delta in iterate_deltas(&data).flatten() {
                 entity.page_count += u32::from(delta.has_zero_base);
                 entity.checksum ^= delta.checksum;
@@ -133,7 +158,7 @@ impl PieceTransform for LayerMerger {
     }
 
     /// Checks that a snapshot is complete before it replaces the layers that it was built from.
-    fn check_output(&self) -> Result<()> {
+    fn finish(&mut self, _: &mut RunWriter) -> Result<()> {
         match &self.current {
             Some(MergedEntity { key, base_sequence: Sequence(0), metadata, page_count, checksum }) => {
                 check_totals(key, metadata, *page_count, *checksum)
@@ -156,12 +181,13 @@ pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) ->
     };
     let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
-    let result = match archive.write_layer(id, Box::new(queries), LayerMerger::default()).await {
-        Ok(layer) => {
-            reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
-        }
-        Err(error) => Err(error.into()),
-    };
+    let result =
+        match archive.to_background().write_layer(id, Box::new(queries), LayerMerger::default()).await {
+            Ok(layer) => {
+                reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+            }
+            Err(error) => Err(error.into()),
+        };
     reader.compaction_inputs.lock().remove(&kind);
     result
 }

@@ -2,22 +2,25 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use futures::future::try_join;
 use object_store::PutPayload;
+use pindb_protocol::page_delta::merge_deltas;
 use pindb_protocol::partition_manifest::{LayerId, LayerReference, PartitionChange, PartitionRejection};
 use pindb_protocol::{EntityKey, Sequence};
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
-use crate::format::block::Piece;
+use crate::format::block::{CHUNK_PAGES, Piece};
 use crate::format::paths::format_layer_path;
 use crate::format::run::{RunWriter, get_sort_key};
-use crate::restore::pieces::PieceQuery;
+use crate::restore::pieces::{BlockSet, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::run::{Run, compute_fingerprint};
 use crate::restore::view::LogSource;
 use crate::store::read_cache::ReadMode;
 
-/// The uncompressed input of one step.
+/// The uncompressed input of one step. The next step's input is read meanwhile.
 const STEP_BYTES: u64 = 8 << 20;
 const PART_BYTES: usize = 16 << 20;
 
@@ -28,9 +31,7 @@ pub(crate) trait PieceTransform: Send + 'static {
     fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()>;
 
     /// Called after the last query.
-    fn check_output(&self) -> Result<()> {
-        Ok(())
-    }
+    fn finish(&mut self, writer: &mut RunWriter) -> Result<()>;
 }
 
 /// The partition's entities that can have pieces in `runs`, in stored order, with the last sequence that the
@@ -51,7 +52,37 @@ pub(crate) fn find_entities<'a>(
     entities
 }
 
+/// Merges the versions of one chunk, oldest first, for a database of `page_count` pages.
+pub(crate) fn merge_chunk(
+    key: &EntityKey,
+    chunk_index: u32,
+    versions: &[Bytes],
+    page_count: u32,
+) -> Result<Bytes> {
+    match versions {
+        [deltas] if chunk_index < page_count / CHUNK_PAGES => Ok(deltas.clone()),
+        _ => merge_deltas(versions.iter().map(|deltas| &deltas[..]), page_count)
+            .map_err(|error| ArchiveError::from_damage(key, error)),
+    }
+}
+
 impl Archive {
+    /// Takes the queries of one step, and reads their blocks.
+    async fn fetch_step(
+        &self,
+        queries: &mut (dyn Iterator<Item = PieceQuery> + Send),
+    ) -> Result<(Vec<PieceQuery>, BlockSet)> {
+        let (mut step_queries, mut addresses, mut step_bytes) = (Vec::new(), BTreeSet::new(), 0);
+        while step_bytes < STEP_BYTES
+            && let Some(query) = queries.next()
+        {
+            let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
+            step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
+            step_queries.push(query);
+        }
+        Ok((step_queries, self.fetch_blocks(addresses, ReadMode::Direct).await?))
+    }
+
     /// Uploads the layer `id`. Returns `None` if `transform` writes no piece.
     pub(crate) async fn write_layer(
         &self,
@@ -61,44 +92,45 @@ impl Archive {
     ) -> Result<Option<LayerReference>> {
         let mut writer = RunWriter::new(self.get_wall_time_ms());
         let (mut part_index, mut stored_bytes) = (0, 0);
-        loop {
-            let (mut step_queries, mut addresses, mut step_bytes) = (Vec::new(), BTreeSet::new(), 0);
-            while step_bytes < STEP_BYTES
-                && let Some(query) = queries.next()
-            {
-                let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
-                step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
-                step_queries.push(query);
-            }
-            if step_queries.is_empty() {
-                break;
-            }
-            if writer.get_part_bytes() >= PART_BYTES {
-                stored_bytes += writer.get_part_bytes() as u64;
-                self.put_object(&format_layer_path(&id, part_index), writer.take_part()).await?;
-                part_index += 1;
-            }
-            let mut blocks = self.fetch_blocks(addresses, ReadMode::Direct).await?;
-            let run_step = move || {
-                for query in step_queries {
-                    transform.write_pieces(&query, blocks.take_pieces(&query)?, &mut writer)?;
+        let (mut step_queries, mut blocks) = self.fetch_step(&mut *queries).await?;
+        let mut is_finished = false;
+        while !is_finished {
+            is_finished = step_queries.is_empty();
+            let run_step = async {
+                if !is_finished && writer.get_part_bytes() >= PART_BYTES {
+                    stored_bytes += writer.get_part_bytes() as u64;
+                    let part = PutPayload::from_iter(writer.take_part());
+                    self.put_object(&format_layer_path(&id, part_index), part).await?;
+                    part_index += 1;
                 }
-                Ok::<_, ArchiveError>((writer, transform))
+                let transform_pieces = move || {
+                    for query in step_queries {
+                        transform.write_pieces(&query, blocks.take_pieces(&query)?, &mut writer)?;
+                    }
+                    if is_finished {
+                        transform.finish(&mut writer)?;
+                    }
+                    Ok::<_, ArchiveError>((writer, transform))
+                };
+                let start_time = self.get_monotonic_time();
+                let result = self.get_client().tasks.run_blocking(transform_pieces).await;
+                // Pausing for as long as the step ran limits a job to half of one core.
+                if !self.are_checkpoints_behind() {
+                    tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
+                }
+                result
             };
-            let start_time = self.get_monotonic_time();
-            (writer, transform) = self.shared.tasks.run_blocking(run_step).await?;
-            // Pausing for as long as the step ran limits a job to half of one core.
-            if !self.are_checkpoints_behind() {
-                tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
-            }
+            ((writer, transform), (step_queries, blocks)) =
+                try_join(run_step, self.fetch_step(&mut *queries)).await?;
         }
-        transform.check_output()?;
         if writer.is_empty() {
             return Ok(None);
         }
-        let (blocks, index) = self.shared.tasks.run_blocking(move || writer.finish()).await;
-        let (index_offset, index_bytes) = (blocks.len() as u64, index.len() as u64);
-        self.put_object(&format_layer_path(&id, part_index), PutPayload::from_iter([blocks, index])).await?;
+        let (mut slices, index) = self.get_client().tasks.run_blocking(move || writer.finish()).await;
+        let index_offset = slices.iter().map(|slice| slice.len() as u64).sum();
+        let index_bytes = index.len() as u64;
+        slices.push(index);
+        self.put_object(&format_layer_path(&id, part_index), PutPayload::from_iter(slices)).await?;
         stored_bytes += index_offset + index_bytes;
         Ok(Some(LayerReference { id, part_count: part_index + 1, index_offset, index_bytes, stored_bytes }))
     }

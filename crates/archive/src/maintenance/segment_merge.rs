@@ -30,11 +30,11 @@ impl Archive {
         let Some(inputs) = select_segments(&manifest.segments, self.config().merge_segment_count) else {
             return Ok(());
         };
-        let log_id = manifest.log_id;
+        let (log_id, background) = (manifest.log_id, &self.to_background());
         let sections = try_join_all(inputs.iter().map(|segment| async move {
             let path = format_segment_path(log_id, segment);
-            let content = self.get_object(&path).await?;
-            let sections = self.shared.tasks.run_blocking(move || split_segment(&content)).await;
+            let content = background.get_object(&path).await?;
+            let sections = background.get_client().tasks.run_blocking(move || split_segment(&content)).await;
             sections.map_err(|error| ArchiveError::from_damage(path, error))
         }))
         .await?;
@@ -44,7 +44,7 @@ impl Archive {
             ..inputs[0]
         };
         let encoded = EncodedSegment::from_sections(sections.into_iter().flatten().collect());
-        let merged = self.put_segment(log_id, encoded, template).await?;
+        let merged = background.put_segment(log_id, encoded, template).await?;
         match self.change_log_manifest(log_id, LogChange::ReplaceSegments(merged)).await {
             Ok(_) => metrics::counter!("pindb_archive_jobs_total", "kind" => "merge").increment(1),
             // Another node has pruned an input.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pindb_protocol::page_delta::{
-    DeltaBuilder, DeltaError, compute_page_checksum, iterate_deltas, merge_deltas,
+    DeltaError, compute_page_checksum, iterate_deltas, merge_deltas, merge_deltas_into_chunks,
 };
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
@@ -131,12 +131,18 @@ impl Replay {
 
     /// The merged deltas of the commits from segments.
     pub fn into_chunk_deltas(mut self) -> Result<ChunkDeltas> {
-        let mut builders: BTreeMap<u32, DeltaBuilder> = BTreeMap::new();
-        for delta in iterate_deltas(&self.merge_log_deltas()?) {
-            let delta = delta.map_err(|error| self.report_damage(error))?;
-            builders.entry(delta.page_index / CHUNK_PAGES).or_default().add_delta(&delta);
-        }
-        Ok(builders.into_iter().map(|(chunk_index, builder)| (chunk_index, builder.finish())).collect())
+        Ok(self.take_chunk_deltas()?.into_iter().collect())
+    }
+
+    /// Removes the commits from segments that were added so far, and returns their merged deltas by chunk.
+    pub fn take_chunk_deltas(&mut self) -> Result<Vec<(u32, Bytes)>> {
+        let commits = std::mem::take(&mut self.log_deltas);
+        merge_deltas_into_chunks(
+            commits.iter().map(|deltas| &deltas[..]),
+            self.metadata.page_count,
+            CHUNK_PAGES,
+        )
+        .map_err(|error| self.report_damage(error))
     }
 
     fn report_damage(&self, problem: impl std::fmt::Display) -> ArchiveError {
