@@ -126,11 +126,13 @@ impl SimulatedHost {
     ) -> Result<(Epoch, Version), CallError> {
         let partition = self.find_partition(key).ok_or(CallError::NotOwner)?;
         self.evict_at_random(&partition, key);
+        let mut throttle_delay = std::time::Duration::ZERO;
         let (version, last_commit) = loop {
             if let Some(entity) = partition.entities.lock().as_mut().ok_or(CallError::NotOwner)?.get_mut(key)
             {
                 if let Operation::Write { byte_count } = operation {
-                    self.commit_write(&partition.owned, key, entity, byte_count)
+                    throttle_delay = self
+                        .commit_write(&partition.owned, key, entity, byte_count)
                         .map_err(CallError::Refused)?;
                     let metadata = entity.database.metadata;
                     partition.page_counts.lock().push((key.clone(), metadata.sequence, metadata.page_count));
@@ -149,6 +151,10 @@ impl SimulatedHost {
         match operation {
             Operation::Write { .. } => {
                 self.simulator.check_confirmation(log.log_id(), key, version.sequence);
+                if !throttle_delay.is_zero() {
+                    self.simulator.increment_counter("throttled_writes");
+                    tokio::time::sleep(throttle_delay).await;
+                }
                 return Ok((partition.owned.epoch, version));
             }
             Operation::LeaseRead { sender_time_ms } if log.has_lease(sender_time_ms) => {}
@@ -181,19 +187,19 @@ impl SimulatedHost {
         key: &EntityKey,
         entity: &mut CachedEntity,
         byte_count: usize,
-    ) -> Result<(), AppendRefusal> {
+    ) -> Result<std::time::Duration, AppendRefusal> {
         let time_ms = self.context.environment.get_wall_time_ms();
         let (database, deltas) = entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms);
         let OwnedPartition { partition, epoch, .. } = *owned;
         let (callback, confirmation) = create_confirmation();
-        owned.log.try_append(
+        let throttle_delay = owned.log.try_append(
             LogRecord { key: key.clone(), partition, epoch, metadata: database.metadata, deltas },
             callback,
         )?;
         let mut histories = self.simulator.histories.lock();
         histories.entry(key.clone()).or_default().record_write(entity.database.version, database.version);
         *entity = CachedEntity { database, last_commit: Some(confirmation) };
-        Ok(())
+        Ok(throttle_delay)
     }
 }
 

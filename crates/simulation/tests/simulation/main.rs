@@ -1,6 +1,7 @@
 //! Named scenarios and a few random seeds. The checkers watch every one of them, and each ends with the check that
 //! every entity accepts writes again.
 
+mod backpressure;
 mod failovers;
 mod known_bugs;
 #[cfg(feature = "mutations")]
