@@ -17,6 +17,7 @@ mod gate;
 mod host;
 mod host_metrics;
 mod idempotency;
+mod idle_entities;
 mod initial_database;
 mod instance;
 mod instance_cache;

@@ -43,6 +43,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
             drop_unused_entities(partition);
         }
         entity_count += partition.table.lock().slots.len();
+        entity_count += partition.idle_entities.get_count();
     }
     host.metrics.cached_entities.set(entity_count as f64);
     host.metrics.active_requests.set(host.load.request_count.load(Ordering::Relaxed));
@@ -69,6 +70,7 @@ fn measure_load(partition: &Partition, elapsed: Duration) {
 }
 
 fn drop_unused_entities(partition: &Partition) {
+    partition.idle_entities.drop_entities(|| partition.host.storage.get_excess_bytes() > 0);
     let slots: Vec<_> = partition.table.lock().slots.values().cloned().collect();
     let mut has_excess = partition.host.storage.get_excess_bytes() > 0;
     for slot in slots {
@@ -85,6 +87,10 @@ fn drop_unused_entities(partition: &Partition) {
         if (is_empty || is_victim) && state.try_drop_database(&slot) {
             has_excess = partition.host.storage.get_excess_bytes() > 0;
         }
+        if state.instance.is_none() && state.can_drop_database(&slot) {
+            state.stored =
+                state.stored.take().and_then(|stored| partition.idle_entities.try_insert(&slot.key, stored));
+        }
         if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
             // New references come only from the table, so with these two gone nothing can reach the slot.
             let mut table = partition.table.lock();
@@ -93,18 +99,24 @@ fn drop_unused_entities(partition: &Partition) {
             }
         }
     }
+    let slots = &mut partition.table.lock().slots;
+    slots.shrink_to(2 * slots.len());
 }
 
 impl EntityState {
-    /// Drops the database and the instance if no work needs them and the archive has the latest commit.
-    pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
+    /// Whether there is a database that no work needs and whose latest commit the archive has.
+    fn can_drop_database(&self, slot: &Slot) -> bool {
         let Some(stored) = &self.stored else { return false };
         let archived_sequence =
             slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
-        if archived_sequence != stored.metadata.sequence || stored.database.has_snapshots() || !self.is_idle()
-        {
+        archived_sequence == stored.metadata.sequence && !stored.database.has_snapshots() && self.is_idle()
+    }
+
+    /// Drops the database and the instance, if that is possible.
+    pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
+        let Some(stored) = self.stored.as_ref().filter(|_| self.can_drop_database(slot)) else {
             return false;
-        }
+        };
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
         (self.instance, self.stored) = (None, None);
         true

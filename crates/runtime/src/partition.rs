@@ -16,6 +16,7 @@ use crate::CallError;
 use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
 use crate::host::Host;
+use crate::idle_entities::IdleEntities;
 use crate::slot::Slot;
 
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub(crate) struct Partition {
     pub host: Arc<Host>,
     pub owned: OwnedPartition,
     pub table: Mutex<EntityTable>,
+    pub idle_entities: IdleEntities,
     pub alarms: AlarmQueue,
     pub restore_permits: Semaphore,
     pub load: Mutex<PartitionLoad>,
@@ -53,6 +55,7 @@ impl Partition {
             host,
             owned,
             table: Mutex::default(),
+            idle_entities: IdleEntities::default(),
             alarms: AlarmQueue::default(),
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
@@ -123,7 +126,9 @@ impl Partition {
         self.tasks.cancel();
         let slots = std::mem::take(&mut self.table.lock().slots);
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
+        let idle_entities = self.idle_entities.take_all();
         self.host.pool.submit_closure(move || {
+            drop(idle_entities);
             for slot in slots.values() {
                 if is_discarded {
                     slot.gate.lock().fail();

@@ -5,6 +5,7 @@ mod alarms;
 mod asynchronous_calls;
 mod fixtures;
 mod idempotency;
+mod idle_entities;
 mod isolation;
 mod migrations;
 mod output_gate;
