@@ -78,9 +78,11 @@ impl Archive {
 
 impl PartitionArchive {
     fn new(reader: Arc<PartitionReader>) -> Self {
+        let period =
+            if reader.state.read().entities.is_empty() { Duration::ZERO } else { BULK_RESTORE_PERIOD };
         Self {
             maintenance: reader.archive.shared.tasks.child(),
-            bulk_restore_end_time: reader.archive.get_monotonic_time() + BULK_RESTORE_PERIOD,
+            bulk_restore_end_time: reader.archive.get_monotonic_time() + period,
             reader,
         }
     }
@@ -109,14 +111,14 @@ impl PartitionSource for PartitionArchive {
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let (reader, keys) = (self.reader.clone(), [key.clone()]);
         let archive = &self.reader.archive;
-        let mode = if archive.get_monotonic_time() < self.bulk_restore_end_time {
-            ReadMode::Requested
-        } else {
-            ReadMode::Direct
-        };
+        let mode = if self.is_in_bulk_restore() { ReadMode::Requested } else { ReadMode::Direct };
         let restore =
             archive.spawn_operation(async move { reader.restore_entities(&keys, mode).await?.remove(0) });
         Box::pin(restore.err_into())
+    }
+
+    fn is_in_bulk_restore(&self) -> bool {
+        self.reader.archive.get_monotonic_time() < self.bulk_restore_end_time
     }
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {

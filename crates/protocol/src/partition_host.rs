@@ -61,6 +61,11 @@ pub trait PartitionSource: Send + Sync + 'static {
         None
     }
 
+    /// Whether the partition was opened so recently that most of its entities may be called for the first time.
+    fn is_in_bulk_restore(&self) -> bool {
+        false
+    }
+
     /// Restores the entities for which `is_needed` holds at their turn, with a few large reads. Each poll of the
     /// stream can decode one entity.
     fn prefetch_entities(

@@ -1,6 +1,7 @@
 //! Bringing databases from the archive into the cache: one at a time on request, and all of a new partition.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
@@ -19,6 +20,8 @@ use crate::{CallError, ErrorCode};
 /// prefetch serves most of them sooner than a request for each would, and within the object store's request limit.
 pub(crate) const MAX_RESTORES_DURING_PREFETCH: usize = 4;
 const MAX_RESTORES: usize = 32;
+/// An entity with this many waiting jobs is restored without a permit.
+const BUSY_JOB_COUNT: usize = 8;
 
 /// Host-wide bounds on activation that no request waits for.
 pub(crate) struct BackgroundActivation {
@@ -93,9 +96,13 @@ async fn install_entities(partition: Arc<Partition>) {
     }
 }
 
-async fn restore_entity(slot: Arc<Slot>) {
+async fn queue_restore(slot: Arc<Slot>) {
     let _permit = slot.partition.restore_permits.acquire().await;
-    if slot.state.try_lock().is_none_or(|state| state.is_restoring) {
+    run_queued_restore(slot.clone()).await;
+}
+
+async fn run_queued_restore(slot: Arc<Slot>) {
+    if slot.is_restore_queued.swap(false, Ordering::Relaxed) {
         slot.get_host().metrics.restores.increment(1);
         let result = slot.partition.owned.source.restore_entity(&slot.key).await;
         slot.enqueue(Job::Restored(Box::new(Restore::Requested(result))));
@@ -127,6 +134,9 @@ impl EntityState {
         if self.stored.as_ref().is_some_and(|stored| stored.database.is_damaged()) {
             self.try_drop_database(slot);
         }
+        if self.is_restoring && self.deferred_jobs.len() == BUSY_JOB_COUNT {
+            slot.partition.tasks.spawn(run_queued_restore(slot.clone()));
+        }
         if self.stored.is_some() || self.is_restoring {
             return;
         }
@@ -143,7 +153,8 @@ impl EntityState {
         let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
         if restored.is_none_or(|result| self.install_restored(slot, result).is_err()) {
             self.is_restoring = true;
-            slot.partition.tasks.spawn(restore_entity(slot.clone()));
+            slot.is_restore_queued.store(true, Ordering::Relaxed);
+            slot.partition.tasks.spawn(queue_restore(slot.clone()));
         }
     }
 
@@ -186,6 +197,7 @@ impl EntityState {
         }
         self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.is_restoring = false;
+        slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -12,6 +12,8 @@ use crate::slot::Slot;
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
 const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
+/// The calls that waited for a failover or a move arrive together, and are no sign of overload.
+const RESTORE_QUEUE_FACTOR: u32 = 4;
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
 
 #[derive(Default)]
@@ -55,7 +57,11 @@ impl AdmissionPermit {
         let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
         let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
         let is_host_full = host_requests >= request_limit || host_bytes >= byte_limit;
-        if !is_host_full && queued_count < host.config.max_queued_requests_per_entity {
+        let queue_limit = host.config.max_queued_requests_per_entity;
+        let has_queue_space = queued_count < queue_limit
+            || queued_count / RESTORE_QUEUE_FACTOR < queue_limit
+                && slot.partition.owned.source.is_in_bulk_restore();
+        if !is_host_full && has_queue_space {
             return Ok(permit);
         }
         host.metrics.refused_requests.increment(1);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -35,6 +35,10 @@ pub(crate) struct Slot {
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
     pub load: EntityLoad,
+    /// Whether a slice has ended with the database in the cache.
+    has_run: AtomicBool,
+    /// Whether a restore is needed, and no task has started it yet.
+    pub is_restore_queued: AtomicBool,
     /// Requests since the partition's load was last measured.
     pub recent_request_count: AtomicU32,
     /// The log's throttle delay for the latest commit (R12).
@@ -50,6 +54,8 @@ impl Slot {
             state: Mutex::default(),
             gate: Mutex::default(),
             load: EntityLoad::default(),
+            is_restore_queued: AtomicBool::new(false),
+            has_run: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
         })
@@ -109,7 +115,12 @@ impl Slot {
         inbox.jobs.push_back(job);
         if !std::mem::replace(&mut inbox.is_scheduled, true) {
             drop(inbox);
-            self.get_host().pool.submit(self.clone());
+            let pool = &self.get_host().pool;
+            if !self.has_run.load(Ordering::Relaxed) && self.partition.owned.source.is_in_bulk_restore() {
+                pool.submit_activation(self.clone());
+            } else {
+                pool.submit(self.clone());
+            }
         }
     }
 
@@ -136,6 +147,7 @@ impl Task for Slot {
                 break;
             }
         }
+        self.has_run.store(state.stored.is_some(), Ordering::Relaxed);
         let has_resumable_job = state.has_resumable_job(&self);
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
             state.instance.take_if(|instance| {

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use pindb_protocol::{EntityFilter, EntityKey, PAGE_BYTES, RestoredEntity};
 
 use super::entities::{FetchedEntities, is_restored_completely};
 use super::pieces::{PieceQuery, collect_extents};
 use super::reader::{ArchivedEntity, PartitionReader};
+use crate::Archive;
 use crate::error::Result;
 use crate::format::run::get_sort_key;
 use crate::store::read_cache::{ReadMode, Region};
@@ -16,18 +17,28 @@ use crate::store::read_cache::{ReadMode, Region};
 const GROUP_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 const CONCURRENT_GROUPS: usize = 4;
 const CONCURRENT_EXTENT_READS: usize = 32;
-/// A database that is paged in on demand is busy if it has this many commits, one for every `PAGES_PER_COMMIT` of
-/// its pages, and one in the last `BUSY_PERIOD_MS`. Its calls would wait for one page fault after another.
+/// An entity is busy if it has this many commits, one for every `PAGES_PER_COMMIT` of its pages, and one in the last
+/// `BUSY_PERIOD_MS`. It is read ahead whole, since its calls would wait for one page fault after another.
 const BUSY_COMMIT_COUNT: u64 = 1000;
 const PAGES_PER_COMMIT: u64 = 16;
 const BUSY_PERIOD_MS: u64 = 30_000;
 
 /// The extents that a partition's first calls need.
 struct ExtentPlan {
-    /// The layers of busy databases that are paged in on demand.
-    paged_in: BTreeSet<Region>,
+    /// All extents of busy entities.
+    busy: BTreeSet<Region>,
     /// The other extents that restores of all entities read.
     restored: Vec<Region>,
+}
+
+impl Archive {
+    async fn read_ahead(&self, extent: Region) {
+        if let Some(read) = self.start_shared_read(&extent)
+            && let Err(error) = read.await
+        {
+            tracing::debug!(%error, "cannot read ahead of a partition's restores");
+        }
+    }
 }
 
 impl PartitionReader {
@@ -66,22 +77,20 @@ impl PartitionReader {
 
     /// Reads the extents that the partition's first calls need, while the cache has room.
     pub async fn fill_read_cache(self: Arc<Self>) {
-        let archive = &self.archive.to_background();
-        let ExtentPlan { paged_in, restored } = self.plan_extents().await;
-        let read_extent = |extent| async move {
-            // Restores that calls wait for take no permit, and so overtake these reads.
-            let _permit = archive.shared.read_ahead_permits.acquire().await;
-            if let Some(read) = archive.start_shared_read(&extent)
-                && let Err(error) = read.await
-            {
-                tracing::debug!(%error, "cannot read ahead of a partition's restores");
-            }
-        };
+        let (archive, background) = (&self.archive.clone(), &self.archive.to_background());
+        let ExtentPlan { busy, restored } = self.plan_extents().await;
         // Short extents hold the latest commits of many entities.
-        let (short, long) = restored.into_iter().partition::<Vec<_>, _>(Region::is_short);
-        stream::iter(short.into_iter().chain(paged_in).chain(long))
-            .for_each_concurrent(CONCURRENT_EXTENT_READS, read_extent)
-            .await;
+        let (mut urgent, long) = restored.into_iter().partition::<Vec<_>, _>(Region::is_short);
+        urgent.extend(busy);
+        let urgent_reads = stream::iter(urgent)
+            .for_each_concurrent(CONCURRENT_EXTENT_READS, |extent| archive.read_ahead(extent));
+        let other_reads =
+            stream::iter(long).for_each_concurrent(CONCURRENT_EXTENT_READS, |extent| async move {
+                // Restores that calls wait for take no permit, and so overtake these reads.
+                let _permit = background.shared.read_ahead_permits.acquire().await;
+                background.read_ahead(extent).await;
+            });
+        futures::future::join(urgent_reads.boxed(), other_reads.boxed()).await;
     }
 
     /// Frees the extents that only the restores of the partition's entities needed.
@@ -91,13 +100,12 @@ impl PartitionReader {
     }
 
     async fn plan_extents(self: Arc<Self>) -> ExtentPlan {
-        let archive = self.archive.to_background();
+        let archive = self.archive.clone();
         let time_ms = archive.get_wall_time_ms();
         let max_pages = (archive.config().read_cache_mib << 20) / 2 / PAGE_BYTES as u64;
         let is_busy = move |ArchivedEntity { metadata, .. }: &ArchivedEntity| {
             let page_count = u64::from(metadata.page_count);
-            !is_restored_completely(metadata)
-                && page_count <= max_pages
+            page_count <= max_pages
                 && metadata.sequence.0 >= BUSY_COMMIT_COUNT.max(page_count / PAGES_PER_COMMIT)
                 && time_ms < metadata.commit_time_ms.saturating_add(BUSY_PERIOD_MS)
         };
@@ -108,12 +116,13 @@ impl PartitionReader {
                 (entities.keys().cloned().collect(), busy_entities.map(|(key, _)| key.clone()).collect())
             };
             let view = self.get_view();
-            let paged_in =
-                collect_extents(busy_keys.iter().map(|key| PieceQuery::new(key, 0..=u32::MAX, &view.layers)));
+            let busy = collect_extents(
+                busy_keys.iter().map(|key| PieceQuery::new(key, 0..=u32::MAX, view.iterate_runs())),
+            );
             let restored = collect_extents(self.plan_restores(&keys).into_iter().map(|(query, _)| query));
-            ExtentPlan { restored: restored.difference(&paged_in).cloned().collect(), paged_in }
+            ExtentPlan { restored: restored.difference(&busy).cloned().collect(), busy }
         };
-        archive.get_client().tasks.run_blocking(plan).await
+        archive.run_decoder(plan).await
     }
 
     /// All keys, in groups that are restored together. Databases that are paged in on demand come first, since

@@ -28,6 +28,7 @@ const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const WORKER_STACK_BYTES: usize = 8 << 20;
 /// Tasks that were idle go first, but a continuing task runs after this many of them.
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
+const MAX_ACTIVATION_WORKERS: usize = 2;
 
 pub(crate) trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains.
@@ -59,12 +60,17 @@ struct IdleWorker {
 struct ForegroundWorker {
     id: u64,
     slice_start_time: Option<Instant>,
+    is_activating: bool,
 }
 
 #[derive(Default)]
 struct PoolState {
     new_tasks: VecDeque<Arc<dyn Task>>,
     continuing_tasks: VecDeque<Arc<dyn Task>>,
+    /// First calls after a failover or a move. Thousands arrive at once, so they use only some of the workers.
+    activation_tasks: VecDeque<Arc<dyn Task>>,
+    activation_limit: usize,
+    is_activation_next: bool,
     consecutive_new_task_count: u32,
     foreground: Vec<ForegroundWorker>,
     idle: Vec<IdleWorker>,
@@ -78,7 +84,12 @@ struct PoolState {
 
 impl PoolState {
     fn has_tasks(&self) -> bool {
-        !self.new_tasks.is_empty() || !self.continuing_tasks.is_empty()
+        !self.new_tasks.is_empty() || !self.continuing_tasks.is_empty() || self.can_start_activation()
+    }
+
+    fn can_start_activation(&self) -> bool {
+        !self.activation_tasks.is_empty()
+            && self.foreground.iter().filter(|worker| worker.is_activating).count() < self.activation_limit
     }
 
     fn needs_worker(&self) -> bool {
@@ -93,18 +104,27 @@ impl PoolState {
             |address| self.idle.iter().rposition(|worker| worker.repeated_task_address == address);
         let index = find_worker(address).or_else(|| find_worker(None)).unwrap_or(0);
         let worker = (index < self.idle.len()).then(|| self.idle.remove(index))?;
-        self.foreground.push(ForegroundWorker { id: worker.id, slice_start_time: None });
+        self.foreground.push(ForegroundWorker {
+            id: worker.id,
+            slice_start_time: None,
+            is_activating: false,
+        });
         worker.is_woken.store(true, Ordering::Release);
         Some(worker.thread)
     }
 
-    fn pop_task(&mut self) -> Option<Arc<dyn Task>> {
+    /// Returns a task, and whether it is an activation. Activations and continuing tasks alternate.
+    fn pop_task(&mut self) -> Option<(Arc<dyn Task>, bool)> {
         if self.new_tasks.is_empty() || self.consecutive_new_task_count >= MAX_CONSECUTIVE_NEW_TASKS {
             self.consecutive_new_task_count = 0;
-            return self.continuing_tasks.pop_front().or_else(|| self.new_tasks.pop_front());
+            self.is_activation_next = !self.is_activation_next || self.continuing_tasks.is_empty();
+            if self.is_activation_next && self.can_start_activation() {
+                return self.activation_tasks.pop_front().zip(Some(true));
+            }
+            return self.continuing_tasks.pop_front().or_else(|| self.new_tasks.pop_front()).zip(Some(false));
         }
         self.consecutive_new_task_count += 1;
-        self.new_tasks.pop_front()
+        self.new_tasks.pop_front().zip(Some(false))
     }
 }
 
@@ -119,8 +139,9 @@ pub(crate) struct WorkerPool {
 
 impl WorkerPool {
     pub fn start(foreground_limit: usize, thread_limit: usize) -> io::Result<Arc<Self>> {
+        let activation_limit = foreground_limit.div_ceil(2).min(MAX_ACTIVATION_WORKERS);
         let pool = Arc::new(Self {
-            state: Mutex::default(),
+            state: Mutex::new(PoolState { activation_limit, ..PoolState::default() }),
             monitor_wakeup: Condvar::new(),
             submission_count: AtomicU64::new(0),
             foreground_limit,
@@ -136,6 +157,13 @@ impl WorkerPool {
         let mut state = self.state.lock();
         self.submission_count.fetch_add(1, Ordering::Relaxed);
         state.new_tasks.push_back(task);
+        self.add_worker(state);
+    }
+
+    pub fn submit_activation(self: &Arc<Self>, task: Arc<dyn Task>) {
+        let mut state = self.state.lock();
+        self.submission_count.fetch_add(1, Ordering::Relaxed);
+        state.activation_tasks.push_back(task);
         self.add_worker(state);
     }
 
@@ -163,10 +191,11 @@ impl WorkerPool {
     /// Brings one more worker to the foreground if tasks wait. A worker that is still waking up will do so
     /// itself when it takes its task, so a burst of short tasks does not wake a thread for each.
     fn add_worker(self: &Arc<Self>, mut state: MutexGuard<'_, PoolState>) {
-        if !state.needs_worker() {
+        let needs_worker = state.needs_worker();
+        if !needs_worker && state.activation_tasks.is_empty() {
             return;
         }
-        if state.foreground.len() < self.foreground_limit {
+        if needs_worker && state.foreground.len() < self.foreground_limit {
             if let Some(thread) = state.wake_idle_worker() {
                 drop(state);
                 thread.unpark();
@@ -191,7 +220,7 @@ impl WorkerPool {
         }
         state.next_worker_id += 1;
         state.thread_count += 1;
-        state.foreground.push(ForegroundWorker { id, slice_start_time: None });
+        state.foreground.push(ForegroundWorker { id, slice_start_time: None, is_activating: false });
     }
 
     fn leave_foreground(self: &Arc<Self>, worker_id: u64) {
@@ -215,13 +244,18 @@ impl WorkerPool {
                 && (!state.idle.is_empty() || state.thread_count < self.thread_limit);
             state.continuing_tasks.extend(unfinished_task.take_if(|_| !has_spare_worker));
             if state.foreground.len() < self.foreground_limit
-                && let Some(task) = unfinished_task.take().or_else(|| state.pop_task())
+                && let Some((task, is_activating)) =
+                    unfinished_task.take().zip(Some(false)).or_else(|| state.pop_task())
             {
                 let address = get_task_address(&task);
                 repeated_task_address =
                     last_task_address.replace(address).filter(|last_address| *last_address == address);
                 let start_time = Instant::now();
-                state.foreground.push(ForegroundWorker { id, slice_start_time: Some(start_time) });
+                state.foreground.push(ForegroundWorker {
+                    id,
+                    slice_start_time: Some(start_time),
+                    is_activating,
+                });
                 self.add_worker(state);
                 let has_work = preemption::track_slice(start_time, || task.clone().run_slice(start_time));
                 unfinished_task = has_work.then_some(task);
@@ -254,7 +288,7 @@ impl WorkerPool {
     fn run_monitor(self: Arc<Self>) {
         loop {
             let mut state = self.state.lock();
-            state.is_monitor_armed = state.has_tasks();
+            state.is_monitor_armed = state.has_tasks() || !state.activation_tasks.is_empty();
             while !state.is_monitor_armed {
                 if state.is_stopped {
                     return;
