@@ -17,6 +17,9 @@ pub struct HostConfig {
     pub worker_threads: usize,
     /// Threads in all, including those in long turns and those that wait for pages.
     pub max_threads: usize,
+    /// Workers that stay awake between calls while they get over 300 a second, which lowers latency. Each then
+    /// occupies a core, so at most a quarter of `worker_threads` do.
+    pub max_polling_threads: usize,
     /// Idle in-memory instances that are kept for later calls.
     pub max_cached_instances: usize,
     /// Confirms every read with the relays instead of the lease. Reads then depend on no clock, but each costs a
@@ -73,6 +76,7 @@ impl Default for HostConfig {
             max_response_mib: 32,
             worker_threads: 0,
             max_threads: 512,
+            max_polling_threads: 2,
             max_cached_instances: 128,
             quorum_reads: false,
             default_timeout_ms: 30_000,

@@ -13,9 +13,6 @@ use crate::slot::Slot;
 /// Busy instances cannot be evicted, so one insert examines only this many.
 const MAX_EVICTION_ATTEMPTS: usize = 8;
 
-/// The cache is thrashing once a second brings this many times its capacity in new instances.
-const THRASHING_TURNOVER: usize = 4;
-
 #[derive(Default)]
 pub(crate) struct InstanceCache {
     /// Every slot that has an instance, and some that had one.
@@ -31,7 +28,7 @@ impl InstanceCache {
     pub fn should_admit(&self, slot: &Slot) -> bool {
         self.new_instance_count.fetch_add(1, Relaxed);
         let turnover = self.turnover.load(Relaxed);
-        turnover < THRASHING_TURNOVER || slot.recent_request_count.load(Relaxed) as usize > turnover
+        turnover == 0 || slot.recent_request_count.load(Relaxed) as usize > turnover
     }
 
     /// Runs once a second.

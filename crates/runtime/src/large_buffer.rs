@@ -57,7 +57,7 @@ mod tests {
     #[tokio::test]
     async fn a_buffer_with_another_reference_keeps_its_content() {
         let (pool, original) =
-            (WorkerPool::start(1, 1).unwrap(), Bytes::from(vec![7; MIN_LARGE_BUFFER_BYTES]));
+            (WorkerPool::start(1, 1, 0).unwrap(), Bytes::from(vec![7; MIN_LARGE_BUFFER_BYTES]));
         assert!(defer_large_release(original.clone(), &pool) == original);
         pool.run_closure(|| ()).await;
         assert!(original.iter().all(|byte| *byte == 7));

@@ -58,7 +58,7 @@ impl Runtime {
         };
         let host = Arc::new(Host {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
-            pool: WorkerPool::start(worker_count, config.max_threads)?,
+            pool: WorkerPool::start(worker_count, config.max_threads, config.max_polling_threads)?,
             config,
             environment,
             tasks: tasks.child(),

@@ -5,6 +5,7 @@
 //! task waits for a slow one. Long slices share a smaller number of cores through [`BackgroundPermits`].
 
 mod background;
+mod polling;
 mod preemption;
 
 use std::collections::VecDeque;
@@ -16,6 +17,8 @@ use std::time::{Duration, Instant};
 
 use background::BackgroundPermits;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+pub(crate) use polling::poll_in_caller;
+use polling::{IdleWaiter, PollingPermits};
 pub(crate) use preemption::{PageFaultObserver, yield_if_long};
 
 use crate::panic_guard::abort_on_panic;
@@ -25,6 +28,7 @@ pub(crate) const SLICE_DURATION: Duration = Duration::from_micros(250);
 /// A slice that has lasted this long leaves the foreground.
 const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
+const CORES_PER_POLLING_WORKER: usize = 4;
 const WORKER_STACK_BYTES: usize = 8 << 20;
 /// Tasks that were idle go first, but a continuing task runs after this many of them.
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
@@ -134,11 +138,16 @@ pub(crate) struct WorkerPool {
     foreground_limit: usize,
     thread_limit: usize,
     background: BackgroundPermits,
+    polling: PollingPermits,
     submission_count: AtomicU64,
 }
 
 impl WorkerPool {
-    pub fn start(foreground_limit: usize, thread_limit: usize) -> io::Result<Arc<Self>> {
+    pub fn start(
+        foreground_limit: usize,
+        thread_limit: usize,
+        polling_limit: usize,
+    ) -> io::Result<Arc<Self>> {
         let activation_limit = foreground_limit.div_ceil(2).min(MAX_ACTIVATION_WORKERS);
         let pool = Arc::new(Self {
             state: Mutex::new(PoolState { activation_limit, ..PoolState::default() }),
@@ -147,6 +156,7 @@ impl WorkerPool {
             foreground_limit,
             thread_limit: thread_limit.max(foreground_limit),
             background: BackgroundPermits::new(foreground_limit.div_ceil(2)),
+            polling: PollingPermits::new(polling_limit.min(foreground_limit / CORES_PER_POLLING_WORKER)),
         });
         let monitored_pool = pool.clone();
         thread::Builder::new().name("pindb-monitor".into()).spawn(move || monitored_pool.run_monitor())?;
@@ -180,11 +190,16 @@ impl WorkerPool {
         receiver.await.expect("the pool runs every task")
     }
 
+    /// Whether a worker is awake without a task, which implies frequent calls and a spare core.
+    pub fn has_polling_worker(&self) -> bool {
+        self.polling.is_any_used()
+    }
+
     /// Makes each thread exit as soon as it finds no task.
     pub fn stop(&self) {
         let mut state = self.state.lock();
         state.is_stopped = true;
-        state.idle.iter().for_each(|worker| worker.thread.unpark());
+        std::iter::from_fn(|| state.wake_idle_worker()).for_each(|thread| thread.unpark());
         self.monitor_wakeup.notify_one();
     }
 
@@ -231,7 +246,7 @@ impl WorkerPool {
 
     fn run_worker(self: Arc<Self>, id: u64) {
         preemption::register_worker(self.clone(), id);
-        let is_woken = Arc::new(AtomicBool::new(false));
+        let (is_woken, mut waiter) = (Arc::new(AtomicBool::new(false)), IdleWaiter::new());
         let (mut unfinished_task, mut last_task_address, mut repeated_task_address) = (None, None, None);
         loop {
             let mut state = self.state.lock();
@@ -271,7 +286,7 @@ impl WorkerPool {
             let is_stopped = state.is_stopped;
             self.add_worker(state);
             if !is_stopped {
-                thread::park_timeout(IDLE_THREAD_TIMEOUT);
+                waiter.wait_until_woken(&is_woken, &self.polling, IDLE_THREAD_TIMEOUT);
             }
             if !is_woken.load(Ordering::Acquire) {
                 let mut state = self.state.lock();
