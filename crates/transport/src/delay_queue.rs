@@ -2,16 +2,25 @@
 //! would add up to 2 ms to each simulated round trip.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
+
+use crate::timer::arm_timer;
 
 type Action = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct DelayQueue {
-    shared: Arc<(Mutex<Schedule>, Condvar)>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    schedule: Mutex<Schedule>,
+    /// Unlike a condition variable, it gets a new deadline without waking the thread.
+    timer: OwnedFd,
 }
 
 #[derive(Default)]
@@ -24,49 +33,53 @@ struct Schedule {
 
 impl DelayQueue {
     pub fn start() -> std::io::Result<Self> {
-        let shared = Arc::new((Mutex::default(), Condvar::new()));
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let shared = Arc::new(Shared { schedule: Mutex::default(), timer });
         let thread_shared = shared.clone();
         std::thread::Builder::new()
             .name("network-delay".into())
-            .spawn(move || run_actions(&thread_shared.0, &thread_shared.1))?;
+            .spawn(move || thread_shared.run_actions())?;
         Ok(Self { shared })
     }
 
     pub fn schedule_action(&self, delay: Duration, action: Action) {
-        let mut schedule = self.shared.0.lock();
+        let mut schedule = self.shared.schedule.lock();
         schedule.insertion_count += 1;
         let key = (Instant::now() + delay, schedule.insertion_count);
         let is_earliest = schedule.actions.first_key_value().is_none_or(|(first_key, _)| key < *first_key);
         schedule.actions.insert(key, action);
-        drop(schedule);
         if is_earliest {
-            self.shared.1.notify_one();
+            self.shared.set_timer(delay);
         }
     }
 }
 
 impl Drop for DelayQueue {
     fn drop(&mut self) {
-        self.shared.0.lock().is_stopped = true;
-        self.shared.1.notify_one();
+        self.shared.schedule.lock().is_stopped = true;
+        self.shared.set_timer(Duration::ZERO);
     }
 }
 
-fn run_actions(schedule: &Mutex<Schedule>, changed: &Condvar) {
-    // A failure leaves the default slack of 50 µs.
-    let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(10_000));
-    let mut schedule = schedule.lock();
-    while !schedule.is_stopped {
-        match schedule.actions.first_entry() {
-            None => changed.wait(&mut schedule),
-            Some(entry) if entry.key().0 <= Instant::now() => {
-                let action = entry.remove();
-                MutexGuard::unlocked(&mut schedule, action);
+impl Shared {
+    fn set_timer(&self, delay: Duration) {
+        arm_timer(&self.timer, delay).expect("the descriptor is a timer");
+    }
+
+    fn run_actions(&self) {
+        let mut schedule = self.schedule.lock();
+        while !schedule.is_stopped {
+            match schedule.actions.first_entry() {
+                Some(entry) if entry.key().0 <= Instant::now() => {
+                    let action = entry.remove();
+                    MutexGuard::unlocked(&mut schedule, action);
+                    continue;
+                }
+                Some(entry) => self.set_timer(entry.key().0 - Instant::now()),
+                None => {}
             }
-            Some(entry) => {
-                let deadline = entry.key().0;
-                changed.wait_until(&mut schedule, deadline);
-            }
+            // After an interruption the loop checks the schedule again.
+            _ = MutexGuard::unlocked(&mut schedule, || rustix::io::read(&self.timer, &mut [0; 8]));
         }
     }
 }

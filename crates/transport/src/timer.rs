@@ -39,14 +39,18 @@ impl Timer {
     }
 }
 
+/// This also resets the timer's count of expirations.
+pub(crate) fn arm_timer(descriptor: &OwnedFd, duration: Duration) -> io::Result<()> {
+    // A value of zero would disarm the timer.
+    let it_value =
+        Timespec { tv_sec: duration.as_secs() as i64, tv_nsec: duration.subsec_nanos().max(1).into() };
+    let setting = Itimerspec { it_value, it_interval: Timespec::default() };
+    timerfd_settime(descriptor, TimerfdTimerFlags::empty(), &setting)?;
+    Ok(())
+}
+
 async fn sleep_precisely(descriptor: &AsyncFd<OwnedFd>, duration: Duration) -> io::Result<()> {
-    // A value of zero would disarm the timer. Setting it also resets its count, so it is never read.
-    let it_value = Timespec { tv_sec: 0, tv_nsec: duration.subsec_nanos().max(1).into() };
-    timerfd_settime(
-        descriptor,
-        TimerfdTimerFlags::empty(),
-        &Itimerspec { it_value, it_interval: Timespec::default() },
-    )?;
+    arm_timer(descriptor.get_ref(), duration)?;
     descriptor.readable().await?.clear_ready();
     Ok(())
 }
