@@ -251,10 +251,22 @@ struct RangeWriter<'a> {
     encoded: &'a mut Vec<u8>,
     page: &'a Page,
     previous_end: usize,
+    pending: Range<usize>,
 }
 
 impl RangeWriter<'_> {
-    fn write_range(&mut self, range: Range<usize>) {
+    /// Joins `range` to the previous one if at most `max_gap_bytes` lie between them.
+    #[inline]
+    fn add_range(&mut self, range: Range<usize>, max_gap_bytes: usize) {
+        if self.pending.is_empty() || range.start - self.pending.end > max_gap_bytes {
+            self.write_pending_range();
+            self.pending.start = range.start;
+        }
+        self.pending.end = range.end;
+    }
+
+    fn write_pending_range(&mut self) {
+        let range = self.pending.clone();
         if range.is_empty() {
             return;
         }
@@ -268,6 +280,16 @@ impl RangeWriter<'_> {
         self.previous_end = range.end;
         self.encoded.extend_from_slice(&self.page[range]);
     }
+}
+
+/// Iterates over the maximal ranges of set bits, lowest first.
+fn iterate_bit_runs(mut bits: u64) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let start = bits.trailing_zeros();
+        let end = start + bits.checked_shr(start)?.trailing_ones();
+        bits &= u64::MAX.unbounded_shl(end);
+        Some(start as usize..end as usize)
+    })
 }
 
 type Block = [u8; BLOCK_BYTES];
@@ -314,24 +336,20 @@ fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
     /// A range header costs two bytes or more, so a gap up to this length is cheaper to include.
     const MAX_BRIDGED_BYTES: usize = 2;
 
-    let mut writer = RangeWriter { encoded, page: new_page, previous_end: 0 };
-    let mut pending = 0..0;
+    let mut writer = RangeWriter { encoded, page: new_page, previous_end: 0, pending: 0..0 };
     let blocks = old_page.as_chunks::<BLOCK_BYTES>().0.iter().zip(new_page.as_chunks::<BLOCK_BYTES>().0);
     for (block_index, (old_block, new_block)) in blocks.enumerate() {
-        let mut changed_words = find_changed_words(old_block, new_block);
-        while changed_words != 0 {
-            let word_index = changed_words.trailing_zeros() as usize;
-            changed_words &= changed_words - 1;
-            let difference = xor_words(old_block, new_block, word_index);
-            let word_start = block_index * BLOCK_BYTES + word_index * WORD_BYTES;
-            let start = word_start + difference.trailing_zeros() as usize / 8;
-            if pending.is_empty() || start - pending.end > MAX_BRIDGED_BYTES {
-                writer.write_range(std::mem::replace(&mut pending, start..start));
-            }
-            pending.end = word_start + WORD_BYTES - difference.leading_zeros() as usize / 8;
+        for words in iterate_bit_runs(find_changed_words(old_block, new_block)) {
+            let (first_index, last_index) = (words.start, words.end - 1);
+            let equal_start_bytes =
+                xor_words(old_block, new_block, first_index).trailing_zeros() as usize / 8;
+            let equal_end_bytes = xor_words(old_block, new_block, last_index).leading_zeros() as usize / 8;
+            let start = block_index * BLOCK_BYTES + first_index * WORD_BYTES + equal_start_bytes;
+            let end = block_index * BLOCK_BYTES + words.end * WORD_BYTES - equal_end_bytes;
+            writer.add_range(start..end, MAX_BRIDGED_BYTES);
         }
     }
-    writer.write_range(pending);
+    writer.write_pending_range();
 }
 
 /// Resizes `image` to `page_count` pages and applies `encoded`, verifying the checksum of each changed page.
@@ -394,11 +412,17 @@ fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> 
         builder.add_delta(&history[0]);
         return Ok(());
     };
-    let (mut page, mut is_written) = (ZERO_PAGE, [false; PAGE_BYTES]);
+    let (mut page, mut written_bits) = (ZERO_PAGE, [0_u64; PAGE_BYTES / 64]);
     for delta in history {
         delta.visit_ranges(|range, bytes| {
             page[range.clone()].copy_from_slice(bytes);
-            is_written[range].fill(true);
+            for (index, bits) in
+                written_bits[..range.end.div_ceil(64)].iter_mut().enumerate().skip(range.start / 64)
+            {
+                let mask_from =
+                    |offset: usize| u64::MAX.unbounded_shl(offset.saturating_sub(index * 64) as u32);
+                *bits |= mask_from(range.start) & !mask_from(range.end);
+            }
         })?;
     }
     // The checksum is copied, not recomputed, so that damaged input is still detected when it is applied.
@@ -406,14 +430,11 @@ fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> 
         if first.has_zero_base {
             return write_differences(encoded, &ZERO_PAGE, &page);
         }
-        let mut writer = RangeWriter { encoded, page: &page, previous_end: 0 };
-        let mut start = 0;
-        for run in is_written.chunk_by(bool::eq) {
-            if run[0] {
-                writer.write_range(start..start + run.len());
-            }
-            start += run.len();
+        let mut writer = RangeWriter { encoded, page: &page, previous_end: 0, pending: 0..0 };
+        for (offset, bits) in (0..).step_by(64).zip(written_bits) {
+            iterate_bit_runs(bits).for_each(|run| writer.add_range(offset + run.start..offset + run.end, 0));
         }
+        writer.write_pending_range();
     });
     Ok(())
 }
