@@ -238,5 +238,8 @@ impl HttpServer {
 /// The client's request id, or a new one.
 fn get_request_id<B>(request: &Request<B>) -> HeaderValue {
     let supplied = request.headers().get(REQUEST_ID).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
-    supplied.cloned().unwrap_or_else(|| rand::random::<u64>().into())
+    let mut request_id = supplied.cloned().unwrap_or_else(|| rand::random::<u64>().into());
+    // This keeps HTTP/2 from adding each id to its header table, where it would evict useful entries.
+    request_id.set_sensitive(true);
+    request_id
 }
