@@ -96,7 +96,8 @@ impl SimulatedHost {
             }
             drop(guard);
         };
-        if log.try_append(record, Box::new(on_confirmed)).is_ok() && entity.epoch == epoch {
+        if log.try_append(record, Default::default(), Box::new(on_confirmed)).is_ok() && entity.epoch == epoch
+        {
             entity.appended_sequence = sequence;
         }
     }

@@ -51,7 +51,7 @@ fn measure_writer(records_per_second: f64, batch_interval_us: u64) {
                 metadata: EntityMetadata { checksum: random, ..EntityMetadata::default() },
                 deltas: deltas.clone(),
             };
-            writer.try_append(now, record, now).unwrap();
+            writer.try_append(now, record, Duration::ZERO, now).unwrap();
         }
         if let Some((_, response)) = responses.pop_front_if(|(time, _)| *time <= now) {
             for relay in &relays {

@@ -37,10 +37,15 @@ pub trait CommitLog: Send + Sync + 'static {
     /// Reserves the record's bytes and queues it, atomically (R12). `on_confirmed` succeeds once the record
     /// and every earlier batch are on three relays (R1). One entity's records are confirmed in order.
     /// After a refusal, `on_confirmed` is dropped without being called.
+    /// `queue_time` is how long the record's request waited for its entity. A long wait permits a larger batch.
     ///
     /// Returns the throttle delay, by which the caller delays its response to the writer after the confirmation.
-    fn try_append(&self, record: LogRecord, on_confirmed: ConfirmCallback)
-    -> Result<Duration, AppendRefusal>;
+    fn try_append(
+        &self,
+        record: LogRecord,
+        queue_time: Duration,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, AppendRefusal>;
 
     /// The bytes of `key`'s records that are queued or in flight.
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64;

@@ -246,10 +246,16 @@ impl CommitLog for HostLog {
     fn try_append(
         &self,
         record: LogRecord,
+        queue_time: Duration,
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal> {
         let mut writer = self.writer.lock();
-        let result = writer.try_append(self.context.environment.get_monotonic_time(), record, on_confirmed);
+        let result = writer.try_append(
+            self.context.environment.get_monotonic_time(),
+            record,
+            queue_time,
+            on_confirmed,
+        );
         let batch_time = writer.get_batch_time();
         drop(writer);
         self.wakeup.schedule_at(batch_time);

@@ -168,6 +168,8 @@ impl EntityState {
             .map_or_else(|| Instant::now() + HANDLER_TIMEOUT, |responder| responder.deadline);
         let cpu_time = Duration::from_millis(host.config.max_turn_cpu_ms);
         let mut store = Store::open(slot, stored, class, cpu_time, is_alone.then_some(deadline))?;
+        store.queue_time =
+            responder.as_ref().map_or(Duration::ZERO, |responder| responder.arrival_time.elapsed());
         if let Some(fingerprint) = fingerprint
             && let Some(result) = fingerprint.find_result(&mut store).map_err(|error| store.abort(error))?
         {
@@ -301,6 +303,7 @@ impl EntityState {
             let stored = self.get_stored();
             migrations::migrate_if_possible(slot, stored, &class)?;
             let mut store = Store::open(slot, stored, &class, Duration::MAX, Some(responder.deadline))?;
+            store.queue_time = responder.arrival_time.elapsed();
             let response = run_request(&mut store, &responder).map_err(|error| store.abort(error))?;
             has_committed = store.has_committed;
             Ok(response)

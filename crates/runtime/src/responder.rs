@@ -32,6 +32,7 @@ pub(crate) struct Responder {
     sender: Option<oneshot::Sender<CallResult>>,
     state: Arc<AtomicU8>,
     pub permit: AdmissionPermit,
+    pub arrival_time: Instant,
     pub deadline: Instant,
     pub read_policy: ReadPolicy,
 }
@@ -51,7 +52,10 @@ impl Responder {
         let (sender, receiver) = oneshot::channel();
         let state = Arc::new(AtomicU8::new(NO_EFFECT));
         let pending = PendingResponse { receiver, state: state.clone(), deadline };
-        (Self { sender: Some(sender), state, permit, deadline, read_policy }, pending)
+        (
+            Self { sender: Some(sender), state, permit, arrival_time: Instant::now(), deadline, read_policy },
+            pending,
+        )
     }
 
     pub fn is_abandoned(&self) -> bool {

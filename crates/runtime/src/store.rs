@@ -41,6 +41,7 @@ impl StoredEntity {
         slot: &Arc<Slot>,
         commit: PreparedCommit,
         alarm_time_ms: Option<u64>,
+        queue_time: Duration,
     ) -> Result<(), CallError> {
         if self.database.is_damaged() {
             // Without further commits the archive catches up, and the entity is then restored from it.
@@ -70,7 +71,7 @@ impl StoredEntity {
             confirmed_slot.advance_gate(result, |gate| gate.confirm_commit(metadata));
             drop(token);
         });
-        let throttle_delay = owned.log.try_append(record, on_confirmed)?;
+        let throttle_delay = owned.log.try_append(record, queue_time, on_confirmed)?;
         slot.throttle_delay_ms.store(throttle_delay.as_millis() as u32, Ordering::Relaxed);
         if alarm_time_ms != self.metadata.alarm_time_ms {
             slot.partition.alarms.schedule(&slot.key, alarm_time_ms);
@@ -123,6 +124,8 @@ pub(crate) struct Store<'a> {
     pub interrupt: Interrupt,
     /// Whether the latest transaction appended a record.
     pub has_committed: bool,
+    /// How long the job's request waited for the entity.
+    pub queue_time: Duration,
 }
 
 impl<'a> Store<'a> {
@@ -147,7 +150,17 @@ impl<'a> Store<'a> {
     ) -> Self {
         let checked_interrupt = interrupt.clone();
         session.set_interrupt_check(Some(Box::new(move || checked_interrupt.should_stop())));
-        Self { slot, stored, class, session, initial_database, transaction, interrupt, has_committed: false }
+        Self {
+            slot,
+            stored,
+            class,
+            session,
+            initial_database,
+            transaction,
+            interrupt,
+            has_committed: false,
+            queue_time: Duration::ZERO,
+        }
     }
 
     pub fn detach(self) -> DetachedStore {
@@ -232,7 +245,8 @@ impl<'a> Store<'a> {
             Some(initial) => initial.build_first_commit(prepared),
             None => prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum }),
         };
-        let result = claim().and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms));
+        let result = claim()
+            .and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms, self.queue_time));
         match result {
             Ok(()) if has_pages => self.session.publish(),
             Err(_) if has_pages => self.session.discard(),

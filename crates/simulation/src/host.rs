@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use futures::channel::oneshot;
@@ -191,9 +192,12 @@ impl SimulatedHost {
         let time_ms = self.context.environment.get_wall_time_ms();
         let (database, deltas) = entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms);
         let OwnedPartition { partition, epoch, .. } = *owned;
+        // Two commits in eight linger, for 2 and 8 ms.
+        let queue_time_ms = [16, 64].get(database.metadata.checksum as usize % 8).copied().unwrap_or(0);
         let (callback, confirmation) = create_confirmation();
         let throttle_delay = owned.log.try_append(
             LogRecord { key: key.clone(), partition, epoch, metadata: database.metadata, deltas },
+            Duration::from_millis(queue_time_ms),
             callback,
         )?;
         let mut histories = self.simulator.histories.lock();

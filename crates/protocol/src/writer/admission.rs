@@ -26,6 +26,7 @@ impl<T> LogWriter<T> {
         &mut self,
         now: Duration,
         record: LogRecord,
+        queue_time: Duration,
         token: T,
     ) -> Result<Duration, AppendRefusal> {
         if self.state != State::Open {
@@ -52,6 +53,7 @@ impl<T> LogWriter<T> {
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
         self.pacer.count_commit(now, commit_bytes);
+        self.update_linger_end(now, queue_time);
         self.queue.push_record(record, token);
         Ok(compute_throttle_delay(entity_bytes, share_bytes))
     }

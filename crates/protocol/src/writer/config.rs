@@ -21,6 +21,8 @@ pub struct LogWriterConfig {
     pub batch_interval_us: u64,
     /// Above 4 MB of commits a second, the time between batches grows with the rate up to this, to save CPU time.
     pub max_batch_interval_us: u64,
+    /// A commit whose call waited in a queue may wait an eighth as long for its batch to fill, but at most this long.
+    pub max_batch_linger_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,
     /// The round robin quantum. Larger commits are sent as fragments of this size.
@@ -54,6 +56,7 @@ impl Default for LogWriterConfig {
             relay_selection_interval_ms: 2000,
             batch_interval_us: 500,
             max_batch_interval_us: 2000,
+            max_batch_linger_us: 8000,
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,

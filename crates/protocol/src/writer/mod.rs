@@ -94,6 +94,8 @@ pub struct LogWriter<T> {
     builder: BatchBuilder,
     tail: Tail,
     pacer: Pacer,
+    /// Until this time every queued record may wait for its batch to fill.
+    linger_end: Duration,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
     membership: Membership,
@@ -129,6 +131,7 @@ impl<T> LogWriter<T> {
             membership: Membership::new(manifest.ensemble.clone(), &config),
             archiver: Archiver::default(),
             pacer: Pacer::default(),
+            linger_end: Duration::ZERO,
             round: HeartbeatRound::default(),
             quorum_waiters: VecDeque::new(),
             next_heartbeat_time: now,

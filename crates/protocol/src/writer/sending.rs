@@ -8,8 +8,21 @@ use crate::{Batch, BatchIndex, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
+/// A record may linger for its request's queue time divided by this, which bounds the relative cost in latency.
+const LINGER_DIVISOR: u32 = 8;
 
 impl<T> LogWriter<T> {
+    /// Precedes the queueing of a record. One record that did not wait ends the lingering of all others.
+    pub(super) fn update_linger_end(&mut self, now: Duration, queue_time: Duration) {
+        let linger =
+            (queue_time / LINGER_DIVISOR).min(Duration::from_micros(self.config.max_batch_linger_us));
+        let is_useful = linger > Duration::from_micros(self.config.batch_interval_us);
+        let linger_end = if is_useful { now + linger } else { Duration::ZERO };
+        if self.queue.get_queued_bytes() == 0 || linger_end < self.linger_end {
+            self.linger_end = linger_end;
+        }
+    }
+
     fn get_batch_budget(&self) -> ByteCounts {
         let in_flight = self.tail.count_bytes(self.commit_index, self.tail.get_last_index());
         let window_bytes = (self.config.max_in_flight_kib << 10).saturating_sub(in_flight.total);
@@ -21,12 +34,20 @@ impl<T> LogWriter<T> {
 
     /// When the next batch is due, or `None` if it waits for a record or an acknowledgement.
     pub fn get_batch_time(&self) -> Option<Duration> {
+        self.get_paced_time().map(|time| if self.has_full_batch() { time } else { time.max(self.linger_end) })
+    }
+
+    fn has_full_batch(&self) -> bool {
+        self.queue.get_queued_bytes() >= self.config.max_batch_kib << 10
+    }
+
+    fn get_paced_time(&self) -> Option<Duration> {
         if self.queue.get_queued_bytes() == 0 || !self.queue.can_fill_batch(self.get_batch_budget()) {
             return None;
         }
         let last_index = self.tail.get_last_index();
         let base_us = self.config.batch_interval_us;
-        let is_full = self.queue.get_queued_bytes() >= self.config.max_batch_kib << 10;
+        let is_full = self.has_full_batch();
         let paced_us = if is_full { base_us } else { self.pacer.get_interval_us(&self.config) };
         // With a short round trip even a busy log is often idle, so it still waits for what its load adds.
         let interval_us = if self.commit_index < last_index { paced_us } else { paced_us - base_us };

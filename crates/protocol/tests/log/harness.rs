@@ -134,9 +134,18 @@ impl Harness {
     }
 
     pub fn try_append(&mut self, name: &str, byte_count: usize) -> Result<usize, AppendRefusal> {
+        self.try_append_after(Duration::ZERO, name, byte_count)
+    }
+
+    pub fn try_append_after(
+        &mut self,
+        queue_time: Duration,
+        name: &str,
+        byte_count: usize,
+    ) -> Result<usize, AppendRefusal> {
         let index = self.appends.len();
         let record = create_record(name, index as u64 + 1, byte_count);
-        self.writer.try_append(self.now, record.clone(), Token::Append(index))?;
+        self.writer.try_append(self.now, record.clone(), queue_time, Token::Append(index))?;
         self.appends.push(Append { record, start_time: self.now, outcome: None });
         Ok(index)
     }

@@ -19,6 +19,31 @@ fn idle_log_confirms_in_one_round_trip_despite_two_slow_relays() {
 }
 
 #[test]
+fn backlog_lingers_for_a_bounded_fraction_of_its_queue_time() {
+    for (queue_time, expected_linger) in [(ms(4), ms(0)), (ms(24), ms(3)), (ms(1000), ms(8))] {
+        let mut harness = Harness::start(5);
+        for _ in 0..expected_linger.as_millis().max(1) {
+            harness.try_append_after(queue_time, "hot", 900).unwrap();
+            harness.run_for(ms(1));
+        }
+        harness.run_for(ms(30));
+        assert_eq!(harness.get_max_latency("hot"), get_floor() + expected_linger);
+        assert_eq!(harness.writer.get_status().last_index, BatchIndex(1));
+    }
+}
+
+#[test]
+fn lingering_backlog_does_not_delay_another_entity() {
+    let mut harness = Harness::start(5);
+    harness.try_append_after(ms(1000), "hot", 900).unwrap();
+    harness.run_for(ms(1));
+    harness.try_append("cold", 900).unwrap();
+    harness.try_append_after(ms(1000), "hot", 900).unwrap();
+    harness.run_for(ms(30));
+    assert_eq!(harness.get_max_latency("cold"), get_floor());
+}
+
+#[test]
 fn two_relays_do_not_confirm() {
     let mut harness = Harness::start(5);
     harness.relays[..3].iter_mut().for_each(|relay| relay.is_disk_stalled = true);

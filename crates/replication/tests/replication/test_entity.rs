@@ -94,7 +94,7 @@ impl TestEntity {
                     statistics.max_latency = statistics.max_latency.max(start_time.elapsed());
                 }
             });
-            match log.try_append(record.clone(), on_confirmed) {
+            match log.try_append(record.clone(), Default::default(), on_confirmed) {
                 Ok(_) => record = self.create_record(sequence.next()),
                 Err(AppendRefusal::Backlog { .. }) => self.statistics.lock().backlog_refusal_count += 1,
                 Err(AppendRefusal::NoQuorum) => self.statistics.lock().quorum_refusal_count += 1,

@@ -58,7 +58,9 @@ impl EntityState {
         let exists = metadata.page_count > 0;
         if exists {
             let commit = PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 };
-            if let Err(error) = responder.claim().and_then(|()| deleted.append_commit(slot, commit, None)) {
+            if let Err(error) =
+                responder.claim().and_then(|()| deleted.append_commit(slot, commit, None, Default::default()))
+            {
                 return responder.send(Err(error));
             }
         }

@@ -43,7 +43,9 @@ impl Replacement {
             self.responder.claim()?;
         }
         let alarm_time_ms = if is_last { self.final_alarm_time_ms } else { stored.metadata.alarm_time_ms };
-        stored.append_commit(slot, commit, alarm_time_ms).inspect_err(|_| self.session.discard())?;
+        stored
+            .append_commit(slot, commit, alarm_time_ms, Default::default())
+            .inspect_err(|_| self.session.discard())?;
         self.session.publish();
         Ok(is_last)
     }

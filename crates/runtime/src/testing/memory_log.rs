@@ -97,6 +97,7 @@ impl CommitLog for MemoryLog {
     fn try_append(
         &self,
         record: LogRecord,
+        _queue_time: Duration,
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal> {
         self.update_state(|state| {
