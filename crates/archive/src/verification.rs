@@ -181,7 +181,7 @@ impl Archive {
                 blocks.decode_block(address)?.drain(..).for_each(|piece| visitor(&piece));
             }
         }
-        Ok(())
+        run.summary.index_damage.as_deref().cloned().map_or(Ok(()), Err)
     }
 }
 

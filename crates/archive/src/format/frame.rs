@@ -14,6 +14,8 @@ use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
 
 const FORMAT_VERSION: u8 = 1;
+const HEADER_BYTES: usize = 5;
+const CHECKSUM_BYTES: usize = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_CONTENT_BYTES: usize = 1 << 30;
 
@@ -54,7 +56,7 @@ pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {
     let report_truncated = || report_malformed("a frame is truncated");
     let (checked, checksum) = frame.split_last_chunk().ok_or_else(report_truncated)?;
     let (&[found, ref length @ ..], compressed) =
-        checked.split_first_chunk::<5>().ok_or_else(report_truncated)?;
+        checked.split_first_chunk::<HEADER_BYTES>().ok_or_else(report_truncated)?;
     if crc32c::crc32c(checked) != u32::from_le_bytes(*checksum) {
         return Err(report_malformed("a frame does not match its checksum"));
     }
@@ -74,6 +76,14 @@ pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {
         )));
     }
     Ok(content.into())
+}
+
+/// Removes the first frame from `frames` and returns it, without checking it.
+pub(crate) fn take_frame<'a>(frames: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    let compressed = frames.get(HEADER_BYTES..).unwrap_or_default();
+    let compressed_bytes = zstd::zstd_safe::find_frame_compressed_size(compressed).ok();
+    let frame = compressed_bytes.and_then(|bytes| frames.split_off(..HEADER_BYTES + bytes + CHECKSUM_BYTES));
+    frame.ok_or_else(|| report_malformed("a frame has no valid end"))
 }
 
 pub(crate) fn encode_value(version: u8, value: &impl Serialize) -> Bytes {

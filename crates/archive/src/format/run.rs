@@ -4,8 +4,8 @@ use bytes::Bytes;
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::block::{Piece, PieceKind};
-use super::frame::{append_frame, decode_value, encode_value};
+use super::block::{Piece, PieceKind, decode_block};
+use super::frame::{append_frame, decode_value, encode_value, take_frame};
 
 const FORMAT_VERSION: u8 = 1;
 /// A block ends between two entities once it has this size, so a restore decompresses little of other entities.
@@ -55,6 +55,54 @@ impl RunIndex {
     pub fn decode(frame: &[u8]) -> Result<Self, DecodeError> {
         decode_value(FORMAT_VERSION, frame)
     }
+
+    /// Adds the encoded `blocks` of one part.
+    pub fn add_part(&mut self, part_index: u32, mut blocks: &[u8]) -> Result<(), DecodeError> {
+        while !blocks.is_empty() {
+            let frame = take_frame(&mut blocks)?;
+            let mut content = Vec::new();
+            for piece in decode_block(frame)? {
+                piece.append_to(&mut content);
+                self.add_piece(&piece);
+            }
+            self.blocks.push(BlockSummary {
+                part_index,
+                stored_bytes: frame.len() as u32,
+                content_bytes: content.len() as u32,
+            });
+        }
+        Ok(())
+    }
+
+    /// Records that `piece` is in the block that follows `self.blocks`.
+    fn add_piece(&mut self, piece: &Piece) {
+        if self.entities.last().is_none_or(|entity| entity.key != piece.key) {
+            self.entities.push(IndexedEntity { key: piece.key.clone(), metadata: None, spans: Vec::new() });
+        }
+        let entity = self.entities.last_mut().expect("the entity was added above");
+        let (block_index, chunk) = (self.blocks.len() as u32, piece.get_chunk_index().unwrap_or(0));
+        match entity.spans.last_mut() {
+            Some(span) if span.block_index == block_index && chunk - span.last_chunk <= 1 => {
+                span.last_chunk = chunk
+            }
+            _ => entity.spans.push(BlockSpan { block_index, first_chunk: chunk, last_chunk: chunk }),
+        }
+        let (is_first, is_last) = match piece.kind {
+            PieceKind::Fragment { offset, is_last } => (offset == 0, is_last),
+            PieceKind::Chunk { .. } => (true, true),
+        };
+        if is_last {
+            entity.metadata = Some(piece.metadata);
+        }
+        if is_first != is_last {
+            let commit = (piece.key.clone(), piece.metadata.sequence);
+            if is_first {
+                self.started_commits.push(commit);
+            } else if self.started_commits.pop_if(|started| *started == commit).is_none() {
+                self.finished_commits.push(commit);
+            }
+        }
+    }
 }
 
 /// The order of entities in a run. A split leaves each child a contiguous range of blocks.
@@ -91,11 +139,6 @@ impl RunWriter {
         let is_new_entity = previous_key != Some(&piece.key);
         if is_new_entity {
             assert!(previous_key.map(get_sort_key) < Some(get_sort_key(&piece.key)), "keys are out of order");
-            self.index.entities.push(IndexedEntity {
-                key: piece.key.clone(),
-                metadata: None,
-                spans: Vec::new(),
-            });
         }
         let is_block_full = is_new_entity && self.block_content.len() >= MIN_BLOCK_BYTES
             || self.block_content.len() + piece.data.len() > LARGE_BLOCK_BYTES;
@@ -103,30 +146,7 @@ impl RunWriter {
             self.finish_block();
         }
         piece.append_to(&mut self.block_content);
-
-        let entity = self.index.entities.last_mut().expect("the entity was added above");
-        let (block_index, chunk) = (self.index.blocks.len() as u32, piece.get_chunk_index().unwrap_or(0));
-        match entity.spans.last_mut() {
-            Some(span) if span.block_index == block_index && chunk - span.last_chunk <= 1 => {
-                span.last_chunk = chunk
-            }
-            _ => entity.spans.push(BlockSpan { block_index, first_chunk: chunk, last_chunk: chunk }),
-        }
-        let (is_first, is_last) = match piece.kind {
-            PieceKind::Fragment { offset, is_last } => (offset == 0, is_last),
-            PieceKind::Chunk { .. } => (true, true),
-        };
-        if is_last {
-            entity.metadata = Some(piece.metadata);
-        }
-        if is_first != is_last {
-            let commit = (piece.key.clone(), piece.metadata.sequence);
-            if is_first {
-                self.index.started_commits.push(commit);
-            } else if self.index.started_commits.pop_if(|started| *started == commit).is_none() {
-                self.index.finished_commits.push(commit);
-            }
-        }
+        self.index.add_piece(piece);
     }
 
     pub fn is_empty(&self) -> bool {

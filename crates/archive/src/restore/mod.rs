@@ -2,6 +2,7 @@
 
 pub mod entities;
 pub mod history;
+mod index_rebuild;
 pub mod page_source;
 pub mod pieces;
 pub mod prefetch;

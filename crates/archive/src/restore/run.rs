@@ -31,6 +31,8 @@ pub(crate) struct RunSummary {
     /// The uncompressed size of all blocks.
     pub content_bytes: u64,
     pub has_deletions: bool,
+    /// Why the summary had to be rebuilt from the blocks.
+    pub index_damage: Option<Box<ArchiveError>>,
     pub started_commits: Vec<(EntityKey, Sequence)>,
     pub finished_commits: Vec<(EntityKey, Sequence)>,
     /// Ordered by fingerprint, then by block.
@@ -42,8 +44,11 @@ pub(crate) struct RunSummary {
 
 impl RunSummary {
     pub fn decode(frame: &[u8]) -> Result<(Self, EntityUpdates), DecodeError> {
-        let RunIndex { time_ms, blocks, entities, started_commits, finished_commits } =
-            RunIndex::decode(frame)?;
+        Self::from_index(RunIndex::decode(frame)?)
+    }
+
+    pub(super) fn from_index(index: RunIndex) -> Result<(Self, EntityUpdates), DecodeError> {
+        let RunIndex { time_ms, blocks, entities, started_commits, finished_commits } = index;
         let mut part_bytes: Vec<u64> = Vec::new();
         let mut located_blocks = Vec::with_capacity(blocks.len());
         for &block in &blocks {
@@ -70,6 +75,7 @@ impl RunSummary {
             time_ms,
             content_bytes: blocks.iter().map(|block| u64::from(block.content_bytes)).sum(),
             has_deletions: updates.iter().any(|(_, metadata)| metadata.page_count == 0),
+            index_damage: None,
             started_commits,
             finished_commits,
             spans,
@@ -153,7 +159,16 @@ impl Archive {
         let index_range = layer.index_offset..layer.index_offset.saturating_add(layer.index_bytes);
         let frame = self.read_index_range(&path, index_range).await?;
         let decoded = self.run_decoder(move || RunSummary::decode(&frame)).await;
-        let (summary, updates) = decoded.map_err(|error| ArchiveError::from_damage(&path, error))?;
+        let (summary, updates) = match decoded {
+            Ok(decoded) => decoded,
+            Err(error) => {
+                let whole_parts =
+                    (1..layer.part_count).map(|number| (format_layer_path(&layer.id, number - 1), None));
+                let parts = whole_parts.chain([(path.to_string(), Some(0..layer.index_offset))]).collect();
+                let block_bytes = layer.stored_bytes.saturating_sub(layer.index_bytes);
+                Box::pin(self.rebuild_summary(parts, block_bytes, error)).await?
+            }
+        };
         let regions = (0..)
             .zip(&summary.part_bytes)
             .map(|(part_index, &end)| Region {
@@ -221,31 +236,41 @@ impl Archive {
             } else {
                 (self.read_index_range(&path, first.index.start..last.index.end).await?, first.index.start)
             };
-        let decode_runs = move || {
-            let regions: Arc<[Region]> = Arc::new([region]);
-            let (mut runs, mut all_updates) = (Vec::new(), Vec::new());
-            for (Section { header, blocks, index }, summary) in std::iter::zip(sections, summaries) {
-                let summary = match summary {
-                    Some(summary) => summary,
-                    None => {
-                        let (summary, updates) =
-                            RunSummary::decode(&slice_range(&indexes, indexes_offset, &index)?)?;
-                        all_updates.extend(updates);
-                        Arc::new(summary)
-                    }
-                };
-                let has_expected_size =
-                    blocks.end.checked_sub(blocks.start).is_some_and(|bytes| *summary.part_bytes == [bytes]);
-                if !has_expected_size || blocks.start < regions[0].start || blocks.end > regions[0].end {
-                    return Err(report_malformed("a section's blocks do not match the directory"));
-                }
-                runs.push(LogRun {
-                    header,
-                    run: Run { summary, regions: regions.clone(), first_block_offset: blocks.start },
-                });
-            }
-            Ok((runs, all_updates))
+        let decode_section = move |(section, summary): (Section, Option<Arc<RunSummary>>)| {
+            let decoded = match summary {
+                Some(summary) => Ok((summary, Vec::new())),
+                None => slice_range(&indexes, indexes_offset, &section.index)
+                    .and_then(|frame| RunSummary::decode(&frame))
+                    .map(|(summary, updates)| (Arc::new(summary), updates)),
+            };
+            (section, decoded)
         };
-        self.run_decoder(decode_runs).await.map_err(|error| ArchiveError::from_damage(&path, error))
+        let decode_sections = || Vec::from_iter(std::iter::zip(sections, summaries).map(decode_section));
+        let regions: Arc<[Region]> = Arc::new([region]);
+        let (mut runs, mut all_updates) = (Vec::new(), Vec::new());
+        for (Section { header, blocks, .. }, decoded) in self.run_decoder(decode_sections).await {
+            let block_bytes = blocks.end.saturating_sub(blocks.start);
+            let (summary, updates) = match decoded {
+                Ok(decoded) => decoded,
+                Err(error) => {
+                    let parts = vec![(path.to_string(), Some(blocks.clone()))];
+                    let (summary, updates) =
+                        Box::pin(self.rebuild_summary(parts, block_bytes, error)).await?;
+                    (Arc::new(summary), updates)
+                }
+            };
+            if *summary.part_bytes != [block_bytes] || blocks.start < start || blocks.end > end {
+                return Err(ArchiveError::from_damage(
+                    &path,
+                    "a section's blocks do not match the directory",
+                ));
+            }
+            all_updates.extend(updates);
+            runs.push(LogRun {
+                header,
+                run: Run { summary, regions: regions.clone(), first_block_offset: blocks.start },
+            });
+        }
+        Ok((runs, all_updates))
     }
 }

@@ -92,6 +92,30 @@ async fn a_corrupt_block_fails_only_its_entity() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damaged_indexes_are_rebuilt_and_reported() {
+    let (store, cluster, model) = create_archive().await;
+    for prefix in ["layers", "segments"] {
+        for object in store.list_objects(prefix).await {
+            let mut content = store.read_object(&object.location).await.to_vec();
+            // In a segment, the directory and its size follow the last index.
+            let trailer_bytes = match prefix {
+                "segments" => 4 + u32::from_le_bytes(*content.last_chunk().unwrap()) as usize,
+                _ => 0,
+            };
+            *content.iter_mut().nth_back(trailer_bytes).unwrap() ^= 1;
+            store.objects.put(&object.location, content.into()).await.unwrap();
+        }
+        let archive = cluster.create_archive();
+        let manifest = archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+        let partition = archive.open_partition(&manifest, &[]).await.unwrap();
+        for key in model.entities.keys() {
+            model.assert_current(&partition.restore_entity(key).await.unwrap()).await;
+        }
+        assert!(!archive.verify_contents(|_, _| {}).await.unwrap().problems.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn segments_that_are_merged_during_a_verification_are_not_reported() {
     let store = FaultyStore::new(1);
     let config = ArchiveConfig { checkpoint_age_seconds: 1000, ..create_eager_config(1000) };
