@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use pindb_client::Method;
-use pindb_test_support::{TestCluster, send_request, write_application};
+use pindb_test_support::{TestCluster, send_request, wait_until, write_application};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -99,6 +99,63 @@ async fn files_are_exported_and_imported_through_any_node() {
         .run_command(&["entity", "export", "Notebook", "none", &get_path("none.db")])
         .await
         .expect_failure("does not exist");
+}
+
+#[tokio::test]
+async fn retry_of_a_replacement_applies_nothing_even_after_a_failover() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    add_note(&cluster, "source", "a", 3 << 20).await;
+    let sequence = add_note(&cluster, "restored", "a", 0).await;
+    let owner = cluster.get_entity("Notebook", "imported").get_location().await.unwrap().owner;
+    let node_id = &cluster.file.nodes.iter().find(|node| node.id != owner).unwrap().id;
+    let build_request =
+        |method, path: &str| cluster.build_request(node_id, method, &format!("/v1/entities/Notebook/{path}"));
+    let export_file = async |name| {
+        build_request(Method::GET, &format!("{name}/database")).send().await.unwrap().bytes().await.unwrap()
+    };
+    let encode_json = |value: Value| bytes::Bytes::from(value.to_string());
+    let cases = [
+        (
+            Method::PUT,
+            "imported",
+            "database?if_absent=true",
+            [export_file("source").await, export_file("restored").await],
+        ),
+        (
+            Method::POST,
+            "restored",
+            "restore",
+            [json!({ "sequence": sequence }), json!({ "sequence": 0 })].map(encode_json),
+        ),
+        (
+            Method::POST,
+            "forked",
+            "fork",
+            [json!({ "from": "source" }), json!({ "from": "restored" })].map(encode_json),
+        ),
+    ];
+    let send_case = async |case_index: usize, body_index: usize| {
+        let (method, name, suffix, bodies) = &cases[case_index];
+        let send_attempt = async || {
+            let request =
+                build_request(method.clone(), &format!("{name}/{suffix}")).header("Idempotency-Key", "k");
+            Some(send_request(request.body(bodies[body_index].clone())).await)
+                .filter(|response| response.0 != 503)
+        };
+        wait_until("the entity has an owner", send_attempt).await
+    };
+    let mut first_responses = Vec::new();
+    for (index, (_, name, ..)) in cases.iter().enumerate() {
+        first_responses.push(send_case(index, 0).await.1);
+        add_note(&cluster, name, "later", 0).await;
+    }
+    assert_eq!(send_request(build_request(Method::DELETE, "source")).await.0, 200);
+    cluster.destroy_nodes(&[&owner]).await;
+    for (index, (_, name, ..)) in cases.iter().enumerate() {
+        assert_eq!(send_case(index, 0).await, (200, first_responses[index].clone()));
+        assert_eq!(send_case(index, 1).await.1["error"]["code"], "idempotency_key_reused");
+        assert_eq!(list_notes(&cluster, name).await, ["a", "later"]);
+    }
 }
 
 #[tokio::test]

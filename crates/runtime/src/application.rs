@@ -60,8 +60,6 @@ impl Deployment {
     }
 
     pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
-        self.0.get(name).cloned().ok_or_else(|| {
-            CallError::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
-        })
+        self.0.get(name).cloned().ok_or_else(|| CallError::unknown_class(name))
     }
 }

@@ -126,6 +126,10 @@ pub struct CallError {
 }
 
 impl CallError {
+    pub fn unknown_class(name: &str) -> Self {
+        Self::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
+    }
+
     pub fn not_applied(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), outcome: Outcome::NotApplied, retry_after_ms: None }
     }

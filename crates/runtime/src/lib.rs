@@ -9,6 +9,7 @@ mod admission;
 mod alarms;
 mod application;
 mod arguments;
+mod call_order;
 mod config;
 mod entity;
 mod error;
@@ -46,10 +47,12 @@ pub use administration::{
     DatabaseExport, EntityDescription, EntityListing, ImportOptions, ListQuery, SchemaObject,
 };
 pub use application::{Application, ClassDefinition};
+pub use call_order::CallOrder;
 pub use config::HostConfig;
 pub use entity::*;
 pub use error::{CallError, EntityError, ErrorCode, Outcome};
 pub use host::Router;
+pub use idempotency::Fingerprint;
 pub use interrupt::Interrupt;
 pub use migrations::validate_migrations;
 pub use native::{NativeApplication, NativeClass};
@@ -60,6 +63,6 @@ pub use runtime::Runtime;
 pub use rusqlite;
 pub use sql::{
     SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse, SqlValue,
-    StepCondition, StepError, StepOutput,
+    StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,
 };
 pub use web_socket::{RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pindb_protocol::{EntityKey, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::SqlStreamRequest;
+use crate::{CallOrder, SqlStreamRequest};
 
 /// Nodes exchange an operation by its index, so new operations go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,12 +24,16 @@ pub enum Operation {
     Migrate,
     /// Deletes the database, the alarm and the idempotency keys. The response is `{"deleted": bool}`.
     Delete,
+    /// A `Call` from another entity.
+    OrderedCall { method: String, arguments: Bytes, order: Box<CallOrder> },
 }
 
 impl Operation {
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match self {
-            Self::Call { arguments: body, .. } | Self::Sql { body, .. } => body.len(),
+            Self::Call { arguments: body, .. }
+            | Self::OrderedCall { arguments: body, .. }
+            | Self::Sql { body, .. } => body.len(),
             Self::SqlStream(request) => request.get_payload_bytes(),
             Self::Inspect | Self::Migrate | Self::Delete => 0,
         }

@@ -16,7 +16,7 @@ use crate::application::Deployment;
 use crate::gate::ReadPolicy;
 use crate::host::Host;
 use crate::host_metrics::HostMetrics;
-use crate::idempotency::MAX_IDEMPOTENCY_KEY_BYTES;
+use crate::idempotency::check_key_length;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
 use crate::scheduler::{PageFaultObserver, WorkerPool};
@@ -99,20 +99,23 @@ impl Runtime {
             sender_time_ms,
             call_depth,
         } = request;
-        if idempotency_key.as_ref().is_some_and(|key| key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES)
-        {
-            return Err(CallError::bad_request(format!(
-                "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
-            )));
-        }
+        idempotency_key.as_deref().map(check_key_length).transpose()?;
         if idempotency_key.is_some() && !matches!(operation, Operation::Call { .. } | Operation::Sql { .. }) {
-            return Err(CallError::bad_request("only calls and SQL batches accept an idempotency key"));
+            return Err(CallError::bad_request("this operation accepts no idempotency key"));
         }
         let (byte_count, read_policy) =
             (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
+        let order = if let Operation::OrderedCall { order, .. } = &operation { Some(**order) } else { None };
         let create_job =
             |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
-        self.get_slot(&key)?.submit_request(byte_count, timeout_ms, read_policy, create_job).await
+        let slot = self.get_slot(&key)?;
+        let submit_request = || slot.submit_request(byte_count, timeout_ms, read_policy, create_job);
+        match order {
+            Some(order) => {
+                Box::pin(slot.partition.incoming_streams.submit_in_order(order, submit_request())).await
+            }
+            None => submit_request().await,
+        }
     }
 
     /// Connects a WebSocket to an entity that this host owns. `url` and `headers` describe the client's request.

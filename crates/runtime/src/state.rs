@@ -143,7 +143,7 @@ impl EntityState {
         let RequestJob { operation, idempotency_key, call_depth, responder } = request;
         let idempotency_key = idempotency_key.as_deref();
         match operation {
-            Operation::Call { method, arguments } => {
+            Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
                 self.handle_call(slot, &method, &arguments, idempotency_key, call_depth, responder);
             }
             Operation::Sql { body, read_only } => {

@@ -17,8 +17,8 @@ use crate::responder::Responder;
 use crate::store::Store;
 use crate::web_socket::WebSockets;
 use crate::{
-    CallError, CallId, EntityError, ErrorCode, Interrupt, Operation, OperationId, OperationOutput, Request,
-    Response, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Response, TaskOutput,
+    Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
 };
 
 /// Something that leaves the entity if the open transaction commits.
@@ -341,10 +341,11 @@ impl Turn for ActiveTurn<'_> {
             .router
             .load_full()
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
-        let mut request = Request::new(key, Operation::Call { method: method.into(), arguments });
-        request.call_depth = self.call_depth + 1;
+        let call = self.activity.outgoing_streams.begin_call(host, key);
+        let (method, call_depth) = (method.to_owned(), self.call_depth + 1);
         let operation = async move {
-            OperationOutput::EntityCall(router.route_request(request).await.map(|response| response.body))
+            let result = call.send_request(&**router, method, arguments, call_depth).await;
+            OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
     }

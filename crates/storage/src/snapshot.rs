@@ -76,6 +76,11 @@ impl Snapshot {
         convert_to_bytes(self.page_count)
     }
 
+    /// The number of commits that a replacement with this snapshot makes.
+    pub fn count_replacement_commits(&self) -> u64 {
+        self.page_count.div_ceil(CHUNK_PAGES).max(1).into()
+    }
+
     pub(crate) fn is_unread(&self) -> bool {
         self.preserved.end_index - self.preserved.next_index.load(Ordering::Acquire) == self.page_count
     }

@@ -1,5 +1,6 @@
 //! JavaScript applications on the real runtime and storage, with an in-memory log.
 
+mod call_order;
 mod limits;
 mod modules;
 mod nesting;

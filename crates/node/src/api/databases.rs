@@ -11,8 +11,9 @@ use axum::routing::{get, post};
 use futures::{TryStreamExt, stream};
 use pindb_archive::{ArchiveError, RestoreTarget};
 use pindb_protocol::{EntityKey, PartitionId, RestoredEntity, Sequence};
-use pindb_runtime::{CallError, ErrorCode, ImportOptions, Operation, Request};
+use pindb_runtime::{CallError, ErrorCode, Fingerprint, ImportOptions, Operation, Request};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::entities::encode_response;
 use super::error::{ApiError, ApiResult};
@@ -45,15 +46,10 @@ async fn export_database(State(node): State<Arc<Node>>, target: EntityTarget) ->
     Ok((headers, Body::from_stream(export.chunks)).into_response())
 }
 
-fn authorize_replacement(target: &EntityTarget) -> ApiResult<()> {
-    target.permissions.require_scope(Scope::Sql)?;
-    match target.idempotency_key {
-        Some(_) => Err(ApiError::new(
-            ErrorCode::BadRequest,
-            "a request that replaces a database takes no Idempotency-Key",
-        )),
-        None => Ok(()),
-    }
+/// A hash of `description` is stored, so its form must not change.
+fn compute_fingerprint(target: &EntityTarget, description: Value) -> Result<Option<Fingerprint>, CallError> {
+    let key = target.idempotency_key.as_deref();
+    key.map(|key| Fingerprint::from_description(key, &description.to_string())).transpose()
 }
 
 #[derive(Deserialize)]
@@ -70,7 +66,7 @@ async fn import_database(
     QueryParameters(parameters): QueryParameters<ImportParameters>,
     body: Body,
 ) -> ApiResult<Response> {
-    authorize_replacement(&target)?;
+    target.permissions.require_scope(Scope::Sql)?;
     let read_timeout = Duration::from_millis(node.config.http.read_timeout_ms);
     let chunks = stream::try_unfold(body.into_data_stream(), move |mut chunks| async move {
         let reason = match tokio::time::timeout(read_timeout, chunks.try_next()).await {
@@ -83,6 +79,10 @@ async fn import_database(
     let options = ImportOptions {
         applied_migration_count: parameters.applied_migrations,
         requires_new_entity: parameters.if_absent,
+        fingerprint: compute_fingerprint(
+            &target,
+            json!(["import", parameters.applied_migrations, parameters.if_absent]),
+        )?,
         ..ImportOptions::default()
     };
     Ok(encode_response(
@@ -118,7 +118,7 @@ async fn restore_database(
     target: EntityTarget,
     JsonBody(body): JsonBody<SourceBody>,
 ) -> ApiResult<Response> {
-    authorize_replacement(&target)?;
+    target.permissions.require_scope(Scope::Sql)?;
     let restore_target = body.get_restore_target()?;
     if body.from.is_some() || matches!(restore_target, RestoreTarget::Latest) {
         return Err(ApiError::new(
@@ -126,13 +126,12 @@ async fn restore_database(
             "a restore takes either sequence or time_ms, and nothing else",
         ));
     }
-    let restored = read_archived_entity(&node, &target.key, restore_target).await?;
-    let alarm_change = Some(restored.metadata.alarm_time_ms);
-    let options = ImportOptions { alarm_change, keeps_idempotency_keys: true, ..ImportOptions::default() };
-    Ok(encode_response(
-        "result",
-        get_runtime(&node, &target)?.restore_database(&target.key, restored, options).await?,
-    ))
+    let fingerprint = compute_fingerprint(&target, json!(["restore", body.sequence, body.time_ms]))?;
+    let source = read_archived_entity(&node, &target.key, restore_target).await;
+    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.alarm_time_ms);
+    let options =
+        ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
+    replace_database(&node, &target, source, options).await
 }
 
 async fn fork_database(
@@ -140,18 +139,30 @@ async fn fork_database(
     target: EntityTarget,
     JsonBody(body): JsonBody<SourceBody>,
 ) -> ApiResult<Response> {
-    authorize_replacement(&target)?;
+    target.permissions.require_scope(Scope::Sql)?;
     let source_key =
         EntityKey::new(target.key.class(), body.from.as_deref().unwrap_or_default()).map_err(|error| {
             ApiError::new(ErrorCode::BadRequest, format!("from must name the entity to copy: {error}"))
         })?;
     target.permissions.require_entity(&source_key)?;
-    let restored = read_archived_entity(&node, &source_key, body.get_restore_target()?).await?;
-    let options = ImportOptions { requires_new_entity: true, ..ImportOptions::default() };
-    Ok(encode_response(
-        "result",
-        get_runtime(&node, &target)?.restore_database(&target.key, restored, options).await?,
-    ))
+    let fingerprint = compute_fingerprint(&target, json!(["fork", body.from, body.sequence, body.time_ms]))?;
+    let source = read_archived_entity(&node, &source_key, body.get_restore_target()?).await;
+    let options = ImportOptions { requires_new_entity: true, fingerprint, ..ImportOptions::default() };
+    replace_database(&node, &target, source, options).await
+}
+
+async fn replace_database(
+    node: &Node,
+    target: &EntityTarget,
+    source: ApiResult<RestoredEntity>,
+    options: ImportOptions,
+) -> ApiResult<Response> {
+    let runtime = get_runtime(node, target)?;
+    let response = match source {
+        Ok(restored) => runtime.restore_database(&target.key, restored, options).await?,
+        Err(error) => runtime.fail_replacement(&target.key, error.error, options).await?,
+    };
+    Ok(encode_response("result", response))
 }
 
 async fn read_archived_entity(

@@ -6,10 +6,11 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pindb_protocol::{EntityKey, RestoredEntity};
-use pindb_storage::{Database, Session, Snapshot, Storage};
+use pindb_storage::{Database, Session, Storage};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{CallError, ErrorCode, Response, Runtime, migrations};
+use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, migrations};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportOptions {
@@ -22,6 +23,8 @@ pub struct ImportOptions {
     pub keeps_idempotency_keys: bool,
     /// Refuses to replace an entity that exists.
     pub requires_new_entity: bool,
+    /// The request's idempotency key, which is stored in the new database.
+    pub fingerprint: Option<Fingerprint>,
 }
 
 /// The names of a database's tables, indexes, views and triggers, and of its ordinary tables' columns.
@@ -51,13 +54,13 @@ fn infer_migration_count(
 }
 
 /// Gives `database` the runtime's own tables.
-fn prepare_snapshot(
+fn prepare_database(
     storage: &Storage,
-    database: &Database,
+    database: Database,
     migrations: &[String],
     options: ImportOptions,
-) -> Result<Snapshot, CallError> {
-    let session = storage.open(database)?;
+) -> Result<Database, CallError> {
+    let session = storage.open(&database)?;
     session.begin()?;
     let names = list_schema_names(&session)?;
     let is_exported = names.contains(&(migrations::TABLE_NAME.into(), String::new()));
@@ -75,7 +78,7 @@ fn prepare_snapshot(
     if session.prepare_commit()?.is_some() {
         session.publish();
     }
-    Ok(session.create_snapshot()?)
+    Ok(database)
 }
 
 impl Runtime {
@@ -86,14 +89,18 @@ impl Runtime {
         &self,
         key: &EntityKey,
         chunks: impl Stream<Item = Result<Bytes, CallError>>,
-        options: ImportOptions,
+        mut options: ImportOptions,
     ) -> Result<Response, CallError> {
         self.get_slot(key)?;
         self.host.find_class(key.class())?;
         let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
+        let mut hasher = Xxh3Default::new();
         while let Some(chunk) = chunks.try_next().await? {
+            hasher.update(&chunk);
             import = self.host.pool.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
+        options.fingerprint =
+            options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
         self.replace_database(key, options, |_| Ok(import.finish()?)).await
     }
 
@@ -119,6 +126,16 @@ impl Runtime {
         self.replace_database(key, options, load_database).await
     }
 
+    /// Answers a replacement whose source failed with `error`. A retry still gets the first request's result.
+    pub async fn fail_replacement(
+        &self,
+        key: &EntityKey,
+        error: CallError,
+        options: ImportOptions,
+    ) -> Result<Response, CallError> {
+        self.replace_database(key, options, |_| Err(error)).await
+    }
+
     async fn replace_database(
         &self,
         key: &EntityKey,
@@ -127,13 +144,16 @@ impl Runtime {
     ) -> Result<Response, CallError> {
         let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
         let prepare = move || {
-            prepare_snapshot(&storage, &load_database(&storage)?, &class.definition.migrations, options)
+            prepare_database(&storage, load_database(&storage)?, &class.definition.migrations, options)
         };
-        let snapshot = self.host.pool.run_closure(prepare).await?;
+        let source = match self.host.pool.run_closure(prepare).await {
+            Err(error) if options.fingerprint.is_none() => return Err(error),
+            source => source,
+        };
         let slot = self.get_slot(key)?;
         let timeout_ms = Some(self.host.config.max_timeout_ms);
         slot.submit_action(timeout_ms, Default::default(), move |state, slot, responder| {
-            state.begin_replacement(slot, snapshot, options, responder)
+            state.begin_replacement(slot, source, options, responder)
         })
         .await
     }

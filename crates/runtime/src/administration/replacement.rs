@@ -6,18 +6,19 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use pindb_protocol::Sequence;
-use pindb_storage::{Session, Snapshot};
-use serde_json::json;
+use pindb_storage::{Database, Session, Snapshot};
+use serde_json::{Value, json};
 
 use super::ImportOptions;
 use crate::gate::Output;
+use crate::idempotency::Progress;
 use crate::job::Job;
 use crate::panic_guard::abort_on_panic;
-use crate::responder::Responder;
+use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
-use crate::store::StoredEntity;
-use crate::{CallError, ErrorCode};
+use crate::store::{Store, StoredEntity};
+use crate::{CallError, ErrorCode, Fingerprint};
 
 const MAX_UNCONFIRMED_COMMITS: usize = 4;
 /// The delay that the log suggests is meant for many clients. One segment upload usually frees space much sooner.
@@ -51,12 +52,62 @@ impl Replacement {
     }
 }
 
+fn create_summary(previous_sequence: Sequence, size_bytes: u64) -> Value {
+    json!({ "previous_sequence": previous_sequence, "size_bytes": size_bytes })
+}
+
+fn find_earlier_result(
+    slot: &Arc<Slot>,
+    stored: &mut StoredEntity,
+    fingerprint: Fingerprint,
+) -> Result<Option<CallResult>, CallError> {
+    if !stored.exists() {
+        return Ok(None);
+    }
+    let class = slot.get_host().find_class(slot.key.class())?;
+    let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
+    store.begin()?;
+    fingerprint.find_result(&mut store).map_err(|error| store.abort(error))
+}
+
+/// Captures `source`, with the replacement's own result in it if the request has an idempotency key.
+fn create_source_snapshot(
+    slot: &Arc<Slot>,
+    source: Database,
+    previous_sequence: Sequence,
+    fingerprint: Option<Fingerprint>,
+) -> Result<Snapshot, CallError> {
+    let mut snapshot = slot.get_host().storage.open(&source)?.create_snapshot()?;
+    let Some(fingerprint) = fingerprint else { return Ok(snapshot) };
+    let class = slot.get_host().find_class(slot.key.class())?;
+    let mut source = StoredEntity::new(source, Default::default());
+    // The result depends on the file's size, which its row may increase.
+    loop {
+        let size_bytes = snapshot.get_size_bytes();
+        let summary = create_summary(previous_sequence, size_bytes).to_string();
+        source.metadata.sequence = Sequence(previous_sequence.0 + snapshot.count_replacement_commits() - 1);
+        let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
+        fingerprint.delete_row(&mut store)?;
+        fingerprint.insert_row(&mut store, Progress::Succeeded(summary.as_bytes()))?;
+        if store.session.prepare_commit()?.is_some() {
+            store.session.publish();
+        }
+        snapshot = store.session.create_snapshot()?;
+        if snapshot.get_size_bytes() == size_bytes {
+            return Ok(snapshot);
+        }
+    }
+}
+
+/// Also returns the size of the new database.
 fn open_replacement(
-    slot: &Slot,
+    slot: &Arc<Slot>,
     stored: &StoredEntity,
-    snapshot: Snapshot,
+    source: Database,
     options: ImportOptions,
-) -> Result<Session, CallError> {
+) -> Result<(Session, u64), CallError> {
+    let snapshot = create_source_snapshot(slot, source, stored.metadata.sequence, options.fingerprint)?;
+    let size_bytes = snapshot.get_size_bytes();
     let session = slot.get_host().storage.open(&stored.database)?;
     session.begin_replacement(snapshot)?;
     if options.requires_new_entity && stored.exists() {
@@ -65,22 +116,30 @@ fn open_replacement(
             format!("entity {} already exists", slot.key),
         ));
     }
-    Ok(session)
+    Ok((session, size_bytes))
 }
 
 impl EntityState {
     pub(super) fn begin_replacement(
         &mut self,
         slot: &Arc<Slot>,
-        snapshot: Snapshot,
+        source: Result<Database, CallError>,
         options: ImportOptions,
         responder: Responder,
     ) {
-        let (metadata, size_bytes) = (self.get_stored().metadata, snapshot.get_size_bytes());
-        let session = match open_replacement(slot, self.get_stored(), snapshot, options) {
-            Ok(session) => session,
-            Err(error) => return self.send_response(slot, responder, Err(error)),
-        };
+        if let Some(fingerprint) = options.fingerprint
+            && let Some(found) = find_earlier_result(slot, self.get_stored(), fingerprint).transpose()
+        {
+            // The first request has had its effect, so a failure of this one must not say `not_applied`.
+            let result = found.and_then(|result| responder.claim().and(result));
+            return self.send_response(slot, responder, result);
+        }
+        let metadata = self.get_stored().metadata;
+        let (session, size_bytes) =
+            match source.and_then(|source| open_replacement(slot, self.get_stored(), source, options)) {
+                Ok(opened) => opened,
+                Err(error) => return self.send_response(slot, responder, Err(error)),
+            };
         let final_alarm_time_ms = options.alarm_change.unwrap_or(metadata.alarm_time_ms);
         let replacement = Replacement {
             session,
@@ -104,7 +163,7 @@ impl EntityState {
         match result {
             Ok(true) => {
                 self.disconnect_from_old_database(slot);
-                let summary = json!({ "previous_sequence": replacement.previous_sequence, "size_bytes": replacement.size_bytes });
+                let summary = create_summary(replacement.previous_sequence, replacement.size_bytes);
                 let response = self.create_json_response(&summary);
                 return slot.send_output(
                     sequence,

@@ -8,14 +8,14 @@ use bytes::Bytes;
 pub(crate) use key_index::Bucket;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
-
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::responder::CallResult;
 use crate::store::Store;
 use crate::{CallError, ErrorCode, Response};
 
-pub(crate) const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 
 const STARTED: u8 = 0;
 const SUCCEEDED: u8 = 1;
@@ -23,6 +23,15 @@ const FAILED: u8 = 2;
 
 /// One insert in this many also examines the 128 oldest rows for expiry.
 const INSERTS_PER_EXPIRY: i64 = 32;
+
+pub(crate) fn check_key_length(key: &str) -> Result<(), CallError> {
+    if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+        return Ok(());
+    }
+    Err(CallError::bad_request(format!(
+        "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
+    )))
+}
 
 pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
     const CREATE_TABLE: &str = "CREATE TABLE _pindb_results (id INTEGER PRIMARY KEY, sequence INTEGER, key_hash INTEGER, \
@@ -47,16 +56,25 @@ pub(crate) enum Progress<'a> {
 }
 
 /// A 128-bit hash of an idempotency key, and a hash of the request that carried it.
-#[derive(Clone, Copy)]
-pub(crate) struct Fingerprint {
-    pub key_hash: u128,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub(crate) key_hash: u128,
     request_hash: i64,
 }
 
 impl Fingerprint {
-    pub fn new(key: &str, method: &str, body: &[u8]) -> Self {
+    pub(crate) fn new(key: &str, method: &str, body: &[u8]) -> Self {
         let request_hash = xxh3_64_with_seed(body, xxh3_64(method.as_bytes())) as i64;
         Self { key_hash: xxh3_128(key.as_bytes()), request_hash }
+    }
+
+    /// Validates `key`. Two requests count as the same if they have the same `description`.
+    pub fn from_description(key: &str, description: &str) -> Result<Self, CallError> {
+        check_key_length(key).map(|()| Self::new(key, description, &[]))
+    }
+
+    pub(crate) fn with_body_hash(self, body_hash: u64) -> Self {
+        Self { request_hash: self.request_hash ^ body_hash as i64, ..self }
     }
 
     fn split_key_hash(&self) -> [i64; 2] {
@@ -64,7 +82,7 @@ impl Fingerprint {
     }
 
     /// Fails unless `first`, which has the same key, was the same request.
-    pub fn check_same_request(&self, first: &Self) -> Result<(), CallError> {
+    pub(crate) fn check_same_request(&self, first: &Self) -> Result<(), CallError> {
         if self.request_hash == first.request_hash {
             return Ok(());
         }
@@ -85,7 +103,7 @@ impl Fingerprint {
     }
 
     /// Returns the answer for a retry, or `None` if the key is new.
-    pub fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
+    pub(crate) fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
         const SELECT: &str = "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE id = ?";
         if !store.stored.exists() {
             return Ok(None);
@@ -107,7 +125,7 @@ impl Fingerprint {
     }
 
     /// Adds the key's row to the open transaction.
-    pub fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
+    pub(crate) fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
         const EXPIRE: &str = "DELETE FROM _pindb_results WHERE (time < ?1 OR (time < ?2 AND sequence < ?3)) \
             AND rowid < (SELECT min(rowid) + 128 FROM _pindb_results)";
         let host = store.slot.get_host();
@@ -137,7 +155,7 @@ impl Fingerprint {
         Ok(bucket.insert_row_id(&store.session, row_id)?)
     }
 
-    pub fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
+    pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
         let row_id = self.find_row_id(store)?;
         store.session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
         Ok(())

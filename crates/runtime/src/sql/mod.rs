@@ -11,3 +11,4 @@ pub(crate) use batch::run_batch;
 pub use statement::{SqlStatement, SqlValue};
 pub(crate) use stream::OpenTransaction;
 pub use stream_types::*;
+pub use transaction_control::{TransactionControl, parse_transaction_control};

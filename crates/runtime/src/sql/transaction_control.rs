@@ -1,7 +1,7 @@
 //! Recognizes the statements that begin and end a transaction, which the runtime performs in place of SQLite.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum TransactionControl {
+pub enum TransactionControl {
     Begin { read_only: bool },
     Commit,
     RollBack,
@@ -29,7 +29,7 @@ fn skip_empty_statements(mut sql: &str) -> &str {
 }
 
 /// If the first statement of `sql` controls the transaction, returns it and the statements after it.
-pub(super) fn parse_transaction_control(sql: &str) -> Option<(TransactionControl, &str)> {
+pub fn parse_transaction_control(sql: &str) -> Option<(TransactionControl, &str)> {
     const MAX_WORD_COUNT: usize = 4;
     let (mut sql, mut words) = (skip_empty_statements(sql), Vec::new());
     while !sql.is_empty() && !sql.starts_with(';') {

@@ -1,0 +1,144 @@
+//! Delivers the calls from one instance to one entity in the order in which they were made.
+//!
+//! A call must not wait for the result of the one before it, which may depend on it. So the calls travel
+//! concurrently, each names the latest earlier one that has not ended, and the receiver holds it until that
+//! one has arrived. If that takes long, the sender tries again with its current knowledge. The receiver's
+//! state is therefore only a cache, and a move or a failover needs no special step.
+
+use std::collections::{BTreeSet, HashMap};
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pindb_protocol::EntityKey;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::host::Host;
+use crate::responder::CallResult;
+use crate::{CallError, ErrorCode, Operation, Request, Router};
+
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
+const MISSING_PREDECESSOR_MESSAGE: &str = "an earlier call from the same entity has not arrived";
+const STREAMS_PER_GENERATION: usize = 128;
+
+/// A call's position among the calls from one instance to one entity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallOrder {
+    stream_id: u64,
+    index: u64,
+    /// 0 if every earlier call has ended.
+    predecessor_index: u64,
+}
+
+struct CallStream {
+    id: u64,
+    unfinished_indexes: Mutex<BTreeSet<u64>>,
+}
+
+/// An instance's streams, by target. A stream lasts as long as it has an unfinished call.
+#[derive(Default)]
+pub(crate) struct OutgoingStreams(HashMap<EntityKey, Weak<CallStream>>);
+
+/// Dropping it ends the call, so that later ones no longer wait for it.
+pub(crate) struct OutgoingCall {
+    stream: Arc<CallStream>,
+    index: u64,
+    key: EntityKey,
+    timeout: Duration,
+}
+
+impl OutgoingStreams {
+    pub fn begin_call(&mut self, host: &Host, key: EntityKey) -> OutgoingCall {
+        let stream = self.0.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if self.0.len() == self.0.capacity() {
+                self.0.retain(|_, stream| stream.strong_count() > 0);
+            }
+            let id = host.environment.generate_random();
+            let stream = Arc::new(CallStream { id, unfinished_indexes: Mutex::default() });
+            self.0.insert(key.clone(), Arc::downgrade(&stream));
+            stream
+        });
+        let index = host.allocate_id();
+        stream.unfinished_indexes.lock().insert(index);
+        OutgoingCall { stream, index, key, timeout: Duration::from_millis(host.config.default_timeout_ms) }
+    }
+}
+
+impl OutgoingCall {
+    fn get_order(&self) -> CallOrder {
+        let predecessor = self.stream.unfinished_indexes.lock().range(..self.index).next_back().copied();
+        CallOrder {
+            stream_id: self.stream.id,
+            index: self.index,
+            predecessor_index: predecessor.unwrap_or(0),
+        }
+    }
+
+    pub async fn send_request(
+        self,
+        router: &dyn Router,
+        method: String,
+        arguments: Bytes,
+        call_depth: u32,
+    ) -> CallResult {
+        let start_time = Instant::now();
+        while let Some(timeout) = self.timeout.checked_sub(start_time.elapsed()) {
+            let (method, arguments, order) = (method.clone(), arguments.clone(), Box::new(self.get_order()));
+            let mut request =
+                Request::new(self.key.clone(), Operation::OrderedCall { method, arguments, order });
+            (request.call_depth, request.timeout_ms) = (call_depth, Some(timeout.as_millis() as u64));
+            match router.route_request(request).await {
+                Err(error)
+                    if error.code == ErrorCode::Unavailable
+                        && error.message == MISSING_PREDECESSOR_MESSAGE => {}
+                result => return result,
+            }
+        }
+        Err(CallError::not_applied(ErrorCode::DeadlineExceeded, MISSING_PREDECESSOR_MESSAGE))
+    }
+}
+
+impl Drop for OutgoingCall {
+    fn drop(&mut self) {
+        self.stream.unfinished_indexes.lock().remove(&self.index);
+    }
+}
+
+/// For a partition's recently used streams, the greatest index that has arrived. The newer generation is first.
+#[derive(Default)]
+pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, watch::Sender<u64>>; 2]>);
+
+impl IncomingStreams {
+    fn get_arrived_index(&self, stream_id: u64) -> watch::Sender<u64> {
+        let [newer, older] = &mut *self.0.lock();
+        if newer.len() == STREAMS_PER_GENERATION {
+            *older = std::mem::take(newer);
+        }
+        newer.entry(stream_id).or_insert_with(|| older.remove(&stream_id).unwrap_or_default()).clone()
+    }
+
+    /// Runs `submission` once the call's predecessor has arrived. Its first poll must queue or refuse the call.
+    pub async fn submit_in_order(
+        &self,
+        order: CallOrder,
+        submission: impl Future<Output = CallResult>,
+    ) -> CallResult {
+        let arrived_index = self.get_arrived_index(order.stream_id);
+        let mut receiver = arrived_index.subscribe();
+        let predecessor = receiver.wait_for(|&index| index >= order.predecessor_index);
+        if tokio::time::timeout(PREDECESSOR_TIMEOUT, predecessor).await.is_err() {
+            return Err(CallError::not_applied(ErrorCode::Unavailable, MISSING_PREDECESSOR_MESSAGE));
+        }
+        let mut submission = pin!(submission);
+        let first_poll = futures::poll!(&mut submission);
+        arrived_index.send_modify(|index| *index = order.index.max(*index));
+        match first_poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => submission.await,
+        }
+    }
+}
