@@ -11,7 +11,7 @@ should need one file and one command.
 |---|---|---|
 | HMAC challenge on plain TCP, and mutual TLS as a separate mode | Cheap on loopback | Two mechanisms, of which local tests would exercise the wrong one |
 | A generated authority with a certificate file per node | Conventional; one node can be revoked | An issuing step per machine, and expiry. Every node holds the bucket's credentials anyway, so revoking one certificate protects nothing |
-| The authority's key derived from the cluster secret | One secret; nodes issue their own certificates | The secret cannot be rotated yet |
+| The authority's key derived from the cluster secret | One secret; nodes issue their own certificates | Rotating the secret takes three rolling restarts |
 
 We chose the third without building the others. Every connection makes the mutual TLS handshake. If both ends are on
 loopback it continues on the bare socket, which works because the server speaks last and sends no session tickets.

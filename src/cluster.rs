@@ -1,4 +1,4 @@
-//! `pindb cluster init`.
+//! `pindb cluster init` and `certificate`.
 
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pindb_archive::{Archive, ArchiveConfig, ObjectStoreConfig, connect_object_store};
-use pindb_node::{Secret, initialize_bucket};
+use pindb_node::{NodeConfig, Secret, initialize_bucket};
 use pindb_transport::{ClusterAuthority, SystemEnvironment, TaskScope};
 
 const FILE_NAMES: [&str; 3] = ["node.toml", "admin-token", "ca.pem"];
@@ -20,6 +20,12 @@ pub enum Command {
     ///
     /// The bucket's credentials are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
     Init(InitArguments),
+    /// Print the certificates that clients must trust, one for each cluster secret in a node's configuration
+    Certificate {
+        /// A node's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -47,7 +53,23 @@ pub struct InitArguments {
     output_directory: PathBuf,
 }
 
-pub async fn run(Command::Init(arguments): Command) -> anyhow::Result<()> {
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Init(arguments) => initialize_cluster(arguments).await,
+        Command::Certificate { config } => {
+            let security = NodeConfig::load_unvalidated(Some(&config), &[])?.security;
+            ensure!(
+                !security.cluster_secret.expose().is_empty(),
+                "{} has no security.cluster_secret",
+                config.display()
+            );
+            print!("{}", security.create_authority()?.get_certificate_pem());
+            Ok(())
+        }
+    }
+}
+
+async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     let read_variable =
         |name| std::env::var(name).with_context(|| format!("set {name} to the bucket's credential"));
     let store_config = ObjectStoreConfig {

@@ -124,6 +124,8 @@ async fn bad_input_gets_the_documented_error_and_changes_nothing() {
             expect_refusal(post(&format!("Notebook/n/call/{method}")), 404, "unknown_method").await;
         }
         expect_refusal(post("Missing/n/call/addNote"), 404, "unknown_class").await;
+        let location = cluster.build_request(node_id, Method::GET, "/v1/entities/Missing/n/location");
+        expect_refusal(location, 404, "unknown_class").await;
         expect_refusal(post("Notebook/n/missing"), 404, "not_found").await;
         expect_refusal(post("Notebook/n/location"), 405, "bad_request").await;
         expect_refusal(post("Notebook/n/call/addNoteAndThrow").body(r#"["x"]"#), 422, "application_error")

@@ -13,6 +13,9 @@ import { Entity } from "pindb:runtime";
 
 export class Counter extends Entity {
   static migrations = ["CREATE TABLE events (id INTEGER PRIMARY KEY)"];
+  readSecret() {
+    return this.env.API_KEY;
+  }
   addEvent() {
     return `event ${this.ctx.storage.sql.exec("INSERT INTO events DEFAULT VALUES RETURNING id").one().id}`;
   }
@@ -67,10 +70,8 @@ async fn start_node(directory: &Path, id: &str) -> (Child, String) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
-    let temporary_directory = tempfile::tempdir().unwrap();
-    let directory = temporary_directory.path();
+/// Returns its endpoint.
+fn start_object_store(directory: &Path) -> String {
     let store_directory = directory.join("store");
     let store_config: ServerConfig = toml::toml! {
         data_directory = (store_directory.to_str().unwrap())
@@ -84,6 +85,29 @@ async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
     let store = pindb_object_store::Server::bind(&store_config).unwrap();
     let endpoint = format!("http://{}", store.get_address().unwrap());
     tokio::spawn(store.serve());
+    endpoint
+}
+
+async fn run_client_command(
+    directory: &Path,
+    url: &str,
+    arguments: &[&str],
+    certificate_path: &str,
+    input: &str,
+) -> CommandOutput {
+    let mut command = create_command(arguments);
+    command
+        .env("PINDB_URL", url)
+        .env("PINDB_TOKEN_FILE", "first/admin-token")
+        .env("PINDB_CA_CERTIFICATE", certificate_path);
+    run_command(command.current_dir(directory), input).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let endpoint = start_object_store(directory);
 
     initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
     initialize_cluster(directory, &endpoint, "first", "second").await.expect_failure("already holds cluster");
@@ -93,12 +117,7 @@ async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
     let mut nodes = futures::future::join_all(["a", "b", "c", "d"].map(|id| start_node(directory, id))).await;
     let url = nodes[0].1.clone();
     let run_client = async |arguments: &[&str], certificate_path: &str| {
-        let mut command = create_command(arguments);
-        command
-            .env("PINDB_URL", &url)
-            .env("PINDB_TOKEN_FILE", "first/admin-token")
-            .env("PINDB_CA_CERTIFICATE", certificate_path);
-        run_command(command.current_dir(directory), "").await
+        run_client_command(directory, &url, arguments, certificate_path, "").await
     };
     let application = write_application(APPLICATION);
     run_client(&["deploy", application.path().to_str().unwrap()], "first/ca.pem").await.expect_success();
@@ -132,4 +151,58 @@ async fn an_initialized_cluster_serves_over_tls_and_refuses_foreign_state() {
     let identity = std::fs::read_to_string(&identity_path).unwrap();
     std::fs::write(&identity_path, identity.replace("\"format_version\":1", "\"format_version\":2")).unwrap();
     run_node("first/node.toml", "d", &[]).await.expect_failure("format version 2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_secret_is_rotated_one_node_at_a_time() {
+    const NODE_IDS: [&str; 4] = ["a", "b", "c", "d"];
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    initialize_cluster(directory, &start_object_store(directory), "first", "first").await.expect_success();
+    let mut nodes = futures::future::join_all(NODE_IDS.map(|id| start_node(directory, id))).await;
+    let application = write_application(APPLICATION);
+    for arguments in [&["deploy", application.path().to_str().unwrap()][..], &["secret", "put", "API_KEY"]] {
+        run_client_command(directory, &nodes[0].1, arguments, "first/ca.pem", "value").await.expect_success();
+    }
+
+    let config_path = directory.join("first/node.toml");
+    std::fs::copy(&config_path, directory.join("old.toml")).unwrap();
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    let old_secret = config["security"]["cluster_secret"].as_str().unwrap().to_owned();
+    let (old_secret, new_secret) = (old_secret.as_str(), "0123456789abcdef0123456789abcdef");
+    let mut event_count = 0;
+    for (primary, secondary) in [(old_secret, new_secret), (new_secret, old_secret), (new_secret, "")] {
+        config["security"] = toml::toml! {
+            cluster_secret = primary
+            secondary_cluster_secret = secondary
+        }
+        .into();
+        std::fs::write(&config_path, config.to_string()).unwrap();
+        let mut command =
+            create_command(&["cluster", "certificate", "--config", config_path.to_str().unwrap()]);
+        std::fs::write(directory.join("ca.pem"), run_command(&mut command, "").await.expect_success())
+            .unwrap();
+        for (node, id) in nodes.iter_mut().zip(NODE_IDS) {
+            node.0.kill().await.unwrap();
+            *node = start_node(directory, id).await;
+            // A write needs all four nodes, so it shows that they accept each other.
+            event_count += 1;
+            let key = event_count.to_string();
+            for (method, expected) in
+                [("addEvent", &*format!("event {event_count}")), ("readSecret", "value")]
+            {
+                let call =
+                    ["call", "Counter", method, method, "--idempotency-key", &key, "--timeout-ms", "60000"];
+                let output =
+                    run_client_command(directory, &node.1, &call, "ca.pem", "").await.expect_success();
+                assert!(output.contains(expected), "{output}");
+            }
+        }
+    }
+    run_client_command(directory, &nodes[0].1, &["status"], "first/ca.pem", "")
+        .await
+        .expect_failure("certificate");
+    run_command(&mut create_node_command(directory, "old.toml", "e"), "")
+        .await
+        .expect_failure("another security.cluster_secret");
 }

@@ -9,7 +9,7 @@ use pindb_cluster::{ClusterConfig, Role};
 use pindb_javascript::JavaScriptConfig;
 use pindb_replication::{LogConfig, RelayConfig};
 use pindb_runtime::HostConfig;
-use pindb_transport::{MAX_MESSAGE_BYTES, TlsMode};
+use pindb_transport::{CertificateError, ClusterAuthority, MAX_MESSAGE_BYTES, TlsMode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ConfigError, Secret};
@@ -121,6 +121,8 @@ impl Default for HttpConfig {
 pub struct SecurityConfig {
     /// Authenticates nodes to each other, and encrypts the application's secrets.
     pub cluster_secret: Secret,
+    /// Another cluster secret that the node accepts. It is set only while the cluster secret is being rotated.
+    pub secondary_cluster_secret: Secret,
     /// A bearer token with every permission. It is revoked by changing or removing it on every node.
     pub admin_token: Secret,
     /// Whether clients use TLS: `auto` (unless `node.listen` is a loopback address), `always` or `never`.
@@ -131,6 +133,24 @@ pub struct SecurityConfig {
     pub certificate_file: Option<PathBuf>,
     /// The PEM private key of `certificate_file`.
     pub private_key_file: Option<PathBuf>,
+}
+
+impl SecurityConfig {
+    pub(crate) fn get_secondary_secret(&self) -> Option<&Secret> {
+        Some(&self.secondary_cluster_secret).filter(|secret| !secret.expose().is_empty())
+    }
+
+    pub(crate) fn list_cluster_secrets(&self) -> impl Iterator<Item = &Secret> {
+        std::iter::once(&self.cluster_secret).chain(self.get_secondary_secret())
+    }
+
+    pub fn create_authority(&self) -> Result<ClusterAuthority, CertificateError> {
+        let authority = ClusterAuthority::from_secret(self.cluster_secret.expose())?;
+        match self.get_secondary_secret() {
+            Some(secret) => authority.with_secondary_secret(secret.expose()),
+            None => Ok(authority),
+        }
+    }
 }
 
 /// Latency and fault injection for a cluster on one machine.
@@ -168,17 +188,17 @@ impl NodeConfig {
             require(is_valid, "node.advertise_host", format!("it is required to listen on {address}"))?;
         }
         let secret_requirement = || format!("expected at least {MIN_SECRET_BYTES} characters");
-        let token_bytes = security.admin_token.expose().len();
         require(
             security.cluster_secret.expose().len() >= MIN_SECRET_BYTES,
             "security.cluster_secret",
             secret_requirement(),
         )?;
-        require(
-            token_bytes == 0 || token_bytes >= MIN_SECRET_BYTES,
-            "security.admin_token",
-            secret_requirement(),
-        )?;
+        for (key, secret) in [
+            ("security.secondary_cluster_secret", &security.secondary_cluster_secret),
+            ("security.admin_token", &security.admin_token),
+        ] {
+            require(!(1..MIN_SECRET_BYTES).contains(&secret.expose().len()), key, secret_requirement())?;
+        }
         require(
             security.certificate_file.is_some() == security.private_key_file.is_some(),
             "security.private_key_file",

@@ -7,8 +7,12 @@ use toml::{Table, Value};
 use crate::NodeConfig;
 
 /// The keys whose values must not appear in process arguments.
-pub const SECRET_KEYS: [&str; 3] =
-    ["security.cluster_secret", "security.admin_token", "object_store.secret_access_key"];
+pub const SECRET_KEYS: [&str; 4] = [
+    "security.cluster_secret",
+    "security.secondary_cluster_secret",
+    "security.admin_token",
+    "object_store.secret_access_key",
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

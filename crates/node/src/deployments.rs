@@ -1,6 +1,6 @@
 //! The history of the cluster's application in the bucket, and the version that this node runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::shared_manifest::{SharedManifest, convert_read_error};
-use crate::{NodeConfig, Secret};
+use crate::{NodeConfig, SecurityConfig};
 
 const MAX_HISTORY_LENGTH: usize = 100;
 const MAX_SECRET_COUNT: usize = 256;
@@ -50,12 +50,14 @@ pub(crate) struct Deployments {
     /// Whether the node's binary supplies the application, which rules out deployments.
     is_native: bool,
     javascript_config: JavaScriptConfig,
-    cluster_secret: Secret,
+    security: SecurityConfig,
     scratch_directory: PathBuf,
     /// The manifest version that was loaded last. The lock orders concurrent loads.
     loaded_version: tokio::sync::Mutex<u64>,
     /// 0 until a deployment is loaded.
     loaded_id: AtomicU64,
+    /// The classes of the loaded application, if there is one. A node without the host role knows them too.
+    class_names: parking_lot::RwLock<Option<BTreeSet<String>>>,
 }
 
 fn get_bundle_path(bundle_hash: &str) -> String {
@@ -75,6 +77,9 @@ impl Deployments {
         native_application: Option<Arc<dyn Application>>,
     ) -> Self {
         let is_native = native_application.is_some();
+        let class_names = native_application
+            .as_ref()
+            .map(|application| application.list_classes().iter().map(|class| class.name.clone()).collect());
         if let (Some(runtime), Some(application)) = (&runtime, native_application) {
             runtime.set_application(application);
         }
@@ -84,15 +89,24 @@ impl Deployments {
             runtime,
             is_native,
             javascript_config: config.javascript.clone(),
-            cluster_secret: config.security.cluster_secret.clone(),
+            security: config.security.clone(),
             scratch_directory: config.node.data_directory.clone(),
             loaded_version: Default::default(),
             loaded_id: AtomicU64::new(0),
+            class_names: class_names.into(),
         }
     }
 
     pub fn has_application(&self) -> bool {
         self.is_native || self.get_loaded_id() > 0
+    }
+
+    /// Accepts every class until an application is deployed.
+    pub fn check_class(&self, name: &str) -> Result<(), CallError> {
+        match &*self.class_names.read() {
+            Some(names) if !names.contains(name) => Err(CallError::unknown_class(name)),
+            _ => Ok(()),
+        }
     }
 
     pub fn get_loaded_id(&self) -> u64 {
@@ -129,6 +143,7 @@ impl Deployments {
                 let bundle_json = self.fetch_bundle(deployment).await?;
                 runtime.set_application(self.load_bundle(bundle_json, &manifest).await?);
             }
+            *self.class_names.write() = Some(deployment.classes.keys().cloned().collect());
             self.loaded_id.store(deployment.id, Ordering::Release);
             tracing::info!(deployment_id = deployment.id, "loaded the application");
         }
@@ -199,7 +214,7 @@ impl Deployments {
             return Err(reject_request("a secret's name can have only letters, digits and '_'"));
         }
         self.update_manifest(|manifest| {
-            manifest.secrets.insert(name.into(), self.cluster_secret.encrypt_text(name, value));
+            manifest.secrets.insert(name.into(), self.security.cluster_secret.encrypt_text(name, value));
             if name.len() + value.len() > MAX_SECRET_BYTES || manifest.secrets.len() > MAX_SECRET_COUNT {
                 let message =
                     format!("the limit is {MAX_SECRET_COUNT} secrets of {MAX_SECRET_BYTES} bytes each");
@@ -215,6 +230,26 @@ impl Deployments {
             || CallError::not_applied(ErrorCode::NotFound, format!("no secret is named {name:?}"));
         self.update_manifest(|manifest| manifest.secrets.remove(name).map(drop).ok_or_else(create_error))
             .await
+    }
+
+    fn decrypt_secret(&self, name: &str, encrypted: &str) -> Result<String, CallError> {
+        let value =
+            self.security.list_cluster_secrets().find_map(|secret| secret.decrypt_text(name, encrypted));
+        value.ok_or_else(|| {
+            CallError::not_applied(ErrorCode::Internal, format!("cannot decrypt the secret {name}"))
+        })
+    }
+
+    /// Encrypts every secret with `security.cluster_secret`. The version stays, because no value changes.
+    pub async fn reencrypt_secrets(&self) -> Result<(), CallError> {
+        let change = |manifest: &mut DeploymentManifest| {
+            for (name, encrypted) in &mut manifest.secrets {
+                *encrypted =
+                    self.security.cluster_secret.encrypt_text(name, &self.decrypt_secret(name, encrypted)?);
+            }
+            Ok(())
+        };
+        SharedManifest::Deployments.update_body(&self.archive, change).await.map(drop)
     }
 
     async fn update_manifest(
@@ -245,14 +280,9 @@ impl Deployments {
         bundle_json: Bytes,
         manifest: &DeploymentManifest,
     ) -> Result<Arc<dyn Application>, CallError> {
-        let decrypt_secret =
-            |(name, encrypted): (&String, &String)| match self.cluster_secret.decrypt_text(name, encrypted) {
-                Some(value) => Ok((name.clone(), value.into())),
-                None => Err(CallError::not_applied(
-                    ErrorCode::Internal,
-                    format!("cannot decrypt the secret {name}"),
-                )),
-            };
+        let decrypt_secret = |(name, encrypted): (&String, &String)| {
+            self.decrypt_secret(name, encrypted).map(|value| (name.clone(), value.into()))
+        };
         let secrets: Vec<_> = manifest.secrets.iter().map(decrypt_secret).collect::<Result<_, _>>()?;
         let config = self.javascript_config.clone();
         let load = move || {

@@ -1,12 +1,13 @@
 //! Ties a bucket, a cluster secret and a data directory together, so that a node never mixes two clusters.
 
+use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use pindb_archive::Archive;
+use pindb_archive::{Archive, UpdateError};
 use serde::{Deserialize, Serialize};
 
 use crate::tokens::{Permissions, Scope, create_token};
@@ -89,7 +90,10 @@ pub(crate) async fn verify_identity(archive: &Archive, config: &NodeConfig) -> a
     };
     check_format_version("the bucket", bucket.format_version)?;
     ensure!(
-        bucket.secret_fingerprint == cluster_secret.compute_fingerprint(),
+        config
+            .security
+            .list_cluster_secrets()
+            .any(|secret| bucket.secret_fingerprint == secret.compute_fingerprint()),
         "the bucket holds cluster {}, which has another security.cluster_secret",
         bucket.cluster_id
     );
@@ -105,6 +109,20 @@ pub(crate) async fn verify_identity(archive: &Archive, config: &NodeConfig) -> a
         bucket.cluster_id
     );
     Ok(())
+}
+
+/// Makes `cluster_secret` the one that a starting node must have.
+pub(crate) async fn record_cluster_secret(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<()> {
+    let replace_fingerprint = |identity: &BucketIdentity| {
+        Ok::<_, Infallible>(BucketIdentity {
+            secret_fingerprint: cluster_secret.compute_fingerprint(),
+            ..identity.clone()
+        })
+    };
+    match archive.update_manifest(MANIFEST_PATH, replace_fingerprint).await {
+        Ok(_) => Ok(()),
+        Err(UpdateError::Archive(error)) => Err(error.into()),
+    }
 }
 
 fn check_format_version(subject: &str, version: u32) -> anyhow::Result<()> {

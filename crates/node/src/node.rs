@@ -14,8 +14,7 @@ use pindb_relay::LocalDisk;
 use pindb_replication::RelayService;
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
 use pindb_transport::{
-    ClusterAuthority, Environment, NodeContext, PeerAddress, SystemEnvironment, TaskScope, TcpNetwork,
-    TcpNetworkOptions,
+    Environment, NodeContext, PeerAddress, SystemEnvironment, TaskScope, TcpNetwork, TcpNetworkOptions,
 };
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
@@ -73,7 +72,7 @@ impl Node {
         let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
         let description =
             describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
-        let authority = ClusterAuthority::from_secret(config.security.cluster_secret.expose())?;
+        let authority = config.security.create_authority()?;
         let tls_acceptor = uses_tls
             .then(|| create_tls_acceptor(&config.security, &authority, &description.url))
             .transpose()?;
@@ -140,6 +139,14 @@ impl Node {
             runtime.clone(),
             native_application,
         ));
+        if config.security.get_secondary_secret().is_some() {
+            // The fingerprint changes last, since it lets nodes start without the former secret.
+            wait_for_object_store(|| async { Ok(deployments.reencrypt_secrets().await?) }).await?;
+            wait_for_object_store(|| {
+                identity::record_cluster_secret(&archive, &config.security.cluster_secret)
+            })
+            .await?;
+        }
         let tokens = TokenCache::new(&config.security.admin_token);
         // A host must not claim partitions before it can serve them.
         wait_for_object_store(|| async {

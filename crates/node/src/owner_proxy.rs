@@ -30,19 +30,21 @@ pub(crate) struct OwnerProxy(Client<HttpsConnector<HttpConnector>, Body>);
 
 /// Trusts the cluster's authority and, with a `security.certificate_file`, its authorities and the system's.
 fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<ClientConfig> {
-    let cluster_certificate = CertificateDer::from_pem_slice(authority.get_certificate_pem().as_bytes())?;
+    let cluster_certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(authority.get_certificate_pem().as_bytes())
+            .collect::<Result<_, _>>()?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder =
         ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
     let Some(path) = &config.certificate_file else {
         let mut roots = RootCertStore::empty();
-        roots.add(cluster_certificate)?;
+        cluster_certificates.into_iter().try_for_each(|certificate| roots.add(certificate))?;
         return Ok(builder.with_root_certificates(roots).with_no_client_auth());
     };
     let mut certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .context("cannot read security.certificate_file")?;
-    certificates.push(cluster_certificate);
+    certificates.extend(cluster_certificates);
     let verifier = Arc::new(Verifier::new_with_extra_roots(certificates, provider)?);
     Ok(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
 }

@@ -29,6 +29,8 @@ pub enum CertificateError {
 
 pub struct ClusterAuthority {
     issuer: CertifiedIssuer<'static, KeyPair>,
+    /// Trusted too, while the cluster secret is being rotated.
+    secondary_issuer: Option<CertifiedIssuer<'static, KeyPair>>,
 }
 
 pub struct IssuedCertificate {
@@ -45,12 +47,21 @@ impl ClusterAuthority {
         parameters.distinguished_name.push(DnType::CommonName, "pindb cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self { issuer: CertifiedIssuer::self_signed(parameters, key)? })
+        Ok(Self { issuer: CertifiedIssuer::self_signed(parameters, key)?, secondary_issuer: None })
     }
 
-    /// The certificate that clients trust, in PEM.
+    /// Also trusts the certificates of nodes whose cluster secret is `secondary_secret`.
+    pub fn with_secondary_secret(self, secondary_secret: &str) -> Result<Self, CertificateError> {
+        Ok(Self { secondary_issuer: Some(Self::from_secret(secondary_secret)?.issuer), ..self })
+    }
+
+    fn list_trusted_issuers(&self) -> impl Iterator<Item = &CertifiedIssuer<'static, KeyPair>> {
+        std::iter::once(&self.issuer).chain(&self.secondary_issuer)
+    }
+
+    /// The certificates that clients trust, in PEM.
     pub fn get_certificate_pem(&self) -> String {
-        self.issuer.pem()
+        self.list_trusted_issuers().map(CertifiedIssuer::pem).collect()
     }
 
     /// Issues a server and client certificate, with a new key, for DNS names or IP addresses.
@@ -70,7 +81,7 @@ impl ClusterAuthority {
 
     pub(crate) fn create_root_store(&self) -> Result<Arc<RootCertStore>, CertificateError> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.issuer.der().clone())?;
+        self.list_trusted_issuers().try_for_each(|issuer| roots.add(issuer.der().clone()))?;
         Ok(Arc::new(roots))
     }
 }

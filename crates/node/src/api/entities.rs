@@ -93,6 +93,7 @@ async fn delete_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> A
 }
 
 async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {
+    node.deployments.check_class(target.key.class())?;
     let deadline = node.router.compute_deadline(target.timeout_ms);
     let (relays, owner, url, epoch) = match node.router.wait_for_route(&target.key, deadline).await? {
         Route::Local { epoch } => {
