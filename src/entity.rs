@@ -3,12 +3,11 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-use pindb_client::{Client, Method, Outcome, format_entity_path};
+use pindb_client::{Client, Method, format_entity_path};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio_util::io::ReaderStream;
@@ -17,7 +16,6 @@ use crate::connection::ConnectionOptions;
 use crate::output::{escape_control_characters, format_time};
 
 const UPLOAD_CHUNK_BYTES: usize = 256 << 10;
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -119,8 +117,8 @@ impl PointInTime {
     ) -> anyhow::Result<()> {
         let time_ms = self.time.map(|time| time.as_millisecond());
         let body = json!({ "from": source_name, "sequence": self.sequence, "time_ms": time_ms });
-        let build_request = || Ok(client.build_request(Method::POST, path).json(&body));
-        report_replacement(send_with_retries(client, build_request).await?).await
+        let build_request = || anyhow::Ok(client.build_request(Method::POST, path).json(&body));
+        report_replacement(client.send_until_accepted(build_request).await?).await
     }
 }
 
@@ -148,9 +146,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let build_request = || {
                 let body = open_upload(&file).with_context(|| format!("cannot import {}", file.display()))?;
                 let request = client.build_request(Method::PUT, &path);
-                Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
+                anyhow::Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
             };
-            report_replacement(send_with_retries(&client, build_request).await?).await
+            report_replacement(client.send_until_accepted(build_request).await?).await
         }
         Command::Restore { entity, point } => {
             point.restore_database(&client, &entity.format_path("/restore")?, None).await
@@ -230,8 +228,8 @@ async fn export_database(client: &Client, entity: &EntityArguments, path: &Path)
     ensure!(!path.exists(), "{} already exists", path.display());
     let file = tempfile::NamedTempFile::new_in(path.parent().context("the file has no parent directory")?);
     let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    let build_request = || Ok(client.build_request(Method::GET, &entity.format_path("/database")?));
-    let mut response = send_with_retries(client, build_request).await?;
+    let build_request = || anyhow::Ok(client.build_request(Method::GET, &entity.format_path("/database")?));
+    let mut response = client.send_until_accepted(build_request).await?;
     let progress = create_progress_bar(response.content_length().unwrap_or_default());
     while let Some(chunk) = response.chunk().await.context("the export was interrupted")? {
         progress.wrap_write(&mut file).write_all(&chunk)?;
@@ -260,26 +258,6 @@ fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {
     let progress = create_progress_bar(file.metadata()?.len());
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), UPLOAD_CHUNK_BYTES);
     Ok(reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| progress.inc(chunk.len() as u64))))
-}
-
-/// Sends a request that may take any time, and repeats it after a transient failure that had no effect.
-async fn send_with_retries(
-    client: &Client,
-    build_request: impl Fn() -> anyhow::Result<reqwest::RequestBuilder>,
-) -> anyhow::Result<reqwest::Response> {
-    let deadline = Instant::now() + client.get_config().timeout;
-    loop {
-        match client.send_request(build_request()?).await {
-            Err(error)
-                if error.kind.is_transient()
-                    && error.outcome == Outcome::NotApplied
-                    && Instant::now() < deadline =>
-            {
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
-            result => return Ok(result?),
-        }
-    }
 }
 
 async fn report_replacement(response: reqwest::Response) -> anyhow::Result<()> {

@@ -7,16 +7,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use pindb_client::{Client, Error, Method, format_entity_path};
-use serde_json::Value;
-use tokio::time::{Instant, MissedTickBehavior};
+use pindb_client::{Client, Error};
+use tokio::time::MissedTickBehavior;
 
 use crate::connection::ConnectionOptions;
 use crate::entity::{ListedEntity, stream_entities};
 
 const MAX_CONCURRENT_MIGRATIONS: usize = 64;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -70,16 +68,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether the entity had pending migrations. Migrating twice is harmless, so any outcome is retried.
+/// Returns whether the entity had pending migrations.
 async fn migrate_entity(client: &Client, entity: &ListedEntity) -> Result<bool, Error> {
-    let path = format!("{}/migrate", format_entity_path(&entity.class, &entity.name)?);
-    let deadline = Instant::now() + RETRY_TIMEOUT;
-    loop {
-        match client.request_json::<Value>(Method::POST, &path, None).await {
-            Err(error) if error.kind.is_transient() && Instant::now() < deadline => {
-                tokio::time::sleep(RETRY_INTERVAL).await
-            }
-            result => return result.map(|response| response["result"]["migrated"] == true),
-        }
-    }
+    client
+        .get_entity(&entity.class, &entity.name)?
+        .apply_migrations(MIGRATION_TIMEOUT.max(client.get_config().timeout))
+        .await
 }

@@ -4,10 +4,11 @@ use std::io::IsTerminal;
 
 use anyhow::Context;
 use pindb_client::{SqlValue, Statement};
+use pindb_runtime::{TransactionControl, parse_transaction_control};
 
 use crate::connection::{ConnectionOptions, EntityOptions};
 use output::{OutputFormat, print_response};
-use script::{TransactionControl, parse_transaction_control, split_statements};
+use script::split_statements;
 
 mod output;
 mod script;
@@ -36,8 +37,8 @@ fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<State
         // The whole script is one transaction, which contains those that it declares.
         .filter(|sql| {
             !matches!(
-                parse_transaction_control(sql),
-                Some(TransactionControl::Begin | TransactionControl::Commit)
+                parse_transaction_control(sql).map(|(control, _)| control),
+                Some(TransactionControl::Begin { read_only: false } | TransactionControl::Commit)
             )
         })
         .map(Statement::new)

@@ -1,56 +1,21 @@
 //! Splits SQL text into statements.
 
-use std::ffi::CString;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionControl {
-    Begin,
-    Commit,
-    Rollback,
-}
-
-pub fn parse_transaction_control(statement: &str) -> Option<TransactionControl> {
-    let statement = statement.trim_end_matches(';').to_ascii_uppercase();
-    let words: Vec<&str> =
-        statement.split_whitespace().filter(|word| *word != "TRANSACTION").take(3).collect();
-    match words[..] {
-        ["BEGIN"] | ["BEGIN", "DEFERRED" | "IMMEDIATE" | "EXCLUSIVE"] => Some(TransactionControl::Begin),
-        ["COMMIT" | "END"] => Some(TransactionControl::Commit),
-        ["ROLLBACK"] => Some(TransactionControl::Rollback),
-        _ => None,
-    }
-}
-
-/// Whether the semicolon that ends `text` ends a statement, and is not in the body of a trigger.
-fn is_complete(text: &str) -> bool {
-    // SAFETY: `sqlite3_complete` only reads the NUL-terminated string, which outlives the call.
-    CString::new(text).is_ok_and(|text| unsafe { rusqlite::ffi::sqlite3_complete(text.as_ptr()) } != 0)
-}
+use pindb_storage::split_first_statement;
 
 /// Returns the statements that end with a semicolon, and the unterminated one after them, if any.
 pub fn split_statements(text: &str) -> (Vec<&str>, Option<&str>) {
-    const DELIMITERS: [(&str, &str); 6] =
-        [("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]"), ("--", "\n"), ("/*", "*/")];
-    let (mut statements, mut start, mut offset) = (Vec::new(), None, 0);
-    while let Some(character) = text[offset..].chars().next() {
-        let rest = &text[offset..];
-        let (length, is_ignorable) =
-            match DELIMITERS.into_iter().find(|(opening, _)| rest.starts_with(opening)) {
-                Some((opening, closing)) => match rest[opening.len()..].find(closing) {
-                    Some(index) => (opening.len() + index + closing.len(), matches!(opening, "--" | "/*")),
-                    None => (rest.len(), opening == "--"),
-                },
-                None => (character.len_utf8(), character.is_whitespace() || character == ';'),
-            };
-        if !is_ignorable {
-            start.get_or_insert(offset);
+    // The added token becomes a statement of its own unless a statement or a block comment is still open.
+    let padded_text = format!("{text}\n0");
+    let (mut statements, mut offset) = (Vec::new(), 0);
+    while let Some((statement, tail)) = split_first_statement(&padded_text[offset..]) {
+        offset = padded_text.len() - tail.len();
+        let start = offset - statement.len();
+        if tail.is_empty() {
+            return (statements, text.get(start..));
         }
-        offset += length;
-        if let Some(start) = start.take_if(|start| character == ';' && is_complete(&text[*start..offset])) {
-            statements.push(&text[start..offset]);
-        }
+        statements.push(&text[start..offset]);
     }
-    (statements, start.map(|start| &text[start..]))
+    (statements, Some(text[offset..].trim_start()))
 }
 
 #[cfg(test)]
@@ -64,14 +29,5 @@ mod tests {
         assert_eq!(split_statements(&script), (vec!["SELECT 'ü;''', [a;b];", trigger], Some("SELECT 3")));
         assert_eq!(split_statements("SELECT 1; -- end"), (vec!["SELECT 1;"], None));
         assert_eq!(split_statements("/* DROP TABLE a;"), (vec![], Some("/* DROP TABLE a;")));
-    }
-
-    #[test]
-    fn a_rollback_to_a_savepoint_is_not_transaction_control() {
-        assert_eq!(
-            parse_transaction_control("begin immediate transaction ;"),
-            Some(TransactionControl::Begin)
-        );
-        assert_eq!(parse_transaction_control("ROLLBACK TO a;"), None);
     }
 }

@@ -3,10 +3,11 @@
 use anyhow::{anyhow, bail, ensure};
 use clap::ValueEnum;
 use pindb_client::{Entity, RequestOptions, Statement};
+use pindb_runtime::{TransactionControl, parse_transaction_control};
 use rustyline::error::ReadlineError;
 
 use super::output::{OutputFormat, print_response};
-use super::script::{TransactionControl, parse_transaction_control, split_statements};
+use super::script::split_statements;
 
 const HELP: &str = "\
 Statements end with a semicolon. Those between BEGIN and COMMIT run together at COMMIT.
@@ -33,10 +34,13 @@ impl Shell {
 
     async fn submit_statements(&mut self, statements: &[&str]) -> anyhow::Result<()> {
         for sql in statements {
-            match (parse_transaction_control(sql), &mut self.transaction) {
+            match (parse_transaction_control(sql).map(|(control, _)| control), &mut self.transaction) {
                 (None, None) => self.execute_statements(&[Statement::new(*sql)]).await?,
                 (None, Some(buffered)) => buffered.push(Statement::new(*sql)),
-                (Some(TransactionControl::Begin), transaction) => {
+                (Some(TransactionControl::Begin { read_only: true }), _) => {
+                    bail!("the shell does not support BEGIN READONLY")
+                }
+                (Some(TransactionControl::Begin { .. }), transaction) => {
                     ensure!(transaction.is_none(), "a transaction is already open");
                     *transaction = Some(Vec::new());
                 }

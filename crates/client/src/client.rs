@@ -1,4 +1,4 @@
-//! The connection to a cluster, and the retry loop.
+//! The connection to a cluster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,15 +8,13 @@ use parking_lot::Mutex;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
+use crate::retries::Retries;
 use crate::routes::Routes;
-use crate::{Entity, Error, ErrorKind, Outcome};
+use crate::{Entity, Error, ErrorKind};
 
 /// The response header in which a node that forwarded a request names the entity's owner.
 pub const OWNER_URL_HEADER: &str = "pindb-owner-url";
-const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -173,6 +171,21 @@ impl Client {
         Err(error)
     }
 
+    /// Like [`Client::send_request`], but builds and sends the request again after a transient failure that had
+    /// no effect, until [`ClientConfig::timeout`] has passed.
+    pub async fn send_until_accepted<E: From<Error>>(
+        &self,
+        build_request: impl Fn() -> Result<RequestBuilder, E>,
+    ) -> Result<Response, E> {
+        let mut retries = Retries::new(&self.config, self.config.timeout, false);
+        loop {
+            match self.send_request(build_request()?).await {
+                Ok(response) => return Ok(response),
+                Err(error) => retries.wait_for_next_attempt(error).await?,
+            }
+        }
+    }
+
     pub(crate) async fn send_with_retries<T: DeserializeOwned>(
         &self,
         request: Request<'_>,
@@ -184,13 +197,12 @@ impl Client {
             Idempotency::ReadOnly | Idempotency::None => None,
         };
         let is_repeatable = options.idempotency != Idempotency::None;
-        let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(self.config.timeout));
+        let timeout = options.timeout.unwrap_or(self.config.timeout);
         let mut attempt_timeout = if is_repeatable { self.config.attempt_timeout } else { timeout };
-        let (mut outcome, mut backoff) = (Outcome::NotApplied, INITIAL_BACKOFF);
-        let mut connection_failure_count = 0;
+        let mut retries = Retries::new(&self.config, timeout, is_repeatable);
         loop {
             let url = self.routes.lock().select_url(request.entity_path);
-            let remaining = timeout.saturating_sub(start.elapsed());
+            let remaining = retries.get_remaining_time();
             // The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
             let server_timeout = remaining - (remaining / 10).min(Duration::from_millis(250));
             let mut builder = self.http.request(request.method.clone(), format!("{url}{}", request.path));
@@ -220,24 +232,9 @@ impl Client {
                 }
             };
             self.update_routes(&error, url, request.entity_path);
-            // A later refusal says nothing about an earlier attempt that may still be in transit.
-            outcome = outcome.max(error.outcome);
-            let delay = error
-                .retry_after
-                .unwrap_or_default()
-                .saturating_add(backoff.mul_f64(rand::random_range(0.5..1.0)));
-            connection_failure_count =
-                if error.kind == ErrorKind::Connection { connection_failure_count + 1 } else { 0 };
-            let is_unreachable =
-                !self.config.waits_for_connection && connection_failure_count > self.config.urls.len();
-            let can_retry = error.kind.is_transient()
-                && !is_unreachable
-                && (is_repeatable || outcome == Outcome::NotApplied);
-            if !can_retry || delay.saturating_add(backoff) >= timeout.saturating_sub(start.elapsed()) {
-                return Err(Error { outcome, idempotency_key, ..error });
+            if let Err(error) = retries.wait_for_next_attempt(error).await {
+                return Err(Error { idempotency_key, ..error });
             }
-            tokio::time::sleep(delay).await;
-            backoff = (backoff * 2).min(MAX_BACKOFF);
         }
     }
 

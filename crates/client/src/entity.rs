@@ -1,5 +1,7 @@
 //! Requests to one entity.
 
+use std::time::Duration;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -104,6 +106,14 @@ impl Entity {
 
     pub async fn get_location(&self) -> Result<Location, Error> {
         self.send(Method::GET, "location", None, &Idempotency::ReadOnly.into()).await
+    }
+
+    /// Applies the pending migrations, and returns whether there were any.
+    pub async fn apply_migrations(&self, timeout: Duration) -> Result<bool, Error> {
+        // Like a read, the request is harmless to repeat and takes no key.
+        let options = RequestOptions { timeout: Some(timeout), ..Idempotency::ReadOnly.into() };
+        let response: serde_json::Value = self.send(Method::POST, "migrate", None, &options).await?;
+        Ok(response["result"]["migrated"] == true)
     }
 
     async fn send<T: DeserializeOwned>(

@@ -15,6 +15,7 @@ mod client;
 mod cluster_file;
 mod entity;
 mod error;
+mod retries;
 mod routes;
 mod sql;
 

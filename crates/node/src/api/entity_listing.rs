@@ -71,8 +71,10 @@ async fn list_entities(
     let host_limit = (MAX_ENTRIES_PER_ROUND / node.cluster.list_nodes().len().max(1)).clamp(1, limit + 1);
     let mut query = ListQuery { class, name_prefix, after, limit: host_limit };
     let mut entities = BTreeMap::new();
+    // An entity that exists now is in one of these groups.
+    let groups = Vec::from_iter(node.cluster.read_placement_groups().await.map_err(convert_read_error)?);
     loop {
-        query.after = collect_round(&node, &query, &mut entities).await?;
+        query.after = collect_round(&node, &query, &groups, &mut entities).await?;
         if query.after.is_none() || entities.len() > limit {
             break;
         }
@@ -97,12 +99,12 @@ async fn list_entities(
 async fn collect_round(
     node: &Node,
     query: &ListQuery,
+    groups: &[PlacementGroup],
     entities: &mut BTreeMap<EntityKey, EntityMetadata>,
 ) -> ApiResult<Option<EntityKey>> {
     let listings = node.query_all_nodes(query).await.replies;
     let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
-    let groups = node.cluster.read_placement_groups().await.map_err(convert_read_error)?;
-    if !groups.into_iter().all(|group| covers_group(&partitions, group)) {
+    if !groups.iter().all(|&group| covers_group(&partitions, group)) {
         return Err(ApiError::new(
             ErrorCode::NoOwner,
             "the list would be incomplete, because a partition has no reachable owner",
