@@ -7,7 +7,6 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
-mod allocator;
 mod archive;
 mod bench;
 mod call;
@@ -32,6 +31,9 @@ mod sql;
 mod status;
 mod token;
 mod top;
+
+#[global_allocator]
+static ALLOCATOR: pindb_node::Allocator = pindb_node::Allocator;
 
 #[derive(Parser)]
 #[command(version, about)]

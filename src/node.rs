@@ -43,7 +43,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ] {
         overrides.extend(value.map(|value| format!("node.{key}={}", toml::Value::from(value))));
     }
-    let config = NodeConfig::load(arguments.config.as_deref(), &overrides)?;
-    crate::allocator::start_purge_thread(&config)?;
-    run_node(config, None)
+    run_node(NodeConfig::load(arguments.config.as_deref(), &overrides)?, None)
 }

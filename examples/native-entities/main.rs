@@ -13,7 +13,7 @@ use pindb_object_store::Server;
 use pindb_runtime::{EntityError, NativeApplication, NativeClass, Turn};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: pindb_node::Allocator = pindb_node::Allocator;
 
 /// Each call is one transaction, which an `Err` rolls back.
 fn define_wallet_class() -> NativeClass<()> {

@@ -1,5 +1,6 @@
 //! A pindb node: wiring, configuration, HTTP API and forwarding.
 
+mod allocator;
 mod api;
 mod application_logs;
 mod archive_runtime;
@@ -24,6 +25,7 @@ mod secrets;
 mod shared_manifest;
 mod tokens;
 
+pub use allocator::Allocator;
 pub use api::ClusterActivity;
 pub use application_logs::create_application_log_layer;
 pub use config::{HttpConfig, NodeConfig, ProcessConfig, SecurityConfig, SimulationConfig};
@@ -33,6 +35,5 @@ pub use identity::initialize_bucket;
 pub use metric_catalog::{METRIC_CATALOG, MetricDescription, MetricKind};
 pub use metric_history::ActivitySample;
 pub use process::run_node;
-pub use process_metrics::{read_cpu_seconds, read_resident_bytes};
 pub use secrets::Secret;
 pub use tokens::{Permissions, Scope};

@@ -24,6 +24,7 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     crate::predecessor::wait_for_predecessor(&config);
     let _lock = identity::lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
+    crate::allocator::start_purge_thread(&config)?;
     // In a virtual machine, the first touch of a huge page can stall a thread for 10 ms (journal/call-cost.md).
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot disable transparent huge pages");

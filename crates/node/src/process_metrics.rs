@@ -52,12 +52,12 @@ pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
     text
 }
 
-pub fn read_cpu_seconds() -> f64 {
+pub(crate) fn read_cpu_seconds() -> f64 {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9
 }
 
-pub fn read_resident_bytes() -> Option<f64> {
+pub(crate) fn read_resident_bytes() -> Option<f64> {
     let page_count: f64 =
         std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as f64)

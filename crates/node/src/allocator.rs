@@ -1,0 +1,75 @@
+//! The allocator of a node, and the policy by which it returns free memory to the kernel.
+//!
+//! No thread that serves calls ever purges memory, and memory that is likely to be used again stays resident unless
+//! the node is at its target size. journal/memory-budget.md has the measurements.
+
+use std::ffi::c_char;
+use std::ptr::null_mut;
+use std::time::{Duration, Instant};
+
+/// The allocator with which a node keeps to its memory budget. Make it the program's `#[global_allocator]`.
+pub use tikv_jemallocator::Jemalloc as Allocator;
+
+use crate::NodeConfig;
+use crate::process_metrics::{read_cpu_seconds, read_resident_bytes};
+
+#[repr(transparent)]
+struct OptionString(*const c_char);
+
+// SAFETY: The pointer refers to a constant.
+unsafe impl Sync for OptionString {}
+
+/// Free memory is reused only within its arena, so all threads share a few. Without `oversize_threshold:0`, the
+/// thread that frees a buffer of 8 MiB would purge it.
+#[used]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: OptionString = OptionString(
+    c"narenas:4,oversize_threshold:0,background_thread:true,max_background_threads:1,dirty_decay_ms:60000"
+        .as_ptr(),
+);
+
+/// The target's allowance for everything but cached pages and unarchived commits.
+const OTHER_MEMORY_MIB: u64 = 384;
+/// A purge needs this much growth since the last one, so that live memory above the target causes no busy loop.
+const MIN_GROWTH_MIB: u64 = 32;
+/// A node that uses less than this share of one core for `IDLE_WINDOW` loses nothing by a purge.
+const IDLE_CPU_FRACTION: f64 = 0.05;
+const IDLE_WINDOW: Duration = Duration::from_secs(2);
+
+/// Keeps the resident size near the sum of the node's budgets, unless live memory exceeds that.
+pub(crate) fn start_purge_thread(config: &NodeConfig) -> std::io::Result<()> {
+    let target_mib = config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB;
+    std::thread::Builder::new().name("memory-purge".into()).spawn(move || run_purges(target_mib)).map(drop)
+}
+
+fn read_resident_mib() -> u64 {
+    read_resident_bytes().unwrap_or_default() as u64 >> 20
+}
+
+fn purge_free_memory() {
+    // SAFETY: The command takes no value and returns none. Index 4096 stands for all arenas.
+    unsafe {
+        tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0)
+    };
+}
+
+fn run_purges(target_mib: u64) {
+    let mut threshold_mib = target_mib;
+    let (mut window_start, mut window_cpu_seconds) = (Instant::now(), read_cpu_seconds());
+    loop {
+        let mut is_idle = false;
+        if window_start.elapsed() >= IDLE_WINDOW {
+            let cpu_seconds = read_cpu_seconds();
+            is_idle =
+                cpu_seconds - window_cpu_seconds < IDLE_CPU_FRACTION * window_start.elapsed().as_secs_f64();
+            (window_start, window_cpu_seconds) = (Instant::now(), cpu_seconds);
+        }
+        let headroom_mib = threshold_mib.saturating_sub(read_resident_mib());
+        if headroom_mib == 0 || is_idle {
+            purge_free_memory();
+            threshold_mib = target_mib.max(read_resident_mib() + MIN_GROWTH_MIB);
+        }
+        // Page faults add about two MiB per millisecond at most.
+        std::thread::sleep(Duration::from_millis((headroom_mib / 2).clamp(20, 500)));
+    }
+}
