@@ -65,6 +65,8 @@ pub(crate) struct SharedState {
     pub prefetch_permits: Arc<Semaphore>,
     /// Limits the extents in flight that no restore has asked for yet.
     pub read_ahead_permits: Semaphore,
+    /// No prefetch starts before this monotonic time.
+    prefetch_start_time: parking_lot::Mutex<Duration>,
     pub checkpoint_permits: Semaphore,
     /// Each owned partition whose checkpoints are behind holds a clone.
     pub checkpoint_backlog: Arc<()>,
@@ -104,6 +106,7 @@ impl Archive {
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
+            prefetch_start_time: Default::default(),
             checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),
             checkpoint_backlog: Arc::default(),
             compaction_lock: Mutex::default(),
@@ -123,6 +126,18 @@ impl Archive {
 
     pub(crate) fn get_client(&self) -> &StoreClient {
         if self.is_background { &self.shared.background_client } else { &self.shared.client }
+    }
+
+    /// Leaves the object store's request limit to claims and requested entities for `delay`.
+    pub fn defer_prefetch(&self, delay: Duration) {
+        *self.shared.prefetch_start_time.lock() = self.get_monotonic_time() + delay;
+    }
+
+    pub async fn wait_until_prefetch_is_due(&self) {
+        let delay = self.shared.prefetch_start_time.lock().saturating_sub(self.get_monotonic_time());
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
     }
 
     pub fn config(&self) -> &ArchiveConfig {

@@ -113,11 +113,11 @@ impl Cluster {
             tasks.spawn(async move { initialize_group(&cluster, site.as_ref()).await });
         }
         membership.wait_for_directory(|directory| directory.site_view().is_complete.then_some(())).await;
-        for log_id in registration.log_ids {
+        for &log_id in &registration.log_ids {
             tasks.spawn(recover_own_log(self.clone(), log_id));
         }
         if let Some(host) = host {
-            tasks.spawn(run_host(self.clone(), host));
+            tasks.spawn(run_host(self.clone(), host, registration.log_ids));
         }
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));

@@ -23,6 +23,9 @@ struct Arguments {
     sites: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Go from the steady state straight to the restart of all nodes
+    #[arg(long)]
+    no_faults: bool,
 }
 
 #[derive(Serialize)]
@@ -150,7 +153,7 @@ async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 }
 
 async fn run_experiment(arguments: Arguments) {
-    let Arguments { hosts: host_count, sites: site_count, seed } = arguments;
+    let Arguments { hosts: host_count, sites: site_count, seed, no_faults } = arguments;
     let config =
         FleetConfig { host_count, site_count, entities_per_host: 64, writes_per_host_per_second: 2, seed };
     let mut experiment = Experiment { arguments, fleet: Fleet::start(config).await };
@@ -163,6 +166,19 @@ async fn run_experiment(arguments: Arguments) {
     };
     experiment.run_phase("steady state", wait).await;
 
+    if !no_faults {
+        run_faults(&mut experiment).await;
+    }
+    let restart_fleet = async |fleet: &mut Fleet| {
+        (0..host_count).for_each(|index| fleet.crash_node(index));
+        fleet.start_nodes(0..host_count).await;
+        wait_until_ready(fleet).await
+    };
+    experiment.run_phase("restart of all nodes", restart_fleet).await;
+}
+
+async fn run_faults(experiment: &mut Experiment) {
+    let Arguments { hosts: host_count, sites: site_count, .. } = experiment.arguments;
     let coordinators = experiment.fleet.list_coordinators(0);
     let partition_sites = async |fleet: &mut Fleet| {
         fleet.block_links(move |sender, recipient| sender % site_count + recipient % site_count == 1);
@@ -185,13 +201,6 @@ async fn run_experiment(arguments: Arguments) {
     let site_nodes: Vec<usize> = (site_count - 1..host_count).step_by(site_count).collect();
     experiment.run_phase("site loss", async |fleet| crash_nodes(fleet, &site_nodes).await).await;
     experiment.run_phase("site return", async |fleet| restart_site(fleet, &site_nodes).await).await;
-
-    let restart_fleet = async |fleet: &mut Fleet| {
-        (0..host_count).for_each(|index| fleet.crash_node(index));
-        fleet.start_nodes(0..host_count).await;
-        wait_until_ready(fleet).await
-    };
-    experiment.run_phase("restart of all nodes", restart_fleet).await;
 }
 
 fn main() {

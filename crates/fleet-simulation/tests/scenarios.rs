@@ -289,6 +289,25 @@ fn cluster_recovers_after_an_overload_of_all_nodes() {
 }
 
 #[test]
+fn hosts_of_a_large_cluster_reclaim_their_partitions_after_a_restart() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::start(build_config(80, 8, 0)).await;
+        let is_ready = |fleet: &Fleet| (0..80).all(|index| fleet.get_cluster(index).is_ready());
+        assert_within(&fleet, 6, "the cold start", is_ready).await;
+        sleep(Duration::from_secs(12)).await;
+        let previous_entities = fleet.list_entities();
+        (0..80).for_each(|index| fleet.crash_node(index));
+        // A further host changes the sweep's assignment of nearly every partition of the default group.
+        fleet.add_nodes(1, &[Role::Host, Role::Relay]).await;
+        fleet.start_nodes(0..80).await;
+        assert_within(&fleet, 15, "the restart", is_ready).await;
+        let entities = fleet.list_entities();
+        let moved_count = entities.iter().zip(&previous_entities).filter(|(new, old)| new != old).count();
+        assert!(moved_count < entities.len() / 20, "{moved_count} of {} entities moved", entities.len());
+    });
+}
+
+#[test]
 fn second_process_supersedes_the_first() {
     for site_count in [9, 1] {
         run_scenario(9, site_count, async |fleet| {

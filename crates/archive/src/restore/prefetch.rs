@@ -53,6 +53,7 @@ impl PartitionReader {
             .map(move |mut keys| {
                 let (reader, is_needed) = (reader.clone(), is_needed.clone());
                 reader.archive.to_background().spawn_operation(async move {
+                    reader.archive.wait_until_prefetch_is_due().await;
                     let permit = reader.archive.shared.prefetch_permits.clone().acquire_owned().await.ok();
                     keys.retain(|key| is_needed(key));
                     Ok((reader.fetch_entities(&keys, ReadMode::Prefetch).await?, permit))
@@ -77,6 +78,7 @@ impl PartitionReader {
 
     /// Reads the extents that the partition's first calls need, while the cache has room.
     pub async fn fill_read_cache(self: Arc<Self>) {
+        self.archive.wait_until_prefetch_is_due().await;
         let (archive, background) = (&self.archive.clone(), &self.archive.to_background());
         let ExtentPlan { busy, restored } = self.plan_extents().await;
         // Short extents hold the latest commits of many entities.

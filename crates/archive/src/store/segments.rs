@@ -1,7 +1,10 @@
 //! Uploads and reads of whole segments (R10).
 
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
 use object_store::PutPayload;
-use pindb_protocol::{Batch, Entry, LogId, SegmentReference};
+use pindb_protocol::{Batch, Entry, LogId, LogManifest, PartitionId, SegmentReference};
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -42,6 +45,18 @@ impl Archive {
         self.run_decoder(move || decode_entries(&content))
             .await
             .map_err(|error| ArchiveError::from_damage(path, error))
+    }
+
+    /// The partitions with records in the log's segments. Segments that were deleted meanwhile are skipped.
+    pub async fn list_written_partitions(&self, log: &LogManifest) -> Result<Vec<PartitionId>> {
+        let reads = log.segments.iter().map(|segment| async move {
+            match self.read_directory(log.log_id, segment).await {
+                Err(ArchiveError::NotFound(_)) => Ok(Vec::new()),
+                result => result,
+            }
+        });
+        let sections = try_join_all(reads).await?.into_iter().flatten();
+        Ok(sections.map(|section| section.header.partition).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
     /// Stores `encoded` under a new name. `template` gives the batch range and the merge level.

@@ -15,7 +15,12 @@ use crate::placement::host_policy::run_host_policy;
 use crate::placement::relay_selection::DirectorySelector;
 use crate::retry::retry_until_success;
 
-pub(crate) async fn run_host(cluster: Arc<Cluster>, host: Arc<dyn PartitionHost>) {
+/// `previous_logs` are those that earlier processes of this node left registered.
+pub(crate) async fn run_host(
+    cluster: Arc<Cluster>,
+    host: Arc<dyn PartitionHost>,
+    mut previous_logs: Vec<LogId>,
+) {
     let membership = &cluster.membership;
     wait_for_relays(&cluster).await;
     while !cluster.is_shutting_down() {
@@ -24,7 +29,11 @@ pub(crate) async fn run_host(cluster: Arc<Cluster>, host: Arc<dyn PartitionHost>
         let log_id = owned.log_id();
         tracing::info!(%log_id, "opened a log");
         *cluster.owned_log.write() = Some(owned.clone());
-        owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(sweep_partitions(
+            cluster.clone(),
+            owned.clone(),
+            std::mem::take(&mut previous_logs),
+        ));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {

@@ -3,6 +3,7 @@
 pub(crate) mod claim;
 pub(crate) mod log_lifecycle;
 pub(crate) mod owned_log;
+pub(crate) mod reclaim;
 pub(crate) mod release;
 pub(crate) mod sweep;
 pub(crate) mod warm_up;

@@ -7,14 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{Epoch, PartitionId};
+use pindb_protocol::{Epoch, LogId, PartitionId};
 use pindb_transport::NodeContext;
 
 use super::claim::start_claims;
 use super::owned_log::OwnedLog;
+use super::reclaim::reclaim_partitions;
 use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
 use crate::messages::Claim;
+use crate::node_record::NodeRecord;
 use crate::routing_table::{Ownership, RouteEntry};
 
 /// The time that a failover or a move in progress is given to claim a partition itself.
@@ -23,12 +25,16 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 /// The hosts share this limit, so that a starting fleet does not overwhelm the object store.
-const MAX_CLUSTER_CLAIMS: usize = 2_048;
+pub(super) const MAX_CLUSTER_CLAIMS: usize = 2_048;
+/// Paces a larger number of claims at 3,000 a second. Amazon S3 allows 3,500 puts a second under one prefix, and
+/// each refused put costs a read and another put.
+pub(super) const CLUSTER_CLAIM_INTERVAL: Duration = Duration::from_micros(333);
 const MAX_HOST_CLAIMS: usize = 64;
 
-pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, previous_logs: Vec<LogId>) {
     let membership = &cluster.membership;
     wait_for_hosts(&cluster).await;
+    reclaim_partitions(&cluster, &owned, &previous_logs).await;
     // The time of each partition's next attempt, and the delay after that.
     let mut due_times: BTreeMap<(PartitionId, Epoch), (Duration, Duration)> = BTreeMap::new();
     let (mut previous_count, mut progress_time) = (0, membership.get_time());
@@ -70,7 +76,11 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
         if !partitions.is_empty() {
             start_claims(&cluster, &owned, Claim::new(partitions), None);
         }
-        tokio::time::sleep(membership.config.get_heartbeat_interval()).await;
+        let mut interval = membership.config.get_heartbeat_interval();
+        if previous_count > MAX_CLUSTER_CLAIMS {
+            interval = interval.max(CLUSTER_CLAIM_INTERVAL * (claim_limit * host_count) as u32);
+        }
+        tokio::time::sleep(interval).await;
     }
 }
 
@@ -93,14 +103,18 @@ async fn wait_for_hosts(cluster: &Cluster) {
     }
 }
 
+/// This node's index in `hosts`, or as the error the index that it would have.
+pub(super) fn find_host_rank(hosts: &[Arc<NodeRecord>], context: &NodeContext) -> Result<usize, usize> {
+    hosts.binary_search_by_key(&(&context.site, &context.instance.node_id), |host| {
+        (&host.site, host.node_id())
+    })
+}
+
 fn list_assigned_entries(directory: &Directory, context: &NodeContext, rotation: usize) -> Vec<RouteEntry> {
     let mut entries = Vec::new();
     for table in directory.routes().iter_groups() {
         let hosts = directory.get_candidate_hosts(table.group());
-        let own_key = (&context.site, &context.instance.node_id);
-        let Ok(rank) = hosts.binary_search_by_key(&own_key, |host| (&host.site, host.node_id())) else {
-            continue;
-        };
+        let Ok(rank) = find_host_rank(hosts, context) else { continue };
         let first_index = (rank + rotation + table.group().0 as u32 as usize) % hosts.len();
         let assigned =
             (first_index..table.entry_count()).step_by(hosts.len()).map(|index| table.get_entry(index));
