@@ -37,5 +37,10 @@ pub(crate) fn send_to_relays(context: &NodeContext, recipients: &[NodeId], messa
 }
 
 pub(crate) fn send_to_writer(context: &NodeContext, writer: &NodeId, message: &WriterMessage) {
-    context.network.send(writer, Service::LogWriter, select_lane(message.is_control()), message.encode());
+    context.network.send_back(
+        writer,
+        Service::LogWriter,
+        select_lane(message.is_control()),
+        message.encode(),
+    );
 }

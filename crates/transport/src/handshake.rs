@@ -66,6 +66,7 @@ pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
 
 pub(crate) struct Connection {
     pub peer: Hello,
+    pub lane: Lane,
     pub reader: Reader,
     pub writer: Writer,
     /// Where to use `reader` and `writer`.
@@ -113,7 +114,7 @@ impl Handshaker {
             let (mut socket, tasks) = self.prepare_socket(TcpStream::connect(address).await?, lane)?;
             socket.write_u8(lane as u8).await?;
             let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
-            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), tasks).await
+            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), lane, tasks).await
         })
         .await??;
         let actual_id = &connection.peer.instance.node_id;
@@ -127,7 +128,7 @@ impl Handshaker {
         timeout(HANDSHAKE_TIMEOUT, async {
             let lane = LANES.get(usize::from(socket.read_u8().await?)).ok_or(io::ErrorKind::InvalidData)?;
             let (socket, tasks) = self.prepare_socket(socket, *lane)?;
-            self.exchange_hellos(self.acceptor.accept(socket).await?.into(), tasks).await
+            self.exchange_hellos(self.acceptor.accept(socket).await?.into(), *lane, tasks).await
         })
         .await?
     }
@@ -147,6 +148,7 @@ impl Handshaker {
     async fn exchange_hellos(
         &self,
         mut stream: TlsStream<TcpStream>,
+        lane: Lane,
         tasks: TaskScope,
     ) -> io::Result<Connection> {
         let requires_encryption = self.tls_mode.requires_encryption(stream.get_ref().0.peer_addr()?.ip());
@@ -167,13 +169,13 @@ impl Handshaker {
         }
         if requires_encryption || peer.requires_encryption {
             let (reader, writer) = tokio::io::split(stream);
-            return Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
+            return Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
         }
         let (reader, writer) = match stream {
             TlsStream::Client(stream) => stream.into_inner().0.into_split(),
             TlsStream::Server(stream) => stream.into_inner().0.into_split(),
         };
-        Ok(Connection { peer, reader: Box::pin(reader), writer: Box::pin(writer), tasks })
+        Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks })
     }
 }
 

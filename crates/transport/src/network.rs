@@ -84,6 +84,17 @@ pub trait Network: Send + Sync + 'static {
     /// Queues a message, or drops it if the peer is unreachable or the lane's queue is full.
     fn send(&self, recipient: &NodeId, service: Service, lane: Lane, payload: Bytes);
 
+    /// Like `send`, but prefers the connection on which `recipient` sends to this node. The message then carries
+    /// TCP's acknowledgement, which would otherwise be a packet of its own.
+    fn send_back(&self, recipient: &NodeId, service: Service, lane: Lane, payload: Bytes) {
+        self.send(recipient, service, lane, payload);
+    }
+
+    /// How long a sender should collect data into one message. It is zero unless this node lacks CPU time.
+    fn get_batch_interval(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Queues a message at once. The future yields its reply.
     fn request(
         &self,

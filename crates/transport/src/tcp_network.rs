@@ -26,6 +26,8 @@ use crate::{
     Service, SimulatedConditions, TaskScope, TlsMode,
 };
 
+mod cpu_pressure;
+
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -50,6 +52,9 @@ pub struct TcpNetwork {
     peers: RwLock<HashMap<NodeId, Peer>>,
     handlers: RwLock<[Option<Arc<dyn MessageHandler>>; SERVICES.len()]>,
     next_request_id: AtomicU64,
+    /// The connection on which each peer last began to send.
+    incoming_links: RwLock<HashMap<(NodeId, Lane), Weak<Link>>>,
+    batch_interval_us: Arc<AtomicU64>,
 }
 
 struct Peer {
@@ -57,6 +62,12 @@ struct Peer {
     /// Indexed by lane.
     links: [Option<Arc<Link>>; LANES.len()],
     earliest_connect_time: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Direction {
+    Incoming,
+    Outgoing,
 }
 
 /// The sending side of one connection.
@@ -166,7 +177,13 @@ impl TcpNetwork {
             tasks,
             handlers: RwLock::default(),
             next_request_id: AtomicU64::new(1),
+            incoming_links: RwLock::default(),
+            batch_interval_us: Arc::default(),
         });
+        let batch_interval_us = network.batch_interval_us.clone();
+        network.tasks.to_replication_scope().spawn(cpu_pressure::monitor_cpu_pressure(move |interval| {
+            batch_interval_us.store(interval.as_micros() as u64, Ordering::Relaxed);
+        }));
         network.tasks.spawn(network.clone().accept_connections(listener));
         Ok(network)
     }
@@ -193,12 +210,14 @@ impl TcpNetwork {
         };
         let (node_id, address) = (&connection.peer.instance.node_id, &connection.peer.address);
         self.set_address(node_id, address.clone());
-        let guard =
-            LinkGuard { link: self.create_link(node_id, address), request_error: RequestError::NoReply };
+        let guard = LinkGuard {
+            link: self.create_link(node_id, address, connection.lane),
+            request_error: RequestError::NoReply,
+        };
         let _ = connection
             .tasks
             .clone()
-            .spawn(self.exchange_frames(guard.link.clone(), connection, std::future::pending()))
+            .spawn(self.exchange_frames(guard.link.clone(), connection, Direction::Incoming))
             .await;
     }
 
@@ -210,8 +229,10 @@ impl TcpNetwork {
         match Box::pin(self.handshaker.connect(&link.node_id, &link.address.address, lane)).await {
             Ok(connection) => {
                 guard.request_error = RequestError::NoReply;
-                let (tasks, stop) = (connection.tasks.clone(), link.clone().wait_until_idle());
-                let _ = tasks.spawn(self.clone().exchange_frames(link.clone(), connection, stop)).await;
+                let tasks = connection.tasks.clone();
+                let _ = tasks
+                    .spawn(self.clone().exchange_frames(link.clone(), connection, Direction::Outgoing))
+                    .await;
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(
                 peer = %link.node_id, %error,
@@ -227,15 +248,16 @@ impl TcpNetwork {
         }
     }
 
-    async fn exchange_frames(
-        self: Arc<Self>,
-        link: Arc<Link>,
-        connection: Connection,
-        stop: impl Future<Output = ()>,
-    ) {
+    async fn exchange_frames(self: Arc<Self>, link: Arc<Link>, connection: Connection, direction: Direction) {
         let mut frames = FramedRead::with_capacity(connection.reader, FrameDecoder, READ_BUFFER_BYTES);
         let receive_frames = async {
+            // The handshake requires that the server sends nothing before the client's first frame.
+            let mut needs_registration = direction == Direction::Incoming;
             while let Some(Ok(frame)) = frames.next().await {
+                if std::mem::take(&mut needs_registration) {
+                    let key = (link.node_id.clone(), connection.lane);
+                    self.incoming_links.write().insert(key, Arc::downgrade(&link));
+                }
                 self.dispatch_frame(&link, &connection.peer.instance, frame);
             }
         };
@@ -245,7 +267,7 @@ impl TcpNetwork {
             biased;
             () = receive_frames => {}
             () = link.queue.write_until_failure(connection.writer) => {}
-            () = stop => {}
+            () = link.clone().wait_until_idle(), if direction == Direction::Outgoing => {}
         }
         connection_count.decrement(1);
     }
@@ -274,12 +296,12 @@ impl TcpNetwork {
         }
     }
 
-    fn create_link(&self, node_id: &NodeId, address: &PeerAddress) -> Arc<Link> {
+    fn create_link(&self, node_id: &NodeId, address: &PeerAddress, lane: Lane) -> Arc<Link> {
         Arc::new(Link {
             node_id: node_id.clone(),
             address: address.clone(),
             conditions: self.conditions.clone().filter(|_| *node_id != self.node_id),
-            queue: SendQueue::default(),
+            queue: SendQueue::new((lane == Lane::Calls).then(|| self.batch_interval_us.clone())),
             pending_requests: Mutex::default(),
             was_used: AtomicBool::new(true),
             has_dropped_frame: AtomicBool::new(false),
@@ -294,7 +316,7 @@ impl TcpNetwork {
         let mut peers = self.peers.write();
         let peer = peers.get_mut(node_id)?;
         if peer.links[lane as usize].is_none() {
-            let link = self.create_link(node_id, &peer.address);
+            let link = self.create_link(node_id, &peer.address, lane);
             let guard = LinkGuard { link: link.clone(), request_error: RequestError::NotSent };
             self.tasks.spawn(self.this.upgrade()?.run_outgoing_link(guard, lane, peer.earliest_connect_time));
             peer.links[lane as usize] = Some(link);
@@ -308,6 +330,18 @@ impl Network for TcpNetwork {
         if let Some(link) = self.get_outgoing_link(recipient, lane) {
             link.send_frame(Frame { kind: FrameKind::Message { service }, payload });
         }
+    }
+
+    fn send_back(&self, recipient: &NodeId, service: Service, lane: Lane, payload: Bytes) {
+        let link = self.incoming_links.read().get(&(recipient.clone(), lane)).and_then(Weak::upgrade);
+        match link.filter(|link| !link.queue.is_closed()) {
+            Some(link) => link.send_frame(Frame { kind: FrameKind::Message { service }, payload }),
+            None => self.send(recipient, service, lane, payload),
+        }
+    }
+
+    fn get_batch_interval(&self) -> Duration {
+        Duration::from_micros(self.batch_interval_us.load(Ordering::Relaxed))
     }
 
     fn request(

@@ -135,3 +135,19 @@ async fn simulates_latency_and_isolation() {
     conditions.set_faults(NetworkFaults::default());
     request_echo(&client, "server", "x".into(), TIMEOUT).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_goes_back_on_the_connection_of_its_recipient() {
+    for tls_mode in [TlsMode::Never, TlsMode::Always] {
+        let (client, server) = start_pair(tls_mode, None).await;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let handler =
+            move |_: &NodeInstance, payload: Bytes, _: Option<Responder>| sender.send(payload).unwrap();
+        client.network.register_handler(Service::LogWriter, Arc::new(handler));
+        request_echo(&client, "server", Bytes::new(), TIMEOUT).await.unwrap();
+        // A new connection to this address fails its handshake.
+        server.network.set_address(&"client".into(), server.address.clone());
+        server.network.send_back(&"client".into(), Service::LogWriter, Lane::Bulk, "synced".into());
+        assert_eq!(tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap().unwrap(), "synced");
+    }
+}

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::LogWriterConfig;
+use super::{LogWriter, LogWriterConfig};
 
 /// The interval grows in proportion to the rate above this one, which is about 4,000 seat holds a second.
 const BUSY_BYTES_PER_SECOND: u64 = 4_000_000;
@@ -16,6 +16,14 @@ pub(super) struct Pacer {
     window_start: Duration,
     window_bytes: u64,
     bytes_per_second: u64,
+    min_interval_us: u64,
+}
+
+impl<T> LogWriter<T> {
+    /// Lengthens the time between batches that are not full, for a host that lacks CPU time.
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.pacer.min_interval_us = interval.as_micros() as u64;
+    }
 }
 
 impl Pacer {
@@ -26,14 +34,14 @@ impl Pacer {
             let rate = self.window_bytes * 1000 / elapsed.as_millis() as u64;
             // It rises slowly, so that the burst after a stall does not lengthen the interval.
             let bytes_per_second = rate.min((3 * self.bytes_per_second + rate) / 4);
-            *self = Self { window_start: now, window_bytes: 0, bytes_per_second };
+            *self = Self { window_start: now, window_bytes: 0, bytes_per_second, ..*self };
         }
     }
 
     pub fn get_interval_us(&self, config: &LogWriterConfig) -> u64 {
         (config.batch_interval_us.saturating_mul(self.bytes_per_second) / BUSY_BYTES_PER_SECOND)
             .min(config.max_batch_interval_us)
-            .max(config.batch_interval_us)
+            .max(config.batch_interval_us.max(self.min_interval_us))
     }
 }
 
