@@ -21,6 +21,12 @@ const SILENCE_PERCENT: u32 = 60;
 const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 const ABANDONMENT_LEASE_COUNT: u32 = 6;
+/// A late message shows that the writer, this relay or the network is overloaded, and that a longer silence need
+/// not be a failure. It adds this multiple of its lateness to the allowance.
+const ALLOWANCE_FACTOR: u32 = 6;
+const MAX_ALLOWANCE_LEASE_COUNT: u32 = 4;
+/// The allowance shrinks by the time between two messages, divided by this.
+const ALLOWANCE_DECAY_DIVISOR: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Vote {
@@ -56,6 +62,8 @@ pub(super) struct FailureDetector {
     pub description: Option<LogDescription>,
     pub is_sealed: bool,
     heard_time: Duration,
+    /// Silence that does not count, because recent messages were late. It is zero in a healthy cluster.
+    allowance: Duration,
     /// While the writer cannot reach the object store: how many reads in a row this relay has completed.
     successful_read_count: Option<u32>,
     votes: Vec<Vote>,
@@ -73,6 +81,7 @@ impl FailureDetector {
             description: None,
             is_sealed: false,
             heard_time: now,
+            allowance: Duration::ZERO,
             successful_read_count: None,
             votes: Vec::new(),
             suspicion: None,
@@ -83,7 +92,16 @@ impl FailureDetector {
     }
 
     pub fn handle_writer_message(&mut self, now: Duration) {
-        self.heard_time = now;
+        let gap = now.saturating_sub(std::mem::replace(&mut self.heard_time, now));
+        self.allowance = self.allowance.saturating_sub(gap / ALLOWANCE_DECAY_DIVISOR);
+        self.extend_allowance(gap);
+    }
+
+    fn extend_allowance(&mut self, gap: Duration) {
+        let lease_period = self.get_lease_period();
+        let lateness = gap.saturating_sub(lease_period / 3);
+        self.allowance =
+            (self.allowance + ALLOWANCE_FACTOR * lateness).min(MAX_ALLOWANCE_LEASE_COUNT * lease_period);
     }
 
     pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
@@ -93,6 +111,7 @@ impl FailureDetector {
     /// Discounts time in which this process did not run: the writer's messages may be waiting in a socket.
     pub fn handle_own_pause(&mut self, now: Duration, pause: Duration) {
         self.heard_time = now.min(self.heard_time + pause);
+        self.extend_allowance(pause);
     }
 
     fn get_lease_period(&self) -> Duration {
@@ -109,7 +128,7 @@ impl FailureDetector {
         if self.successful_read_count >= Some(REQUIRED_READ_COUNT) {
             return self.get_lease_period();
         }
-        now.saturating_sub(self.heard_time)
+        now.saturating_sub(self.heard_time + self.allowance)
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
@@ -207,7 +226,7 @@ impl FailureDetector {
         match &self.suspicion {
             Some(suspicion) => suspicion.next_vote_time,
             None if is_suspected => now + CHECK_INTERVAL,
-            None => self.heard_time + self.get_suspicion_delay(),
+            None => self.heard_time + self.allowance + self.get_suspicion_delay(),
         }
     }
 

@@ -53,6 +53,34 @@ fn short_pause_slow_relays_and_two_cut_relays_cause_no_failover() {
 }
 
 #[test]
+fn growing_stalls_cause_no_failover_and_delay_a_later_one_only_for_a_time() {
+    for (healthy_ms, max_failover_ms) in [(0, 4000), (13_000, 1000)] {
+        let mut harness = Harness::start(5);
+        for stall_ms in [400, 1000, 3000, 3000] {
+            harness.run_load(ms(200));
+            harness.is_writer_paused = true;
+            harness.run_for(ms(stall_ms));
+            harness.is_writer_paused = false;
+        }
+        harness.run_for(ms(100 + healthy_ms));
+        assert!(harness.recoveries.is_empty());
+        harness.is_writer_paused = true;
+        harness.run_for(ms(max_failover_ms));
+        harness.assert_closed_without_loss();
+    }
+}
+
+#[test]
+fn a_minimum_batch_interval_bounds_the_number_of_batches() {
+    let mut harness = Harness::start(5);
+    harness.writer.set_min_batch_interval(ms(25));
+    harness.run_load(ms(1000));
+    assert!((38..=41).contains(&harness.writer.get_status().last_index.0));
+    harness.run_for(ms(40));
+    assert!(harness.get_max_latency("load") < ms(37));
+}
+
+#[test]
 fn relays_that_were_paused_do_not_suspect_the_writer() {
     let mut harness = Harness::start(5);
     harness.is_writer_paused = true;
