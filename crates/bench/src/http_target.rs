@@ -30,6 +30,8 @@ use crate::report::create_wrong_answer;
 
 /// The least number of concurrent streams that HTTP/2 recommends a server to allow.
 const MAX_STREAMS_PER_CONNECTION: usize = 100;
+/// A node that answered another call this recently is only slow, and forwarding would spread its overload.
+const RECENT_SUCCESS_PERIOD: Duration = Duration::from_millis(500);
 
 type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
@@ -102,6 +104,8 @@ impl EntityAddress {
 pub struct HttpTarget {
     /// The hosts to try when an owner does not answer.
     host_urls: Vec<String>,
+    /// The site of each URL, where it is known.
+    sites: RwLock<HashMap<String, String>>,
     authorization: HeaderValue,
     connector: HttpsConnector<HttpConnector>,
     use_http1: bool,
@@ -134,11 +138,34 @@ impl HttpTarget {
             false => builder.https_or_http().enable_http2().wrap_connector(tcp),
         };
         let authorization = format!("Bearer {}", config.token).try_into()?;
-        Ok(Arc::new(Self { host_urls: config.urls.clone(), authorization, connector, use_http1 }))
+        Ok(Arc::new(Self {
+            host_urls: config.urls.clone(),
+            sites: RwLock::default(),
+            authorization,
+            connector,
+            use_http1,
+        }))
+    }
+
+    pub fn set_sites(&self, sites_by_url: HashMap<String, String>) {
+        *self.sites.write() = sites_by_url;
+    }
+
+    /// Prefers another site, since the whole site of `failed_url` may have failed.
+    fn choose_other_host(&self, failed_url: &str) -> Option<&String> {
+        let sites = self.sites.read();
+        let others = || self.host_urls.iter().filter(|url| *url != failed_url);
+        let in_other_sites = others().filter(|url| sites.get(*url) != sites.get(failed_url));
+        in_other_sites.choose(&mut rand::rng()).or_else(|| others().choose(&mut rand::rng()))
     }
 
     pub fn connect(self: &Arc<Self>, policy: CallPolicy) -> Rc<HttpSession> {
-        Rc::new(HttpSession { target: self.clone(), policy, pools: RefCell::default() })
+        Rc::new(HttpSession {
+            target: self.clone(),
+            policy,
+            pools: RefCell::default(),
+            success_times: RefCell::default(),
+        })
     }
 }
 
@@ -148,6 +175,8 @@ pub struct HttpSession {
     policy: CallPolicy,
     /// By URL. Over HTTP/2 a pool is one connection, and its reference count is its stream count plus one.
     pools: RefCell<HashMap<Arc<str>, Vec<Rc<ConnectionPool>>>>,
+    /// When each URL last answered a call successfully.
+    success_times: RefCell<HashMap<Arc<str>, Instant>>,
 }
 
 impl HttpSession {
@@ -213,10 +242,17 @@ impl HttpSession {
             if error.kind == ErrorKind::Timeout {
                 attempt_timeout *= 2;
             }
-            if error.kind != ErrorKind::Overloaded
+            let has_recent_success = self
+                .success_times
+                .borrow()
+                .get(&url)
+                .is_some_and(|time| time.elapsed() < RECENT_SUCCESS_PERIOD);
+            let is_overloaded =
+                error.kind == ErrorKind::Overloaded || error.kind == ErrorKind::Timeout && has_recent_success;
+            if !is_overloaded
                 && self.policy.tries_other_hosts
-                && let Some(other_url) =
-                    self.target.host_urls.iter().filter(|other| ***other != *url).choose(&mut rand::rng())
+                && *route.url.read() == url
+                && let Some(other_url) = self.target.choose_other_host(&url)
             {
                 route.replace_url(&url, other_url);
             }
@@ -241,6 +277,7 @@ impl HttpSession {
         if !parts.status.is_success() {
             return Err(Error::from_response(parts.status.as_u16(), &body));
         }
+        self.success_times.borrow_mut().insert(url.clone(), Instant::now());
         if let Some(Ok(owner_url)) = parts.headers.get(OWNER_URL_HEADER).map(HeaderValue::to_str) {
             route.replace_url(url, owner_url);
         }

@@ -48,6 +48,7 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
     let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
 
     let target = HttpTarget::new(placement.client.get_config(), options.http1)?;
+    target.set_sites(placement.nodes.iter().map(|node| (node.url.clone(), node.site.clone())).collect());
     let runner = Runner { options, access, placement, target };
     if let Some(cluster) = runner.get_temporary_cluster() {
         FaultEndpoint::new(cluster)?.simulate_cloud_object_store().await?;
