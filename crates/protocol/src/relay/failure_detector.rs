@@ -22,8 +22,8 @@ const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 const ABANDONMENT_LEASE_COUNT: u32 = 6;
 /// A late message shows that the writer, this relay or the network is overloaded, and that a longer silence need
-/// not be a failure. It adds this multiple of its lateness to the allowance.
-const ALLOWANCE_FACTOR: u32 = 6;
+/// not be a failure. It adds this multiple of its lateness to the allowance, or twice that if it is not the first.
+const ALLOWANCE_FACTOR: u32 = 3;
 const MAX_ALLOWANCE_LEASE_COUNT: u32 = 4;
 /// The allowance shrinks by the time between two messages, divided by this.
 const ALLOWANCE_DECAY_DIVISOR: u32 = 4;
@@ -100,8 +100,8 @@ impl FailureDetector {
     fn extend_allowance(&mut self, gap: Duration) {
         let lease_period = self.get_lease_period();
         let lateness = gap.saturating_sub(lease_period / 3);
-        self.allowance =
-            (self.allowance + ALLOWANCE_FACTOR * lateness).min(MAX_ALLOWANCE_LEASE_COUNT * lease_period);
+        let factor = if self.allowance.is_zero() { ALLOWANCE_FACTOR } else { 2 * ALLOWANCE_FACTOR };
+        self.allowance = (self.allowance + factor * lateness).min(MAX_ALLOWANCE_LEASE_COUNT * lease_period);
     }
 
     pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
