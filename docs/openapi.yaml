@@ -209,6 +209,7 @@ paths:
       summary: Replace the database with a SQLite file
       security: [{ token: [sql] }]
       parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
         - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred." }
       requestBody:
@@ -227,6 +228,8 @@ paths:
       operationId: restoreDatabase
       summary: Restore an earlier commit, selected by either sequence or time_ms
       security: [{ token: [sql] }]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -248,6 +251,8 @@ paths:
       operationId: forkDatabase
       summary: Create this entity as a copy of another one of its class
       security: [{ token: [sql] }]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:

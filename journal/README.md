@@ -25,6 +25,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Recycled isolates, the bundler and instruction counts |
 | | [javascript-transactions](javascript-transactions.md) | What an exception in an async method rolls back |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
+| | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |

@@ -48,14 +48,8 @@ It now uses `lastIndexOf`, with the same limit and sizes, and fails if the count
 
 ## Left
 
-- A helper's writes still commit, with the outcome `unknown`, if a `finally` block or other code uses storage before its
-  exception reaches the method.
-- One call of a built-in that never polls, such as `Array(2 ** 32 - 1).includes(1)`, cannot be interrupted.
-- Import, restore and fork refuse an `Idempotency-Key`, and their timeout covers only the wait for an owner.
-- `/location` answers 200 for a class that does not exist.
+- The timeout of an import, restore or fork covers only the wait for an owner.
 - A commit larger than a small `relay.max_disk_mib` gets 429, not 413, although no retry can succeed.
 - That 1 GB import left 5.7 GB in the data directory, which includes the bucket.
 - A node that cannot reach a live owner waits for a handshake timeout before each call goes through a relay.
 - `wall_clock_offset_ms` shifts `Date.now()`, but neither `new Date()` nor SQLite's clock.
-- The module parser has a 256 MiB stack and no depth limit, so a deploy with extreme nesting could end a node.
-- `src/sql/script.rs` repeats the statement splitter of `storage` and the transaction keywords of `runtime`.
