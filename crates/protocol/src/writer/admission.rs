@@ -52,7 +52,7 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        self.pacer.count_commit(now, commit_bytes);
+        self.count_commit(now, &record.key, commit_bytes);
         self.update_linger_end(now, queue_time);
         self.queue.push_record(record, token);
         Ok(compute_throttle_delay(entity_bytes, share_bytes))

@@ -29,7 +29,7 @@ pub struct LogWriterConfig {
     pub fragment_kib: u64,
     /// The bound on unconfirmed batches. Each relay may be sent twice as much before it acknowledges.
     pub max_in_flight_kib: u64,
-    /// The part of `max_in_flight_kib` that fragments of large commits may use.
+    /// The most of `max_in_flight_kib` that fragments of large commits use. They use less if they delay other commits.
     pub max_fragments_in_flight_kib: u64,
     /// The largest commit.
     pub max_commit_mib: u64,
@@ -60,7 +60,7 @@ impl Default for LogWriterConfig {
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,
-            max_fragments_in_flight_kib: 768,
+            max_fragments_in_flight_kib: 4096,
             max_commit_mib: 128,
             max_unarchived_mib: 256,
             max_unarchived_seconds: 1800,
@@ -95,8 +95,8 @@ impl LogWriterConfig {
                 "max_batch_kib must be between fragment_kib and 512",
             ),
             (
-                (1..=self.max_in_flight_kib).contains(&self.max_fragments_in_flight_kib),
-                "max_fragments_in_flight_kib must be between 1 and max_in_flight_kib",
+                self.max_in_flight_kib > 0 && self.max_fragments_in_flight_kib > 0,
+                "max_in_flight_kib and max_fragments_in_flight_kib must be positive",
             ),
             (
                 self.max_unarchived_mib > 0 && self.max_commit_mib > 0,

@@ -6,8 +6,6 @@ use crate::{BatchBuilder, BatchIndex, EntityKey, LogRecord};
 
 /// An upper bound on the size of an entry's header without its key.
 const ENTRY_HEADER_BYTES: usize = 128;
-/// Limits the delay that large commits add to the small records of the same batch.
-const MAX_FRAGMENTS_PER_BATCH: usize = 2;
 
 /// Exists while its entity has unarchived bytes.
 #[derive(Clone, Debug)]
@@ -144,10 +142,13 @@ impl<T> FairQueue<T> {
         account.deficit_bytes = 0;
     }
 
+    pub fn has_fragments(&self) -> bool {
+        !self.large_round.is_empty()
+    }
+
     /// Whether `fill_batch` would add an entry.
     pub fn can_fill_batch(&self, budget: ByteCounts) -> bool {
-        budget.total > 0
-            && (!self.small_round.is_empty() || budget.fragments > 0 && !self.large_round.is_empty())
+        budget.total > 0 && (!self.small_round.is_empty() || budget.fragments > 0 && self.has_fragments())
     }
 
     /// Adds entries until `budget` is reached or passed, and returns their size.
@@ -174,13 +175,11 @@ impl<T> FairQueue<T> {
             self.schedule_account(account_index);
         }
         // Fragments are exempt from `budget.total`, so that small records cannot starve a large commit.
-        for _ in 0..MAX_FRAGMENTS_PER_BATCH {
-            if added.fragments < budget.fragments
-                && let Some(account_index) = self.large_round.pop_front()
-            {
-                added.fragments += self.add_entry(builder, batch_index, account_index);
-                self.schedule_account(account_index);
-            }
+        while added.fragments < budget.fragments
+            && let Some(account_index) = self.large_round.pop_front()
+        {
+            added.fragments += self.add_entry(builder, batch_index, account_index);
+            self.schedule_account(account_index);
         }
         added.total += added.fragments;
         self.queued_bytes -= added.total;

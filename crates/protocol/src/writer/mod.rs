@@ -4,6 +4,7 @@ mod admission;
 mod archiving;
 mod config;
 mod fair_queue;
+mod fragment_window;
 mod heartbeats;
 mod member;
 mod membership;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use self::archiving::Archiver;
 pub use self::config::{InvalidLogConfig, LogWriterConfig};
 use self::fair_queue::FairQueue;
+use self::fragment_window::FragmentWindow;
 use self::membership::Membership;
 use self::pacing::Pacer;
 use self::tail::Tail;
@@ -96,6 +98,10 @@ pub struct LogWriter<T> {
     pacer: Pacer,
     /// Until this time every queued record may wait for its batch to fill.
     linger_end: Duration,
+    /// Counts only light commits, so that one saturated entity does not lengthen the other entities' interval.
+    light_pacer: Pacer,
+    has_queued_light_commit: bool,
+    fragment_window: FragmentWindow,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
     membership: Membership,
@@ -132,6 +138,9 @@ impl<T> LogWriter<T> {
             archiver: Archiver::default(),
             pacer: Pacer::default(),
             linger_end: Duration::ZERO,
+            light_pacer: Pacer::default(),
+            has_queued_light_commit: false,
+            fragment_window: FragmentWindow::new(&config),
             round: HeartbeatRound::default(),
             quorum_waiters: VecDeque::new(),
             next_heartbeat_time: now,
@@ -275,7 +284,7 @@ impl<T> LogWriter<T> {
     pub fn handle_timeout(&mut self, now: Duration) {
         if self.state < State::Closing {
             self.start_manifest_change();
-            self.advance_commit_index();
+            self.advance_commit_index(now);
             self.send_new_batch(now);
             self.complete_records();
             self.send_missing_batches(now);
@@ -303,9 +312,14 @@ impl<T> LogWriter<T> {
         Some(times.into_iter().flatten().fold(self.next_heartbeat_time, Duration::min))
     }
 
-    fn advance_commit_index(&mut self) {
-        self.commit_index =
-            self.commit_index.max(self.membership.get_quorum_value(|member| member.durable_index));
+    fn advance_commit_index(&mut self, now: Duration) {
+        let quorum_index = self.membership.get_quorum_value(|member| member.durable_index);
+        while self.commit_index < quorum_index {
+            self.commit_index = self.commit_index.next();
+            if let Some(send_time) = self.tail.get_creation_time(self.commit_index) {
+                self.fragment_window.count_confirmed_batch(now, send_time);
+            }
+        }
     }
 
     fn complete_records(&mut self) {

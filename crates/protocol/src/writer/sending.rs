@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use super::fair_queue::ByteCounts;
-use super::{LogWriter, WriterAction};
-use crate::{Batch, BatchIndex, NodeId, RelayMessage};
+use super::{LogWriter, LogWriterConfig, WriterAction};
+use crate::{Batch, BatchIndex, EntityKey, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
 /// A record may linger for its request's queue time divided by this, which bounds the relative cost in latency.
 const LINGER_DIVISOR: u32 = 8;
+/// A commit is light if its entity has at most this many unconfirmed bytes with it.
+const MAX_LIGHT_BYTES: u64 = 16 << 10;
 
 impl<T> LogWriter<T> {
     /// Precedes the queueing of a record. One record that did not wait ends the lingering of all others.
@@ -23,12 +25,33 @@ impl<T> LogWriter<T> {
         }
     }
 
+    pub(super) fn count_commit(&mut self, now: Duration, key: &EntityKey, commit_bytes: u64) {
+        let is_light = self.queue.get_unconfirmed_bytes(key) + commit_bytes <= MAX_LIGHT_BYTES;
+        // A large commit takes little CPU time for its size, so it does not make the host count as busy.
+        let counted_bytes = commit_bytes.min(self.config.fragment_kib << 10);
+        self.pacer.count_commit(now, counted_bytes);
+        self.light_pacer.count_commit(now, if is_light { counted_bytes } else { 0 });
+        self.has_queued_light_commit |= is_light;
+    }
+
+    fn get_paced_interval_us(&self) -> u64 {
+        if !self.has_queued_light_commit {
+            return self.pacer.get_interval_us(&self.config);
+        }
+        let max_batch_interval_us = self.light_pacer.get_interval_us(&self.config);
+        self.pacer.get_interval_us(&LogWriterConfig { max_batch_interval_us, ..self.config })
+    }
+
+    fn count_in_flight_bytes(&self) -> ByteCounts {
+        self.tail.count_bytes(self.commit_index, self.tail.get_last_index())
+    }
+
     fn get_batch_budget(&self) -> ByteCounts {
-        let in_flight = self.tail.count_bytes(self.commit_index, self.tail.get_last_index());
+        let in_flight = self.count_in_flight_bytes();
         let window_bytes = (self.config.max_in_flight_kib << 10).saturating_sub(in_flight.total);
         ByteCounts {
             total: window_bytes.min(self.config.max_batch_kib << 10),
-            fragments: (self.config.max_fragments_in_flight_kib << 10).saturating_sub(in_flight.fragments),
+            fragments: self.fragment_window.get_free_bytes(in_flight.fragments),
         }
     }
 
@@ -48,7 +71,7 @@ impl<T> LogWriter<T> {
         let last_index = self.tail.get_last_index();
         let base_us = self.config.batch_interval_us;
         let is_full = self.has_full_batch();
-        let paced_us = if is_full { base_us } else { self.pacer.get_interval_us(&self.config) };
+        let paced_us = if is_full { base_us } else { self.get_paced_interval_us() };
         // With a short round trip even a busy log is often idle, so it still waits for what its load adds.
         let interval_us = if self.commit_index < last_index { paced_us } else { paced_us - base_us };
         Some(
@@ -73,8 +96,20 @@ impl<T> LogWriter<T> {
         }
         let previous_index = self.tail.get_last_index();
         let index = previous_index.next();
-        let budget = self.get_batch_budget();
+        let mut budget = self.get_batch_budget();
+        budget.fragments = budget.fragments.min(self.fragment_window.get_paced_bytes(now));
         let size = self.queue.fill_batch(&mut self.builder, index, budget);
+        self.has_queued_light_commit = false;
+        if size.total > size.fragments {
+            self.fragment_window.count_small_commit(now);
+        }
+        let in_flight_bytes = self.count_in_flight_bytes().fragments;
+        self.fragment_window.count_sent_batch(
+            now,
+            size.fragments,
+            in_flight_bytes,
+            self.queue.has_fragments(),
+        );
         let batch = self.builder.finish_batch(index);
         self.tail.push_batch(now, batch.clone(), size);
 
