@@ -125,12 +125,20 @@ impl Slot {
         }
         let mut gate = self.gate.lock();
         confirm(&mut gate);
-        while gate.entries.front().is_some_and(|entry| gate.is_ready(entry)) {
-            self.release_entry(gate.entries.pop_front().expect("the queue has a first entry"));
+        let ready_count = gate.entries.iter().take_while(|entry| gate.is_ready(entry)).count();
+        let mut responses = Vec::with_capacity(ready_count);
+        for entry in gate.entries.drain(..ready_count) {
+            match entry.output {
+                Output::Response(..) => responses.push(entry),
+                _ => self.release_entry(entry),
+            }
         }
         if gate.entries.is_empty() {
             gate.entries = VecDeque::new();
         }
+        // Responses need no order. Each can wake a thread, which the entity's next turn must not wait for.
+        drop(gate);
+        responses.into_iter().for_each(|entry| self.release_entry(entry));
     }
 
     fn release_entry(&self, entry: Entry) {
