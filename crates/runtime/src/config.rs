@@ -17,7 +17,7 @@ pub struct HostConfig {
     pub worker_threads: usize,
     /// Threads in all, including those in long turns and those that wait for pages.
     pub max_threads: usize,
-    /// Workers that stay awake between calls while they get over 300 a second, which lowers latency. Each then
+    /// Workers that stay awake between calls while the host gets over 1,000 a second, which lowers latency. Each then
     /// occupies a core, so at most a quarter of `worker_threads` do.
     pub max_polling_threads: usize,
     /// Idle in-memory instances that are kept for later calls.

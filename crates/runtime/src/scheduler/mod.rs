@@ -11,14 +11,14 @@ mod preemption;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use background::BackgroundPermits;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 pub(crate) use polling::poll_in_caller;
-use polling::{IdleWaiter, PollingPermits};
+use polling::{PollingPolicy, WakeSignal};
 pub(crate) use preemption::{PageFaultObserver, yield_if_long};
 
 use crate::panic_guard::abort_on_panic;
@@ -58,7 +58,13 @@ struct IdleWorker {
     repeated_task_address: Option<usize>,
     id: u64,
     thread: Thread,
-    is_woken: Arc<AtomicBool>,
+    signal: Arc<WakeSignal>,
+}
+
+impl IdleWorker {
+    fn is_polling(&self) -> bool {
+        self.signal.is_polling.load(Ordering::Relaxed)
+    }
 }
 
 struct ForegroundWorker {
@@ -78,6 +84,7 @@ struct PoolState {
     consecutive_new_task_count: u32,
     foreground: Vec<ForegroundWorker>,
     idle: Vec<IdleWorker>,
+    polling: PollingPolicy,
     /// The workers that the monitor took out of the foreground during their current slice.
     replaced_ids: Vec<u64>,
     thread_count: usize,
@@ -100,20 +107,25 @@ impl PoolState {
         self.has_tasks() && self.foreground.iter().all(|worker| worker.slice_start_time.is_some())
     }
 
-    /// Moves an idle worker to the foreground, and returns the thread to unpark. A busy task gets the worker
-    /// whose core has its data cached, and other tasks leave that worker alone.
+    /// Moves an idle worker to the foreground, and returns the thread to unpark. Polling workers go first. A busy
+    /// task gets the worker whose core has its data cached, and other tasks leave that worker alone.
     fn wake_idle_worker(&mut self) -> Option<Thread> {
         let address = self.new_tasks.front().or(self.continuing_tasks.front()).map(get_task_address);
-        let find_worker =
-            |address| self.idle.iter().rposition(|worker| worker.repeated_task_address == address);
-        let index = find_worker(address).or_else(|| find_worker(None)).unwrap_or(0);
+        let first_polling_index = self.idle.iter().position(IdleWorker::is_polling);
+        let find_worker = |address| {
+            self.idle.iter().rposition(|worker| {
+                worker.repeated_task_address == address
+                    && (first_polling_index.is_none() || worker.is_polling())
+            })
+        };
+        let index = find_worker(address).or_else(|| find_worker(None)).or(first_polling_index).unwrap_or(0);
         let worker = (index < self.idle.len()).then(|| self.idle.remove(index))?;
         self.foreground.push(ForegroundWorker {
             id: worker.id,
             slice_start_time: None,
             is_activating: false,
         });
-        worker.is_woken.store(true, Ordering::Release);
+        worker.signal.is_woken.store(true, Ordering::Release);
         Some(worker.thread)
     }
 
@@ -138,7 +150,7 @@ pub(crate) struct WorkerPool {
     foreground_limit: usize,
     thread_limit: usize,
     background: BackgroundPermits,
-    polling: PollingPermits,
+    polling_count: AtomicUsize,
     submission_count: AtomicU64,
 }
 
@@ -149,14 +161,15 @@ impl WorkerPool {
         polling_limit: usize,
     ) -> io::Result<Arc<Self>> {
         let activation_limit = foreground_limit.div_ceil(2).min(MAX_ACTIVATION_WORKERS);
+        let polling = PollingPolicy::new(polling_limit.min(foreground_limit / CORES_PER_POLLING_WORKER));
         let pool = Arc::new(Self {
-            state: Mutex::new(PoolState { activation_limit, ..PoolState::default() }),
+            state: Mutex::new(PoolState { activation_limit, polling, ..PoolState::default() }),
             monitor_wakeup: Condvar::new(),
             submission_count: AtomicU64::new(0),
             foreground_limit,
             thread_limit: thread_limit.max(foreground_limit),
             background: BackgroundPermits::new(foreground_limit.div_ceil(2)),
-            polling: PollingPermits::new(polling_limit.min(foreground_limit / CORES_PER_POLLING_WORKER)),
+            polling_count: AtomicUsize::new(0),
         });
         let monitored_pool = pool.clone();
         thread::Builder::new().name("pindb-monitor".into()).spawn(move || monitored_pool.run_monitor())?;
@@ -166,6 +179,7 @@ impl WorkerPool {
     pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>) {
         let mut state = self.state.lock();
         self.submission_count.fetch_add(1, Ordering::Relaxed);
+        state.polling.record_arrival(Instant::now());
         state.new_tasks.push_back(task);
         self.add_worker(state);
     }
@@ -192,7 +206,7 @@ impl WorkerPool {
 
     /// Whether a worker is awake without a task, which implies frequent calls and a spare core.
     pub fn has_polling_worker(&self) -> bool {
-        self.polling.is_any_used()
+        self.polling_count.load(Ordering::Relaxed) > 0
     }
 
     /// Makes each thread exit as soon as it finds no task.
@@ -246,7 +260,7 @@ impl WorkerPool {
 
     fn run_worker(self: Arc<Self>, id: u64) {
         preemption::register_worker(self.clone(), id);
-        let (is_woken, mut waiter) = (Arc::new(AtomicBool::new(false)), IdleWaiter::new());
+        let (signal, mut next_poll_time) = (Arc::new(WakeSignal::default()), Instant::now());
         let (mut unfinished_task, mut last_task_address, mut repeated_task_address) = (None, None, None);
         loop {
             let mut state = self.state.lock();
@@ -276,19 +290,31 @@ impl WorkerPool {
                 unfinished_task = has_work.then_some(task);
                 continue;
             }
-            is_woken.store(false, Ordering::Relaxed);
+            let awake_count =
+                state.foreground.len() + state.idle.iter().filter(|worker| worker.is_polling()).count();
+            let should_poll = !state.is_stopped
+                && state.polling.should_poll(awake_count)
+                && Instant::now() >= next_poll_time;
+            signal.is_woken.store(false, Ordering::Relaxed);
+            signal.is_polling.store(should_poll, Ordering::Relaxed);
             state.idle.push(IdleWorker {
                 repeated_task_address,
                 id,
                 thread: thread::current(),
-                is_woken: is_woken.clone(),
+                signal: signal.clone(),
             });
             let is_stopped = state.is_stopped;
             self.add_worker(state);
-            if !is_stopped {
-                waiter.wait_until_woken(&is_woken, &self.polling, IDLE_THREAD_TIMEOUT);
+            if should_poll {
+                self.polling_count.fetch_add(1, Ordering::Relaxed);
+                let backoff = signal.poll_until_woken();
+                self.polling_count.fetch_sub(1, Ordering::Relaxed);
+                next_poll_time = Instant::now() + backoff;
             }
-            if !is_woken.load(Ordering::Acquire) {
+            if !is_stopped {
+                signal.sleep_until_woken(IDLE_THREAD_TIMEOUT);
+            }
+            if !signal.is_woken.load(Ordering::Acquire) {
                 let mut state = self.state.lock();
                 if let Some(index) = state.idle.iter().position(|worker| worker.id == id) {
                     state.idle.remove(index);

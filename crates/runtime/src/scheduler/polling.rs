@@ -4,18 +4,18 @@
 //! less (journal/peak-latency.md).
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-/// A worker polls only while its idle periods are shorter than this on average.
-const MAX_MEAN_IDLE_DURATION: Duration = Duration::from_millis(3);
+/// Workers poll only while tasks arrive at shorter intervals than this on average.
+const MAX_MEAN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_DURATION: Duration = Duration::from_millis(12);
-/// The weight of the latest idle period in the mean is one over this.
-const MEAN_SAMPLE_COUNT: u32 = 16;
+/// The weight of the latest interval in the mean is one over this.
+const MEAN_SAMPLE_COUNT: u32 = 64;
 /// A yield that takes this long has run another thread, so the core is not spare.
 const CONTENDED_YIELD_DURATION: Duration = Duration::from_micros(500);
 /// After such a yield, the worker does not poll for this many times its duration.
-const BACKOFF_FACTOR: u32 = 8;
+const BACKOFF_FACTOR: u32 = 4;
 /// Most reads are answered within this time.
 const CALLER_POLL_DURATION: Duration = Duration::from_micros(400);
 
@@ -35,76 +35,61 @@ pub(crate) async fn poll_in_caller(is_done: impl Fn() -> bool) {
     }
 }
 
-/// Bounds the number of workers that poll at the same time.
-pub(super) struct PollingPermits {
+/// Decides how many workers stay awake.
+#[derive(Default)]
+pub(super) struct PollingPolicy {
     limit: usize,
-    used_count: AtomicUsize,
+    mean_interval: Duration,
+    last_arrival_time: Option<Instant>,
 }
 
-impl PollingPermits {
+impl PollingPolicy {
     pub fn new(limit: usize) -> Self {
-        Self { limit, used_count: AtomicUsize::new(0) }
+        Self { limit, mean_interval: MAX_POLL_DURATION, last_arrival_time: None }
     }
 
-    pub fn is_any_used(&self) -> bool {
-        self.used_count.load(Ordering::Relaxed) > 0
+    pub fn record_arrival(&mut self, now: Instant) {
+        let interval = now - self.last_arrival_time.replace(now).unwrap_or(now);
+        let total = self.mean_interval * (MEAN_SAMPLE_COUNT - 1) + interval.min(MAX_POLL_DURATION);
+        self.mean_interval = total / MEAN_SAMPLE_COUNT;
     }
 
-    fn try_acquire(&self) -> bool {
-        let increment = |count| (count < self.limit).then_some(count + 1);
-        self.used_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).is_ok()
-    }
-
-    fn release(&self) {
-        self.used_count.fetch_sub(1, Ordering::Relaxed);
+    /// `awake_count` is the number of other workers that run a task or poll.
+    pub fn should_poll(&self, awake_count: usize) -> bool {
+        self.mean_interval < MAX_MEAN_INTERVAL && awake_count < self.limit
     }
 }
 
-/// One worker's history of idle periods.
-pub(super) struct IdleWaiter {
-    mean_idle_duration: Duration,
-    backoff_end_time: Instant,
+/// What an idle worker shares with the threads that may wake it.
+#[derive(Default)]
+pub(super) struct WakeSignal {
+    pub is_woken: AtomicBool,
+    pub is_polling: AtomicBool,
 }
 
-impl IdleWaiter {
-    pub fn new() -> Self {
-        Self { mean_idle_duration: MAX_POLL_DURATION, backoff_end_time: Instant::now() }
-    }
-
-    /// Returns once `is_woken` is set and the thread is unparked, or after `timeout`.
-    pub fn wait_until_woken(&mut self, is_woken: &AtomicBool, permits: &PollingPermits, timeout: Duration) {
-        let start_time = Instant::now();
-        if self.should_poll(start_time) && permits.try_acquire() {
-            self.poll_until(is_woken, start_time + MAX_POLL_DURATION);
-            permits.release();
-        }
-        while !is_woken.load(Ordering::Acquire)
-            && let Some(remaining) = timeout.checked_sub(start_time.elapsed())
-        {
-            std::thread::park_timeout(remaining);
-        }
-        self.record_idle_period(start_time.elapsed());
-    }
-
-    fn should_poll(&self, now: Instant) -> bool {
-        self.mean_idle_duration < MAX_MEAN_IDLE_DURATION && now >= self.backoff_end_time
-    }
-
-    fn record_idle_period(&mut self, duration: Duration) {
-        let total = self.mean_idle_duration * (MEAN_SAMPLE_COUNT - 1) + duration.min(MAX_POLL_DURATION);
-        self.mean_idle_duration = total / MEAN_SAMPLE_COUNT;
-    }
-
-    fn poll_until(&mut self, is_woken: &AtomicBool, end_time: Instant) {
-        let mut now = Instant::now();
-        while !is_woken.load(Ordering::Acquire) && now < end_time {
+impl WakeSignal {
+    /// Returns once `is_woken` is set or polling should end, with the time for which the worker must not poll again.
+    pub fn poll_until_woken(&self) -> Duration {
+        let (mut now, mut backoff) = (Instant::now(), Duration::ZERO);
+        let end_time = now + MAX_POLL_DURATION;
+        while !self.is_woken.load(Ordering::Acquire) && now < end_time && backoff.is_zero() {
             std::thread::yield_now();
             let yield_duration = now.elapsed();
             now += yield_duration;
             if yield_duration >= CONTENDED_YIELD_DURATION {
-                self.backoff_end_time = now + yield_duration.min(MAX_POLL_DURATION) * BACKOFF_FACTOR;
-                return;
+                backoff = yield_duration.min(MAX_POLL_DURATION) * BACKOFF_FACTOR;
             }
+        }
+        self.is_polling.store(false, Ordering::Relaxed);
+        backoff
+    }
+
+    pub fn sleep_until_woken(&self, timeout: Duration) {
+        let start_time = Instant::now();
+        while !self.is_woken.load(Ordering::Acquire)
+            && let Some(remaining) = timeout.checked_sub(start_time.elapsed())
+        {
+            std::thread::park_timeout(remaining);
         }
     }
 }
@@ -114,23 +99,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_worker_polls_only_while_its_tasks_are_frequent() {
-        let mut waiter = IdleWaiter::new();
-        assert!(!waiter.should_poll(Instant::now()));
-        for (tasks_per_second, expected) in [(3000, true), (200, false), (600, true), (1, false)] {
-            (0..100).for_each(|_| waiter.record_idle_period(Duration::from_secs(1) / tasks_per_second));
-            assert_eq!(waiter.should_poll(Instant::now()), expected, "{tasks_per_second} tasks per second");
+    fn workers_poll_up_to_the_limit_and_only_while_tasks_are_frequent() {
+        let (mut policy, mut now) = (PollingPolicy::new(2), Instant::now());
+        assert!(!policy.should_poll(0));
+        for (tasks_per_second, expected) in [(3000, true), (500, false), (1500, true), (1, false)] {
+            for _ in 0..500 {
+                now += Duration::from_secs(1) / tasks_per_second;
+                policy.record_arrival(now);
+            }
+            assert_eq!(policy.should_poll(1), expected, "{tasks_per_second} tasks per second");
+            assert!(!policy.should_poll(2));
         }
     }
 
     #[test]
-    fn a_stale_unpark_does_not_end_the_wait_and_the_permit_is_returned() {
-        let (permits, timeout) = (PollingPermits::new(1), 2 * MAX_POLL_DURATION);
-        let mut waiter = IdleWaiter { mean_idle_duration: Duration::ZERO, ..IdleWaiter::new() };
+    fn an_unpark_that_was_sent_during_polling_does_not_end_the_next_sleep() {
         let start_time = Instant::now();
         std::thread::current().unpark();
-        waiter.wait_until_woken(&AtomicBool::new(false), &permits, timeout);
-        assert!(start_time.elapsed() >= timeout);
-        assert!(permits.try_acquire() && !permits.try_acquire());
+        WakeSignal::default().sleep_until_woken(MAX_POLL_DURATION);
+        assert!(start_time.elapsed() >= MAX_POLL_DURATION);
     }
 }
