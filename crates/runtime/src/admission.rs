@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crate::CallError;
-use crate::refusals::{create_overload_error, delay_refusal, report_refusal};
+use crate::refusals::{create_overload_error, delay_refusal, report_busy_entity, report_refusal};
 use crate::slot::Slot;
 
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
 const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
+const BUSY_ENTITY_REQUEST_COUNT: u32 = 64;
 /// The calls that waited for a failover or a move arrive together, and are no sign of overload.
 const RESTORE_QUEUE_FACTOR: u32 = 4;
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
@@ -62,6 +63,9 @@ impl AdmissionPermit {
             || queued_count / RESTORE_QUEUE_FACTOR < queue_limit
                 && slot.partition.owned.source.is_in_bulk_restore();
         if !is_host_full && has_queue_space {
+            if entity_requests >= BUSY_ENTITY_REQUEST_COUNT {
+                report_busy_entity();
+            }
             return Ok(permit);
         }
         host.metrics.refused_requests.increment(1);

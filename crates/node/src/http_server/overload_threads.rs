@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::http_threads::HttpThreads;
 
-/// A connection returns to its usual thread after this long without a refusal.
+/// A connection returns to its usual thread after this long without a sign of overload.
 const RETURN_DELAY: Duration = Duration::from_secs(1);
 const NICE_VALUE: i32 = 5;
 /// An idle overload thread looks for work only this often, so that requests share wake-ups and system calls.
@@ -42,7 +42,7 @@ impl OverloadThreads {
         loop {
             tokio::select! {
                 biased;
-                () = observer.wait_for_refusal() => {}
+                () = observer.wait_for_overload() => {}
                 () = &mut connection => return,
             }
             let runtime: io::Result<Arc<Handle>> = self.0.lock().select_runtime();
@@ -72,7 +72,7 @@ fn start_overload_thread(tasks: &TaskScope) -> io::Result<Handle> {
 /// Returns `connection` if it outlasts its refusals.
 async fn run_while_refused(mut connection: Connection, observer: Arc<RefusalObserver>) -> Option<Connection> {
     let refusals_end =
-        async { while tokio::time::timeout(RETURN_DELAY, observer.wait_for_refusal()).await.is_ok() {} };
+        async { while tokio::time::timeout(RETURN_DELAY, observer.wait_for_overload()).await.is_ok() {} };
     tokio::select! {
         biased;
         () = refusals_end => Some(connection),
