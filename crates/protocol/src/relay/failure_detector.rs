@@ -15,7 +15,9 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const VOTE_LIFETIME: Duration = Duration::from_millis(350);
 /// Suspicion begins after this percentage of a lease period, so that successors can prepare.
 const SUSPICION_PERCENT: u32 = 34;
-/// After this percentage a log counts as silent, and its recovery is prepared.
+/// After this percentage the first live member prepares the recovery.
+const PREPARATION_PERCENT: u32 = 45;
+/// After this percentage a log counts as silent.
 const SILENCE_PERCENT: u32 = 60;
 /// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
 const REQUIRED_READ_COUNT: u32 = 5;
@@ -239,7 +241,6 @@ impl FailureDetector {
         actions: &mut VecDeque<RelayAction>,
     ) {
         let (silence, lease_period) = (self.get_silence(now), self.get_lease_period());
-        let is_silent = self.is_silent(now);
         let Some(description) = &self.description else { return };
         let ensemble = &description.ensemble;
         let suspicion = self.suspicion.get_or_insert_with(|| {
@@ -273,7 +274,7 @@ impl FailureDetector {
         }
 
         let voters = || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote)));
-        if is_silent
+        if silence >= lease_period * PREPARATION_PERCENT / 100
             && suspicion.has_read_manifest
             && !self.is_sealed
             && voters().count() + 1 >= ensemble.get_seal_quorum()
