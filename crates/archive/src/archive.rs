@@ -70,6 +70,8 @@ pub(crate) struct SharedState {
     pub checkpoint_permits: Semaphore,
     /// Each owned partition whose checkpoints are behind holds a clone.
     pub checkpoint_backlog: Arc<()>,
+    /// Each running move holds a clone.
+    pub upload_urgency: Arc<()>,
     /// A node runs one compaction and one garbage collection at a time.
     pub compaction_lock: Mutex<()>,
     pub garbage_collection_lock: Mutex<()>,
@@ -109,6 +111,7 @@ impl Archive {
             prefetch_start_time: Default::default(),
             checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),
             checkpoint_backlog: Arc::default(),
+            upload_urgency: Arc::default(),
             compaction_lock: Mutex::default(),
             garbage_collection_lock: Mutex::default(),
             store,

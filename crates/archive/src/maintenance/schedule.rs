@@ -154,12 +154,21 @@ impl Archive {
         Arc::strong_count(&self.shared.checkpoint_backlog) > 1
     }
 
+    /// No upload waits for checkpoints until the returned guard is dropped.
+    #[must_use]
+    pub fn suspend_upload_delay(&self) -> impl Send + use<> {
+        self.shared.upload_urgency.clone()
+    }
+
     /// Delays an upload while checkpoints are behind, which keeps the replay of a restore short during a bulk
     /// load. The log's backlog passes the delay on to the heaviest writers (R12). The delay is bounded, so that a
     /// partition whose checkpoints fail cannot stop the host's archiving.
     pub(crate) async fn wait_for_checkpoints(&self) {
         let deadline = self.get_monotonic_time() + MAX_UPLOAD_DELAY;
-        while self.are_checkpoints_behind() && self.get_monotonic_time() < deadline {
+        while self.are_checkpoints_behind()
+            && Arc::strong_count(&self.shared.upload_urgency) == 1
+            && self.get_monotonic_time() < deadline
+        {
             sleep(BACKLOG_POLL_INTERVAL).await;
         }
     }

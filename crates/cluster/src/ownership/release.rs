@@ -37,6 +37,7 @@ pub(crate) async fn move_partitions(
     owned: &Arc<OwnedLog>,
     mut assignment: Assignment,
 ) -> Vec<NodeId> {
+    let _guard = cluster.archive.suspend_upload_delay();
     let mut refusals = Vec::new();
     for _ in 0..PREPARATION_ROUND_COUNT {
         if assignment.is_empty() || owned.log.archive_all().await.is_err() {
@@ -56,6 +57,7 @@ pub(crate) async fn move_partitions(
 
 async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assignment: Assignment) {
     let start_time = Instant::now();
+    let _guard = cluster.archive.suspend_upload_delay();
     let mut closing = FuturesUnordered::new();
     for (successor, partitions) in &assignment {
         for &partition in partitions {
@@ -130,7 +132,7 @@ pub(crate) async fn split_partition(
 ) {
     let (cluster, task_owned) = (cluster.clone(), owned.clone());
     let task = owned.tasks.spawn(async move {
-        let owned = task_owned;
+        let (owned, _guard) = (task_owned, cluster.archive.suspend_upload_delay());
         let epoch = close_partition(&cluster, &owned, partition).await?.epoch;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };
