@@ -6,6 +6,10 @@ use crate::{BatchBuilder, BatchIndex, EntityKey, LogRecord};
 
 /// An upper bound on the size of an entry's header without its key.
 const ENTRY_HEADER_BYTES: usize = 128;
+/// A record stays in memory until its last fragment is in a batch, so the part that was sent exists twice. Only
+/// `MAX_STARTED_BULK_RECORDS` records above this size are therefore sent at the same time.
+const MIN_BULK_RECORD_BYTES: usize = 512 << 10;
+const MAX_STARTED_BULK_RECORDS: usize = 8;
 
 /// Exists while its entity has unarchived bytes.
 #[derive(Clone, Debug)]
@@ -48,6 +52,9 @@ pub(super) struct FairQueue<T> {
     small_round: VecDeque<usize>,
     /// The accounts whose first record is sent as fragments.
     large_round: VecDeque<usize>,
+    /// The accounts whose first record is a bulk record that has not joined `large_round` yet.
+    waiting_bulk_accounts: VecDeque<usize>,
+    started_bulk_count: usize,
     queued_bytes: u64,
     unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
     confirmed_charges: VecDeque<Charge>,
@@ -65,6 +72,8 @@ impl<T> FairQueue<T> {
             spare_queues: Vec::new(),
             small_round: VecDeque::new(),
             large_round: VecDeque::new(),
+            waiting_bulk_accounts: VecDeque::new(),
+            started_bulk_count: 0,
             queued_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
             confirmed_charges: VecDeque::new(),
@@ -133,6 +142,9 @@ impl<T> FairQueue<T> {
             Some((record, _)) if record.deltas.len() <= self.fragment_bytes => {
                 return self.small_round.push_back(account_index);
             }
+            Some((record, _)) if account.sent_bytes == 0 && record.deltas.len() >= MIN_BULK_RECORD_BYTES => {
+                self.waiting_bulk_accounts.push_back(account_index);
+            }
             Some(_) => self.large_round.push_back(account_index),
             None => {
                 self.spare_queues.push(std::mem::take(&mut account.records));
@@ -140,6 +152,12 @@ impl<T> FairQueue<T> {
             }
         }
         account.deficit_bytes = 0;
+        if self.started_bulk_count < MAX_STARTED_BULK_RECORDS
+            && let Some(waiting_index) = self.waiting_bulk_accounts.pop_front()
+        {
+            self.started_bulk_count += 1;
+            self.large_round.push_back(waiting_index);
+        }
     }
 
     pub fn has_fragments(&self) -> bool {
@@ -198,6 +216,7 @@ impl<T> FairQueue<T> {
         let is_last = range.end == record.deltas.len();
         let bytes = compute_entry_bytes(&record.key, range.len());
         account.sent_bytes = if is_last { 0 } else { range.end };
+        self.started_bulk_count -= usize::from(is_last && record.deltas.len() >= MIN_BULK_RECORD_BYTES);
         builder.push_fragment(record, range);
         let token = account.records.pop_front_if(|_| is_last).map(|(_, token)| token);
         self.unconfirmed_charges.push_back((Charge { batch_index, account_index, bytes }, token));

@@ -91,3 +91,19 @@ fn commit_above_the_limit_is_refused_and_one_below_is_accepted() {
     assert_eq!(harness.writer.get_status().unarchived_bytes, 0);
     harness.try_append("large", 1_000_000).unwrap();
 }
+
+#[test]
+fn bulk_commits_are_sent_a_few_at_a_time_and_smaller_ones_pass_them() {
+    let mut harness = Harness::start(5);
+    for index in 0..64 {
+        harness.try_append(&format!("bulk-{index}"), 1 << 20).unwrap();
+    }
+    let smaller = harness.try_append("smaller", 200_000).unwrap();
+    harness.run_for(ms(5000));
+    let get_latency = |index: usize| {
+        let (time, result) = harness.appends[index].outcome.unwrap();
+        assert_eq!(result, Ok(()));
+        time - harness.appends[index].start_time
+    };
+    assert!(get_latency(smaller) < get_latency(0) && get_latency(7) < get_latency(63) / 2);
+}
