@@ -170,6 +170,6 @@ pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceRes
     };
     let merger = CommitMerger { layer_sequences: entities.iter().cloned().collect(), current: None };
     let queries = entities.into_iter().flat_map(|(key, _)| split_query(PieceQuery::new(&key, 0..=0, &runs)));
-    let layer = archive.to_background().write_layer(id, Box::new(queries), merger).await?;
+    let layer = archive.write_layer(id, Box::new(queries), merger).await?;
     reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
 }

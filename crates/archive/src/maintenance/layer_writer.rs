@@ -67,6 +67,11 @@ pub(crate) fn merge_chunk(
 }
 
 impl Archive {
+    /// A job has a low priority, unless segment uploads wait for it.
+    fn select_priority(&self) -> Self {
+        if self.are_checkpoints_behind() { self.clone() } else { self.to_background() }
+    }
+
     /// Takes the queries of one step, and reads their blocks.
     async fn fetch_step(
         &self,
@@ -80,7 +85,7 @@ impl Archive {
             step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
             step_queries.push(query);
         }
-        Ok((step_queries, self.fetch_blocks(addresses, ReadMode::Direct).await?))
+        Ok((step_queries, self.select_priority().fetch_blocks(addresses, ReadMode::Direct).await?))
     }
 
     /// Uploads the layer `id`. Returns `None` if `transform` writes no piece.
@@ -100,7 +105,7 @@ impl Archive {
                 if !is_finished && writer.get_part_bytes() >= PART_BYTES {
                     stored_bytes += writer.get_part_bytes() as u64;
                     let part = PutPayload::from_iter(writer.take_part());
-                    self.put_object(&format_layer_path(&id, part_index), part).await?;
+                    self.select_priority().put_object(&format_layer_path(&id, part_index), part).await?;
                     part_index += 1;
                 }
                 let transform_pieces = move || {
@@ -113,7 +118,7 @@ impl Archive {
                     Ok::<_, ArchiveError>((writer, transform))
                 };
                 let start_time = self.get_monotonic_time();
-                let result = self.get_client().tasks.run_blocking(transform_pieces).await;
+                let result = self.select_priority().get_client().tasks.run_blocking(transform_pieces).await;
                 // Pausing for as long as the step ran limits a job to half of one core.
                 if !self.are_checkpoints_behind() {
                     tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
@@ -126,11 +131,14 @@ impl Archive {
         if writer.is_empty() {
             return Ok(None);
         }
-        let (mut slices, index) = self.get_client().tasks.run_blocking(move || writer.finish()).await;
+        let (mut slices, index) =
+            self.select_priority().get_client().tasks.run_blocking(move || writer.finish()).await;
         let index_offset = slices.iter().map(|slice| slice.len() as u64).sum();
         let index_bytes = index.len() as u64;
         slices.push(index);
-        self.put_object(&format_layer_path(&id, part_index), PutPayload::from_iter(slices)).await?;
+        self.select_priority()
+            .put_object(&format_layer_path(&id, part_index), PutPayload::from_iter(slices))
+            .await?;
         stored_bytes += index_offset + index_bytes;
         Ok(Some(LayerReference { id, part_count: part_index + 1, index_offset, index_bytes, stored_bytes }))
     }
