@@ -160,6 +160,7 @@ async fn the_largest_allowed_tail_survives_its_owner_and_two_relays() {
     cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
     writer.wait_until_refused().await;
     let location = writer.entity.get_location().await.unwrap();
+    assert!(cluster.get_metric(&location.owner, "pindb_log_throttled_commits_total").await > 0.0);
     let acknowledged = writer.stop().await;
     assert!(
         acknowledged.1 * HEAVY_COMMIT_BYTES > 32 << 20,
@@ -169,4 +170,25 @@ async fn the_largest_allowed_tail_survives_its_owner_and_two_relays() {
     cluster.destroy_nodes(&[&location.owner, &location.relays[0], &location.relays[1]]).await;
     cluster.set_object_store_faults(json!({})).await;
     assert_entry_count(acknowledged).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_exceeds_the_relays_disks_or_the_database_limit_gets_413() {
+    let settings = ["--set", "relay.max_disk_mib=16", "--set", "host.max_database_mib=24"];
+    let cluster =
+        TestCluster::start_with_source(APPLICATION, &[&["--nodes", "6"], &settings[..]].concat()).await;
+    let entity = cluster.get_entity("Ledger", "large");
+    let owner = cluster.wait_for_full_ensemble(&entity).await.owner;
+    for (row_count, setting) in [(20, "relay.max_disk_mib"), (30, "database")] {
+        let sql = format!(
+            "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count})
+             INSERT INTO entries SELECT randomblob(1000000) FROM ids"
+        );
+        let request = cluster.build_request(&owner, Method::POST, "/v1/entities/Ledger/large/sql");
+        let (status, body) =
+            pindb_test_support::send_request(request.json(&json!({ "statements": [{ "sql": sql }] }))).await;
+        assert!(status == 413 && body["error"]["outcome"] == "not_applied", "{status} {body}");
+        assert!(body["error"]["message"].as_str().unwrap().contains(setting), "{body}");
+    }
+    assert_entry_count((entity, 0)).await;
 }
