@@ -38,7 +38,7 @@ compared by reasoning, and only the last was built.
 | Let the `finally` block join the helper's transaction | Another call's job, or an `await` in the block, still forces a commit. |
 | Run the exception's jobs before all others | It changes the order of promise jobs, and an `await` in the block still forces a commit. |
 | Count the `catch` blocks that a call has open | A promise that is awaited later, or by another call, loses writes that were to be kept. |
-| **Predict, at the throw, whether anything can catch the exception** | Paths that it does not know fall back to waiting. |
+| **Predict, at the throw, whether anything can catch the exception** | On a path that it does not know, it predicts again at each `finally` block that the exception reaches. |
 
 Each unguarded `await` and `return` links the awaited promise to the function's own. A function cannot name its own promise,
 so QuickJS's promise hook records the latest one that was created. Links point toward the handler: in the other direction,

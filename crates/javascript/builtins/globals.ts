@@ -7,7 +7,7 @@ import { formatStackTrace } from "./errors.ts";
 import { trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
 import { linkWaiter } from "./propagation.ts";
-import { continueJob, finishAwait, getCurrentJob, recordThrow } from "./transaction.ts";
+import { continueJob, finishAwait, getCurrentJob, recordPropagation, recordThrow } from "./transaction.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
@@ -48,6 +48,7 @@ defineGlobal("__pindbGetJob", getCurrentJob);
 defineGlobal("__pindbContinueJob", continueJob);
 defineGlobal("__pindbLink", linkWaiter);
 defineGlobal("__pindbFinishAwait", finishAwait);
+defineGlobal("__pindbRecordPropagation", recordPropagation);
 defineGlobal("__pindbRecordThrow", recordThrow);
 defineGlobal("__pindbTrackRejection", trackRejection);
 

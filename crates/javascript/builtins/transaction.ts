@@ -65,6 +65,15 @@ export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unkn
     thrown = { error, handlerId: currentHandlerId, origin, endedJob: origin.index !== jobIndex };
     rollBackIfHandlerWillFail();
   }
+  return recordPropagation(error, origin);
+}
+
+/** Records that an earlier job's `error` has reached a function that will not catch it, and returns it. */
+export function recordPropagation(error: unknown, origin: Job): unknown {
+  if (transactionJobIndex !== jobIndex && thrown !== undefined && Object.is(thrown.error, error)) {
+    thrown.origin = origin;
+    rollBackIfHandlerWillFail();
+  }
   return error;
 }
 

@@ -26,6 +26,7 @@ const BODY_PREFIX_WITHOUT_PROMISE: &str = "const __pindbJob=__pindbGetJob();try{
 const BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error,__pindbJob)}";
 /// A generator may run inside its consumer's job, so its exception does not show that a job has ended.
 const GENERATOR_BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error)}";
+const PROPAGATION_SUFFIX: &str = "}catch(error){throw __pindbRecordPropagation(error,__pindbJob)}";
 const AWAIT_PREFIX: &str = "__pindbFinishAwait(__pindbJob,";
 const LINK_AFFIXES: [&str; 2] = [" __pindbLink(__pindbJob,(", "))"];
 const CONTINUE_STATEMENT: &str = ";__pindbContinueJob(__pindbJob);";
@@ -194,14 +195,10 @@ impl<'a> Visit<'a> for Instrumenter {
             statement.finalizer.iter().for_each(|block| flow.visit_block_statement(block))
         });
         // An `await` in the `finally` block ends the job before the exception leaves the function.
+        let suffix = if finalizer_flow.has_await { BODY_SUFFIX } else { PROPAGATION_SUFFIX };
         let visit_block = |visitor: &mut Self, block: &BlockStatement<'a>| {
             let visit_children = |visitor: &mut Self| visitor.visit_block_statement(block);
-            match finalizer_flow.has_await {
-                true => {
-                    visitor.wrap_if_unguarded(block.span.shrink(1), ["try{", BODY_SUFFIX], visit_children)
-                }
-                false => visit_children(visitor),
-            }
+            visitor.wrap_if_unguarded(block.span.shrink(1), ["try{", suffix], visit_children)
         };
         let clause_position = if finalizer_flow.has_jump { Position::Guarded } else { self.position };
         let is_caught = statement.handler.as_ref().is_some_and(|clause| !is_rethrowing(clause));

@@ -88,6 +88,10 @@ async fn code_that_runs_while_an_exception_propagates_does_not_commit_the_writes
         "await this.failLater().finally(() => this.readLog())",
         "await Promise.all([null, this.failLater()])",
         "for await (const _ of this.listOne()) this.fail()",
+        "await Promise.race([this.failLater(), new Promise(() => {})])",
+        "await new Promise((resolve, reject) => this.failNow().then(resolve, reject))",
+        "await (async (_ = Date.now()) => this.fail())()",
+        "const self = this; for await (const _ of (async function* () { self.fail(); })());",
     ] {
         for (clauses, expected_outcome, expected_log) in [
             ("finally { this.readLog(); }", NotApplied, json!([])),
