@@ -1,5 +1,6 @@
 //! Threads for bulk work that no call waits for.
 
+use std::cell::Cell;
 use std::io;
 
 use tokio::runtime::{Builder, Handle};
@@ -9,6 +10,14 @@ use crate::TaskScope;
 const MAX_THREAD_COUNT: usize = 4;
 /// Such a thread gets about a tenth of a core that an ordinary thread also needs, so overload cannot starve it.
 const NICE_VALUE: i32 = 10;
+
+thread_local! {
+    static HAS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn has_low_priority() -> bool {
+    HAS_LOW_PRIORITY.get()
+}
 
 /// Starts a runtime whose threads, its blocking threads included, have a low CPU priority.
 pub(crate) fn start_background_runtime(tasks: &TaskScope) -> io::Result<Handle> {
@@ -25,6 +34,7 @@ pub(crate) fn start_background_runtime(tasks: &TaskScope) -> io::Result<Handle> 
 
 /// It fails, and changes nothing, if the process has a lower priority already.
 fn lower_thread_priority() {
+    HAS_LOW_PRIORITY.set(true);
     // Since Linux 6.12, a thread that wakes up can preempt one with a longer time slice.
     const TIME_SLICE_NS: u64 = 20_000_000;
     let attributes = libc::sched_attr {

@@ -7,7 +7,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::background_runtime::start_background_runtime;
+use crate::background_runtime::{has_low_priority, start_background_runtime};
 use crate::start_runtime_thread;
 
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
@@ -115,7 +115,13 @@ impl TaskScope {
         if self.is_single_threaded {
             return work();
         }
-        match self.runtime.spawn_blocking(work).await {
+        // A new thread of the blocking pool inherits the priority of the thread that submits the work, for good.
+        let result = if has_low_priority() {
+            self.runtime.spawn(async { tokio::task::spawn_blocking(work).await }).await.flatten()
+        } else {
+            self.runtime.spawn_blocking(work).await
+        };
+        match result {
             Ok(output) => output,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down and is about to drop the calling task.
@@ -133,5 +139,21 @@ impl TaskScope {
 
     pub async fn wait_until_cancelled(&self) {
         self.cancellation.cancelled().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_work_has_the_priority_of_its_scope_and_not_of_its_caller() {
+        let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+        let tasks = TaskScope::new().with_background_threads().unwrap();
+        let background = tasks.to_background_scope();
+        let task =
+            background.spawn(async move { (get_nice_value(), tasks.run_blocking(get_nice_value).await) });
+        assert_eq!(task.await.unwrap(), Some((get_nice_value().max(10), get_nice_value())));
+        background.cancel();
     }
 }
