@@ -10,6 +10,7 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_EARLY_READS: usize = 2;
 const MAX_TOKENS: u64 = 256;
 const MAX_RETRIES: u32 = 5;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
@@ -96,6 +97,18 @@ impl Archive {
                 attempts.push(attempt());
             }
         }
+    }
+
+    /// Runs `check` a few times while a conditional put is slow, and returns only if it yields true. A duplicate
+    /// cannot shorten the wait for a put that was applied already, since it fails and needs a read as well.
+    pub(crate) async fn wait_for_applied_put<F: Future<Output = bool>>(&self, check: impl Fn() -> F) {
+        for _ in 0..MAX_EARLY_READS {
+            tokio::time::sleep(self.shared.put_latency.get_hedge_delay(1)).await;
+            if self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2) && check().await {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Repeats `attempt` for about a second while it fails with `Unavailable`.

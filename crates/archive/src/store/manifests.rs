@@ -57,6 +57,13 @@ enum PutOutcome {
     Superseded(StoredManifest),
 }
 
+impl Envelope {
+    /// The nonce of the put that wrote `version`, if it is still listed.
+    fn get_nonce(&self, version: u64) -> Option<u64> {
+        self.nonces.get(self.version.checked_sub(version)? as usize).copied()
+    }
+}
+
 impl StoredManifest {
     fn parse_body<T: DeserializeOwned>(&self, path: &Path) -> Result<Versioned<T>> {
         let body = parse_json(path, self.envelope.body.get().as_bytes())?;
@@ -191,8 +198,17 @@ impl Archive {
         let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
         let mode = base.map_or(PutMode::Create, |base| PutMode::Update(base.precondition.clone()));
         let mut failure_count = 0_u32;
+        let version = envelope.version;
+        let is_applied = || async move {
+            matches!(self.fetch_manifest(path).await, Ok(Some(current)) if current.envelope.get_nonce(version) == Some(nonce))
+        };
         loop {
-            let error = match self.send_put(path, &payload, mode.clone()).await {
+            let result = tokio::select! {
+                biased;
+                result = self.send_put(path, &payload, mode.clone()) => result,
+                () = self.wait_for_applied_put(is_applied) => return Ok(PutOutcome::Applied),
+            };
+            let error = match result {
                 Ok(precondition) => {
                     self.cache_manifest(path, StoredManifest { envelope, precondition });
                     return Ok(PutOutcome::Applied);
@@ -202,9 +218,9 @@ impl Archive {
             };
             match self.fetch_manifest(path).await {
                 Ok(Some(current)) if current.envelope.version >= envelope.version => {
-                    let later_count = (current.envelope.version - envelope.version) as usize;
-                    return match current.envelope.nonces.get(later_count) {
-                        Some(&winner) if winner == nonce => Ok(PutOutcome::Applied),
+                    let later_count = current.envelope.version - version;
+                    return match current.envelope.get_nonce(version) {
+                        Some(winner) if winner == nonce => Ok(PutOutcome::Applied),
                         None if base.is_some() => Err(ArchiveError::Unavailable(format!(
                             "manifest {path} changed {later_count} times during a put, whose outcome is unknown"
                         ))),

@@ -118,3 +118,18 @@ async fn duplicates_and_retries_add_little_load_to_a_failing_store() {
     assert!(join_all((0..1000).map(|_| archive.get_object("object"))).await.iter().all(Result::is_err));
     assert!(store.state.lock().get_count <= 1128);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_applied_put_is_confirmed_by_a_read_before_its_slow_response() {
+    let store = FaultyStore::new(1);
+    let archive = TestCluster::new(store.clone(), ArchiveConfig::default(), 1).create_archive();
+    archive.create_manifest("counter", 0).await.unwrap();
+    *store.state.lock() = StoreState { slow_prefix: Some("counter"), ..StoreState::default() };
+    let (result, ()) = tokio::join!(increment_counter(&archive), async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        store.state.lock().slow_prefix = None;
+    });
+    let StoreState { put_count, get_count, .. } = *store.state.lock();
+    assert_eq!((result.unwrap(), put_count, get_count), (1, 1, 1));
+    assert_eq!(increment_counter(&archive).await.unwrap(), 2);
+}
