@@ -95,6 +95,7 @@ pub(crate) async fn run_recovery(
     let mut recovery =
         Recovery::new(RecoveryConfig::default(), log_id, decisions.get_recovery_options(log_id));
     let (mut until_tail_read, mut until_tail_uploaded) = (Duration::ZERO, Duration::ZERO);
+    let mut tail_bytes = 0;
     let mut known_manifest = Some(manifest);
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
@@ -133,6 +134,7 @@ pub(crate) async fn run_recovery(
                     }));
                 }
                 RecoveryAction::UploadSegment { id, batches } => {
+                    tail_bytes += batches.iter().map(|batch| batch.payload.len()).sum::<usize>();
                     until_tail_read = get_time() - start_time;
                     pending.push(Box::pin(async move {
                         let segment = match prepared_tail.wait_for_segment(&batches).await {
@@ -163,7 +165,7 @@ pub(crate) async fn run_recovery(
                 RecoveryAction::Finished(manifest) => {
                     let elapsed = get_time() - start_time;
                     tracing::info!(
-                        %log_id, end_index = %manifest.archived_index,
+                        %log_id, end_index = %manifest.archived_index, tail_bytes,
                         ?until_tail_read, ?until_tail_uploaded, ?elapsed,
                         "recovered a log"
                     );

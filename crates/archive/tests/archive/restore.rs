@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
-use pindb_protocol::{EntityMetadata, RestoredPages, Sequence};
+use pindb_protocol::{EntityMetadata, PartitionSource, RestoredPages, Sequence};
 
 use crate::faulty_store::{FaultyStore, StoreState};
 use crate::host::{LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
@@ -147,4 +147,27 @@ async fn an_offline_reader_sees_commits_that_are_pruned_between_its_manifest_rea
         assert_eq!(host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap().segments, []);
     });
     assert_eq!(entities.unwrap(), [(key.clone(), model.entities[&key].history[0])]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_up_reads_small_entities_and_all_pages_of_a_busy_large_one() {
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig { checkpoint_replay_kib: 24, ..ArchiveConfig::default() };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let (small_key, busy_key) = (create_key(0), create_key(1));
+    host.append_commit(&mut model, &small_key, 6);
+    (0..1000).for_each(|_| host.append_commit(&mut model, &busy_key, 1));
+    host.append_commit(&mut model, &busy_key, 4 * LARGE_PAGE_COUNT);
+    host.archive_tail().await;
+    sleep_seconds(15).await;
+    let source = &host.partitions[&ROOT_PARTITION].1;
+    assert!(source.restore_cached_entity(&small_key).is_none());
+
+    let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    host.archive.warm_up_partition(&manifest, &[]).await.unwrap().await;
+    *store.state.lock() = StoreState::default();
+    model.assert_current(&source.restore_cached_entity(&small_key).unwrap().unwrap()).await;
+    model.assert_current(&host.restore_entity(&busy_key).await.unwrap()).await;
+    assert_eq!(store.state.lock().get_count, 0);
 }
