@@ -59,7 +59,6 @@ pub(crate) struct SharedState {
     pub manifests: ManifestCache,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
-    pub relayed_tails: crate::store::relayed_tail::RelayedTails,
     /// Limits the threads that decode data for restores.
     pub decode_permits: Semaphore,
     /// Limits the groups of prefetched entities in memory, over all partitions.
@@ -105,7 +104,6 @@ impl Archive {
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),
-            relayed_tails: Default::default(),
             read_cache: ReadCache::default(),
             decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),

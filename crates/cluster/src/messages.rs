@@ -61,7 +61,6 @@ define_requests! {
     GetLoad on Control -> HostLoad;
     Suspect on Control -> ();
     WarmUpTail on Control -> ();
-    ReadTail on Bulk -> Option<bytes::Bytes>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -159,13 +158,6 @@ pub(crate) struct WarmUpTail {
     pub partitions: Vec<PartitionId>,
     /// Only a list of objects to read. No claim may rely on it.
     pub predicted_log: Arc<LogManifest>,
-}
-
-/// Asks a relay for a range of a segment that it may not have uploaded yet.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadTail {
-    pub path: String,
-    pub range: std::ops::Range<u64>,
 }
 
 /// Asks a host to claim partitions. The reply does not wait for that; the new routes follow in a `Notify`.

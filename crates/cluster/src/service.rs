@@ -80,35 +80,7 @@ fn handle_request(
             start_tail_warm_up(&cluster, request);
             send_reply::<messages::WarmUpTail>(responder, ());
         }
-        Request::ReadTail(request) => {
-            send_reply::<messages::ReadTail>(
-                responder,
-                cluster.archive.get_served_range(&request.path, request.range),
-            );
-        }
         Request::Claim(claim) => {
-            if let Some(log) =
-                claim.previous_log.as_ref().filter(|log| log.is_closed() && cluster.archive.is_tail_served())
-            {
-                let (context, relay) = (membership.context.clone(), sender.node_id.clone());
-                cluster.archive.set_tail_reader(
-                    log.log_id,
-                    Arc::new(move |path, range| {
-                        let (context, relay, timeout) =
-                            (context.clone(), relay.clone(), std::time::Duration::from_secs(5));
-                        Box::pin(async move {
-                            messages::send_request(
-                                &context,
-                                &relay,
-                                messages::ReadTail { path, range },
-                                timeout,
-                            )
-                            .await
-                            .ok()?
-                        })
-                    }),
-                );
-            }
             let reply = cluster
                 .get_accepting_log()
                 .map(|owned| start_claims(&cluster, &owned, claim, Some(sender.node_id)));

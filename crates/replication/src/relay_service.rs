@@ -194,10 +194,6 @@ impl Relay {
     }
 
     async fn prepare_recovery(self: Arc<Self>, log_id: LogId) {
-        // See `relayed_tail` in the archive.
-        if std::env::var_os("PINDB_RECOVERED_TAIL").is_some() {
-            return;
-        }
         let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
         {
             let mut tails = self.prepared_tails.lock();

@@ -8,5 +8,4 @@ pub mod manifests;
 pub mod objects;
 pub mod partition_manifests;
 pub mod read_cache;
-pub mod relayed_tail;
 pub mod segments;

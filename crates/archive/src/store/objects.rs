@@ -32,9 +32,6 @@ impl Archive {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        if let Some(content) = self.read_relayed_range(path, range.clone()).await {
-            return Ok(content);
-        }
         let path = Path::from(path);
         let (content, _) = self.retry_request(|| self.send_get(&path, Some(range.clone()))).await?;
         if content.len() as u64 != range.end - range.start {

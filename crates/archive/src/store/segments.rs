@@ -68,10 +68,6 @@ impl Archive {
     ) -> Result<SegmentReference> {
         let EncodedSegment { slices, object_bytes, index_offset } = encoded;
         let segment = SegmentReference { id: self.generate_random(), object_bytes, index_offset, ..template };
-        if self.is_tail_served() && self.get_known_log(log_id).is_none_or(|log| !log.is_local()) {
-            self.serve_until_uploaded(format_segment_path(log_id, &segment), slices.concat().into());
-            return Ok(segment);
-        }
         self.put_object(&format_segment_path(log_id, &segment), PutPayload::from_iter(slices)).await?;
         Ok(segment)
     }
