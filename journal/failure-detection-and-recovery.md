@@ -21,7 +21,7 @@ The model had not found this, because it has no state for a disk that has failed
 
 ## Votes
 
-- Votes start at 60% of the lease period and count only once their sender has been silent for all of it. The early
+- Votes start at 34% of the lease period (60% until [failover-restore.md](failover-restore.md) needed the time) and count only once their sender has been silent for all of it. The early
   ones tell each member which others are alive, so exactly one starts the recovery. The log of a dead writer is closed
   in under 1 s.
 - A relay that was paused sees a long silence when it wakes. Without a correction, a pause of all processes of a

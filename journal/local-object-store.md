@@ -16,6 +16,10 @@ then undoes. For the same reason the directory is synced at start-up, and a fail
 entity tag is a hash of the contents, as on S3, so a manifest that repeated an earlier body would be as unsafe here as
 there. The crate's tests cover a restart, not a power cut.
 
+**GETs.** Each 512 KiB was read into a new buffer by a blocking task of its own, and zeroing those buffers was over a third of
+the store's profile in a failover. Ranges of 128 KiB or more are now mapped. For a failover's 1.2 GB the store used 2.6 s of CPU
+before (one run, 20 dedicated cores) and 1.7 s after (median of nine, an idle 32-core machine), PUTs included.
+
 **Several machines.** Options were sharding in the node's S3 client, redirects, and forwarding between servers. The first
 puts code for a stand-in into the product. A redirect changes the signed `Host` header. Forwarding leaves the request
 intact, so the key's shard checks the signature; it costs a second hop for most bytes, and a listing asks every shard.
