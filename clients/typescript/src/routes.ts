@@ -2,12 +2,15 @@ import QuickLRU from "quick-lru";
 
 /** How long a node is avoided after it failed to answer. */
 const FAILURE_COOLDOWN_MS = 30_000;
+/** A node that answered another request this recently is only slow. Avoiding it would spread its overload. */
+const RECENT_SUCCESS_MS = 500;
 
 /** Chooses the node for each attempt. Any node forwards to the owner, so a stale route costs one hop. */
 export class Routes {
   readonly #seedUrls: string[];
   readonly #ownerUrls = new QuickLRU<string, string>({ maxSize: 65_536 });
   readonly #failureTimes = new QuickLRU<string, number>({ maxSize: 4096, maxAge: FAILURE_COOLDOWN_MS });
+  readonly #recentSuccesses = new QuickLRU<string, true>({ maxSize: 4096, maxAge: RECENT_SUCCESS_MS });
 
   constructor(seedUrls: string[]) {
     this.#seedUrls = seedUrls;
@@ -37,7 +40,12 @@ export class Routes {
     this.#ownerUrls.delete(entityPath);
   }
 
-  recordFailure(url: string): void {
+  recordSuccess(url: string): void {
+    this.#recentSuccesses.set(url, true);
+  }
+
+  recordFailure(url: string, isTimeout: boolean): void {
+    if (isTimeout && this.#recentSuccesses.has(url)) return;
     this.#failureTimes.set(url, performance.now());
   }
 }

@@ -94,7 +94,7 @@ export class Transport {
       } catch (cause) {
         const error = cause instanceof PindbError ? cause : convertFetchError(cause);
         const hasNodeFailed = error.kind === "connection" || error.kind === "timeout";
-        if (hasNodeFailed) this.#routes.recordFailure(url);
+        if (hasNodeFailed) this.#routes.recordFailure(url, error.kind === "timeout");
         if (hasNodeFailed || error.kind === "unavailable") this.#routes.removeOwner(entityPath);
         if (error.kind === "timeout") attemptTimeoutMs *= 2;
         // A later refusal says nothing about an earlier attempt that may still be in transit.
@@ -128,6 +128,7 @@ export class Transport {
         redirect: "manual",
         signal: controller.signal,
       });
+      if (response.ok) this.#routes.recordSuccess(url);
       const ownerUrl = response.headers.get("pindb-owner-url");
       if (ownerUrl && this.#config.useDirectRouting !== false)
         this.#routes.recordOwner(entityPath, ownerUrl, url);

@@ -219,6 +219,7 @@ impl Client {
             let attempt = self.send_attempt(builder, &url, request.entity_path);
             let error = match tokio::time::timeout(attempt_timeout.min(remaining), attempt).await {
                 Ok(Ok(body)) => {
+                    self.routes.lock().record_success(url.clone());
                     let body = if body.is_empty() { &b"null"[..] } else { &body };
                     match serde_json::from_slice(body) {
                         Ok(value) => return Ok(value),
@@ -257,7 +258,8 @@ impl Client {
     fn update_routes(&self, error: &Error, url: Arc<str>, entity_path: Option<&str>) {
         let mut routes = self.routes.lock();
         match error.kind {
-            ErrorKind::Connection | ErrorKind::Timeout => routes.record_failure(url),
+            ErrorKind::Connection => routes.record_failure(url),
+            ErrorKind::Timeout => routes.record_timeout(url),
             ErrorKind::Unavailable => {}
             _ => return,
         }

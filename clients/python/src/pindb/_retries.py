@@ -67,6 +67,7 @@ class Attempts(Generic[Result]):
     def handle_response(self, response: httpx.Response) -> Result:
         if not response.is_success:
             raise decode_error(response)
+        self._context.routes.record_success(self._url)
         if self._context.use_direct_routing and (owner_url := response.headers.get("pindb-owner-url")):
             self._context.routes.record_owner(self._request.entity_path, owner_url, self._url)
         return self._request.decode_response(response.content)
@@ -75,7 +76,7 @@ class Attempts(Generic[Result]):
         """Return the delay in seconds before the next attempt, or raise the request's final error."""
         error = cause if isinstance(cause, PindbError) else convert_transport_error(cause)
         if error.kind in ("connection", "timeout"):
-            self._context.routes.record_failure(self._url)
+            self._context.routes.record_failure(self._url, is_timeout=error.kind == "timeout")
         if error.kind in ("connection", "timeout", "unavailable"):
             self._context.routes.remove_owner(self._request.entity_path)
         if error.kind == "timeout":

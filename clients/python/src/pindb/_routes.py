@@ -9,6 +9,8 @@ from cachetools import LRUCache, TTLCache
 
 # How long a node is avoided after it failed to answer.
 _FAILURE_COOLDOWN_SECONDS = 30
+# A node that answered another request this recently is only slow. Avoiding it would spread its overload.
+_RECENT_SUCCESS_SECONDS = 0.5
 
 
 class Routes:
@@ -17,6 +19,7 @@ class Routes:
         self._lock = threading.Lock()
         self._owner_urls: LRUCache[str, str] = LRUCache(65_536)
         self._failure_times: TTLCache[str, float] = TTLCache(4096, _FAILURE_COOLDOWN_SECONDS)
+        self._recent_successes: TTLCache[str, bool] = TTLCache(4096, _RECENT_SUCCESS_SECONDS)
 
     def select_url(self, entity_path: str) -> str:
         """Return the entity's owner, else a random healthy seed, else the seed that failed longest ago."""
@@ -38,6 +41,11 @@ class Routes:
         with self._lock:
             self._owner_urls.pop(entity_path, None)
 
-    def record_failure(self, url: str) -> None:
+    def record_success(self, url: str) -> None:
         with self._lock:
-            self._failure_times[url] = time.monotonic()
+            self._recent_successes[url] = True
+
+    def record_failure(self, url: str, *, is_timeout: bool) -> None:
+        with self._lock:
+            if not (is_timeout and url in self._recent_successes):
+                self._failure_times[url] = time.monotonic()
