@@ -4,6 +4,7 @@
 //! generator. A call is scheduled, sent and completed on one thread.
 
 use std::cell::RefCell;
+use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -106,6 +107,10 @@ pub struct Schedule {
     /// See `Options::send_interval_ms`. It is off by default because it adds latency. Turn it on where packets,
     /// not calls, limit the machines (journal/fleet-measurements.md).
     pub send_interval: Duration,
+    /// See `Options::max_in_flight`. It is off by default because it limits the load that reaches an overloaded
+    /// server. Turn it on where a thread runs near its capacity, since after a fault it would time out its own
+    /// backlog and never catch up (journal/fleet-measurements.md).
+    pub max_in_flight: Option<NonZeroUsize>,
 }
 
 impl Schedule {
@@ -118,6 +123,7 @@ impl Schedule {
             timeline_interval,
             is_busy_polling: false,
             send_interval: Duration::ZERO,
+            max_in_flight: None,
         }
     }
 }
@@ -152,6 +158,9 @@ impl Worker {
                     tokio::task::coop::consume_budget().await;
                     while let Some(result) = calls.try_join_next() {
                         result?;
+                    }
+                    if self.schedule.max_in_flight.is_some_and(|limit| calls.len() >= limit.get()) {
+                        calls.join_next().await.transpose()?;
                     }
                     if calls.len() < MAX_IN_FLIGHT_PER_THREAD {
                         calls.spawn_local(self.clone().run_call(scheduled_at));

@@ -41,7 +41,7 @@ pub struct CallPolicy {
     retry_period: Duration,
     /// The first attempt's timeout. It doubles when it passes.
     pub attempt_timeout: Duration,
-    /// The first backoff, which doubles four times.
+    /// The first backoff, which doubles four times, or seven times while the server is overloaded.
     initial_backoff: Duration,
     /// Whether a retry goes through another host, which forwards it.
     tries_other_hosts: bool,
@@ -258,7 +258,8 @@ impl HttpSession {
             }
             if !backoff.is_zero() {
                 tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-                backoff = (backoff * 2).min(self.policy.initial_backoff * 16);
+                backoff =
+                    (backoff * 2).min(self.policy.initial_backoff * if is_overloaded { 128 } else { 16 });
             }
         }
     }

@@ -84,6 +84,9 @@ pub struct Options {
     /// Send due calls only this often, so that they share packets. The wait counts as latency
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub send_interval_ms: u64,
+    /// With this many calls in flight, a thread delays further ones. The wait counts as latency
+    #[arg(long, value_name = "COUNT")]
+    pub max_in_flight: Option<NonZeroUsize>,
     /// Floor probes per second
     #[arg(long, value_name = "RATE", default_value_t = 200)]
     pub floor_rate: u32,

@@ -139,6 +139,7 @@ impl Runner<'_> {
         report.options["start_at"] = start_at.into();
         let schedule = Schedule {
             is_busy_polling: options.busy_poll,
+            max_in_flight: options.max_in_flight,
             send_interval: Duration::from_millis(options.send_interval_ms),
             ..self.build_schedule(start_at)?
         };
