@@ -19,6 +19,7 @@ use crate::store::log_manifests::KnownLog;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(5);
+const MAX_MERGE_DELAY: Duration = Duration::from_secs(9);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Only checkpoints of this size run concurrently, so that many small ones do not start together after a restart.
 const LARGE_CHECKPOINT_BYTES: u64 = 8 << 20;
@@ -192,7 +193,11 @@ impl Archive {
                 report_failure(job, manifest.log_id, error);
                 sleep(FAILED_JOB_DELAY).await;
             }
+            let idle_start_time = self.get_monotonic_time();
             _ = timeout(self.get_poll_interval(), changed).await;
+            // Hosts that started together would merge in the same second, and exceed the object store's request limit.
+            let max_delay = MAX_MERGE_DELAY.min(self.get_monotonic_time().saturating_sub(idle_start_time));
+            sleep(max_delay * (self.generate_random() % 1024) as u32 / 1024).await;
         }
     }
 }
