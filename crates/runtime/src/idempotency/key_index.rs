@@ -14,8 +14,8 @@ type Entry = [u8; 8];
 
 const FREE_ENTRY: Entry = [0; 8];
 const MIN_BUCKET_ENTRIES: usize = 31;
-/// Four buckets of this size fill a page.
-const MAX_BUCKET_ENTRIES: usize = 124;
+/// A bucket of this size fills a page. A split rewrites three or four pages, whatever the size.
+const MAX_BUCKET_ENTRIES: usize = 496;
 
 pub(super) fn create_table(session: &Session) -> Result<()> {
     session
@@ -78,13 +78,18 @@ impl Bucket {
 
     /// The ids of all rows with this hash. The list can also have ids of other rows and of deleted ones.
     pub fn list_row_ids(&self, session: &Session) -> Result<Vec<i64>> {
-        let mut entries =
-            self.entries.iter().filter(|entry| entry[..4] == self.hash.to_be_bytes()).peekable();
-        if entries.peek().is_none() {
+        let has_hash = |entry: &Entry| entry[..4] == self.hash.to_be_bytes();
+        // Without an early exit the scan is vectorized.
+        if !self.entries.iter().fold(false, |is_found, entry| is_found | has_hash(entry)) {
             return Ok(Vec::new());
         }
         let row_ids = read_row_id_range(session)?;
-        Ok(entries.filter_map(|entry| find_row_id(entry, &row_ids)).collect())
+        Ok(self
+            .entries
+            .iter()
+            .filter(|entry| has_hash(entry))
+            .filter_map(|entry| find_row_id(entry, &row_ids))
+            .collect())
     }
 
     pub fn insert_row_id(mut self, session: &Session, row_id: i64) -> Result<()> {
@@ -163,6 +168,6 @@ mod tests {
             .unwrap()
             .query_row([], |row| row.get(0))
             .unwrap();
-        assert!((20..160).contains(&bucket_count), "{bucket_count} buckets");
+        assert!((8..40).contains(&bucket_count), "{bucket_count} buckets");
     }
 }
