@@ -49,6 +49,17 @@ impl Transaction {
             .read_page(self.layout.file_start + file_page_index, |page, _| output.copy_from_slice(page))
     }
 
+    /// Whether `page` equals the committed header page but for the file change counter and its copy. The counter
+    /// only serves other processes that share the file, so storing it would add a page to each commit for nothing.
+    fn is_unchanged_header_page(&self, page: &Page) -> Result<bool> {
+        if self.layout.file_page_count == 0 || self.pending.contains_page(self.layout.file_start) {
+            return Ok(false);
+        }
+        self.database.read_page(self.layout.file_start, |committed, _| {
+            [0..24, 28..92, 96..PAGE_BYTES].into_iter().all(|range| page[range.clone()] == committed[range])
+        })
+    }
+
     /// Computes the deltas, after SQLite has committed. Returns `None` if it wrote nothing.
     pub fn stage_commit(mut self) -> Result<Option<(PreparedCommit, StagedCommit)>> {
         let cache = self.database.get_cache();
@@ -135,6 +146,9 @@ impl VirtualFile for Transaction {
         let (Ok(page), 0) = (<&Page>::try_from(input), offset % PAGE_BYTES as u64) else {
             return Err(StorageError::InvalidState("SQLite wrote part of a page"));
         };
+        if offset == 0 && self.is_unchanged_header_page(page)? {
+            return Ok(());
+        }
         let cache = self.database.get_cache();
         let limit_bytes = cache.config.max_database_bytes;
         if offset + PAGE_BYTES as u64 > limit_bytes.max(self.get_size_bytes()) {

@@ -58,6 +58,7 @@ impl VfsConnection {
             cache: cache.clone(),
             main: RefCell::new(MainFile::Temporary(file)),
             journal: RefCell::default(),
+            file_version: Cell::default(),
             failure: Default::default(),
         };
         let vfs =

@@ -204,3 +204,25 @@ fn virtual_table_settings_do_not_reach_another_entity() {
         assert_eq!(entity.query_integer("SELECT rowid FROM f ('x') ORDER BY rank"), best_rowid);
     }
 }
+
+#[test]
+fn commit_omits_an_unchanged_header_page_and_sqlite_keeps_its_cache() {
+    let storage = create_storage(1 << 20);
+    let entity = TestEntity::with_sql(&storage, "CREATE TABLE items (data); INSERT INTO items VALUES (2)");
+    // SQLite raises this whenever it drops its cached pages.
+    let data_version = entity.query_integer("PRAGMA data_version");
+    for (sql, expected_indexes) in [
+        ("UPDATE items SET data = 3", [1].as_slice()),
+        ("UPDATE items SET data = 4; PRAGMA user_version = 7", &[0, 1]),
+        ("UPDATE items SET data = 5", &[1]),
+    ] {
+        let session = entity.begin();
+        session.execute_batch(sql).unwrap();
+        let commit = session.prepare_commit().unwrap().unwrap();
+        let deltas = pindb_protocol::page_delta::iterate_deltas(&commit.deltas);
+        assert_eq!(deltas.map(|delta| delta.unwrap().page_index).collect::<Vec<_>>(), expected_indexes);
+        entity.publish(&session, &commit);
+    }
+    assert_eq!(entity.query_integer("PRAGMA data_version"), data_version);
+    assert_eq!(entity.query_integer("SELECT data FROM items"), 5);
+}
