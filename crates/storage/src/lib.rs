@@ -26,6 +26,8 @@ pub use error::StorageError;
 pub use import::Import;
 pub use session::Session;
 pub use snapshot::Snapshot;
-pub use sqlite::{MAX_VALUE_BYTES, SqlPermissions, Statement, get_clock_read_count, split_first_statement};
+pub use sqlite::{
+    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, get_clock_read_count, split_first_statement,
+};
 pub use storage::{Storage, StorageUsage};
 pub use transaction::PreparedCommit;

@@ -9,7 +9,9 @@ use crate::database::DatabaseVersion;
 use crate::error::{Result, StorageError};
 use crate::replacement::Replacement;
 use crate::schema_key::compute_schema_key;
-use crate::sqlite::{EntityConnection, InterruptCheck, create_sql_error, split_first_statement};
+use crate::sqlite::{
+    BlobLocation, EntityConnection, InterruptCheck, create_sql_error, split_first_statement,
+};
 use crate::transaction::{StagedCommit, Transaction};
 use crate::{Database, PreparedCommit, Snapshot, SqlPermissions, Statement, Storage};
 
@@ -206,6 +208,11 @@ impl Session {
     /// Prepares one statement that may use the `_pindb_*` tables. `sql` must contain no application text.
     pub fn prepare_internal(&self, sql: &str) -> rusqlite::Result<Statement<'_>> {
         self.get_usable_connection().map_err(convert_to_sql_error)?.prepare_internal(sql)
+    }
+
+    /// Overwrites a part of a blob in a `_pindb_*` table, which costs less than an UPDATE.
+    pub fn write_internal_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
+        self.get_usable_connection().map_err(convert_to_sql_error)?.write_blob(location, bytes)
     }
 
     pub fn get_last_insert_rowid(&self) -> i64 {

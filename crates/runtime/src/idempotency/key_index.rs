@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use pindb_storage::Session;
+use pindb_storage::{BlobLocation, Session};
 use rusqlite::Result;
 
 /// A hash and the low 32 bits of a row id, both big-endian. The free entries are zero, and come last.
@@ -96,11 +96,12 @@ impl Bucket {
         let entry = (u64::from(self.hash) << 32 | u64::from(row_id as u32)).to_be_bytes();
         let used_count = self.entries.partition_point(|entry| *entry != FREE_ENTRY);
         if used_count < self.entries.len() {
-            self.entries[used_count] = entry;
-        } else {
-            self.entries.push(entry);
-            self.reorganize(session)?;
+            let (row_id, offset) = (self.first_hash.into(), used_count * size_of::<Entry>());
+            let location = BlobLocation { table: c"_pindb_keys", column: c"entries", row_id, offset };
+            return session.write_internal_blob(location, &entry);
         }
+        self.entries.push(entry);
+        self.reorganize(session)?;
         let mut update =
             session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
         update.execute((self.entries.as_flattened(), self.first_hash)).map(drop)

@@ -26,8 +26,8 @@ use super::math::install_math_functions;
 use super::random::install_random_functions;
 use super::statement::{CompiledStatement, StatementCache};
 use super::{
-    ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile, VfsConnection,
-    create_sql_error, find_internal_name, split_first_statement,
+    BlobLocation, ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile,
+    VfsConnection, create_sql_error, find_internal_name, split_first_statement,
 };
 use crate::cache::Cache;
 use crate::database::DatabaseVersion;
@@ -270,6 +270,10 @@ impl EntityConnection {
     pub fn execute_internal(self: &Rc<Self>, sql: &str) -> Result<()> {
         let result = self.prepare_internal(sql).and_then(|mut statement| statement.raw_execute());
         result.map(drop).map_err(|error| self.inner.get_files().explain_error(error))
+    }
+
+    pub fn write_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
+        location.write_bytes(&self.inner.sqlite, bytes)
     }
 
     pub fn prepare_internal<'session>(self: &Rc<Self>, sql: &str) -> rusqlite::Result<Statement<'session>> {

@@ -1,5 +1,6 @@
 //! Everything that talks to SQLite: the VFS, connections, statements and the SQL guard.
 
+mod blob;
 mod connection;
 mod counters;
 mod guard;
@@ -14,6 +15,7 @@ mod temporary_file;
 mod vfs;
 mod virtual_file;
 
+pub use blob::BlobLocation;
 pub use connection::MAX_VALUE_BYTES;
 pub(crate) use connection::{EntityConnection, InterruptCheck};
 pub(crate) use counters::ChangeCounters;
