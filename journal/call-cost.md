@@ -33,7 +33,7 @@ we gave up.
 |---|---|
 | Result rows in a rowid table | 891 to 861 log bytes per grouped hold. We had expected 300 bytes. |
 | Unsorted buckets for idempotency keys instead of a SQLite index | 861 to 266 log bytes per grouped hold; 22.0 to 23.5 µs (loaded). |
-| Buckets of 1 KB instead of 4 KB, read once per call | No clear change: keys are 14 to 15% of the worker before and after. |
+| Buckets of 1 KB instead of 4 KB, read once per call | No clear change: keys are 14 to 15% of the worker before and after. Buckets later grew to 4 KB again. |
 | New entities start from their class's migrated database | 455 to 210 µs per creation (loaded). Migrations that read the clock or mention `random` still run for each entity. |
 | AVX2 for comparing pages | 7.6 to 6.3% of the worker. |
 | AVX2 for checksums | 4.7 to 3.3% of the worker. |
@@ -61,13 +61,62 @@ one function then showed two stalls of 9.5 and 10.8 ms in eight seconds, both in
 Earlier profiles had put the fault time in huge pages, so a node now disables them. Saturation did not suffer (17,875 and
 18,502 writes/s with them, 18,110 and 18,987 without, at a load average of 30), though CPU per write rose by 4 and 13%.
 
+## The second round: from 180 µs
+
+Figures marked *10 cores* are single runs of `pindb bench saturation --local`, of 5 or 8 s, on 10 dedicated cores of a busy
+machine, with data in RAM and without link-time optimization. Repeated runs differ by up to 15%. So small changes were judged
+by instructions, which Callgrind counted on the worker in `call_cost 4000 "hot hold"`.
+
+| µs per write | Worker | HTTP | Log and relays | Archive and store | Total | Writes/s |
+|---|---|---|---|---|---|---|
+| `7eb0119`, 10 cores | 50 | 47 | 62 | 19 | 180 | 18,959 |
+| With the C API and lingering, 10 cores | 40 | 36 | 33 | 19 | 130 | 23,782 |
+| All changes, 10 cores, three runs | 35–38 | 32–38 | 29–33 | 19–20 | 117, 114, 131 | 27,275, 27,308, 24,697 |
+| All but the last two changes below, quiet, release build, three runs | 47–53 | 26–27 | 26–28 | 15 | 112, 114, 122 | 20,350, 20,010, 18,430 |
+
+A hold ran 203,000 instructions and, in Callgrind's model, missed a 32 KiB instruction cache 7,000 times. Half of that was
+QuickJS and the glue around it. The worker is limited by fetching code and cold data, and not by arithmetic.
+
+| Change | Gain by itself |
+|---|---|
+| `sql.exec`, cursors, arguments, results and the response queue on QuickJS's C API (`e98ffc3`) | 196,000 to 156,000 instructions, and 6,800 to 5,300 misses. |
+| A commit lingers for an eighth of its call's queue time (`9d3b44a`) | Log and relays from 62 to 33 µs, of which 12 are due to the higher rate. HTTP from 47 to 36 µs, with a third of the wake-ups. |
+| The simulated network's thread sleeps on a timerfd (`4fe958b`) | 1,740 to 1,180 wake-ups a second on the relays. The CPU time is within the noise. |
+| Deltas are encoded and merged by runs of bits (`458fb80`) | 1,800 instructions. Merging was a fifth of the archive's time, and was not timed again. |
+| Request ids stay out of HTTP/2's header table (`e9a8a19`) | Not timed by itself. The table was 3% of the HTTP threads. |
+| Key buckets of 4 KB | Splits were 87 of 795 log bytes per hold. PUT bytes per write fell from 900 to 850, together with other changes. |
+| A commit omits the header page if only SQLite's change counter differs | 8.4 to 7.4 pages and 2,400 instructions per hold, and the page's 20 log bytes. |
+| A key enters its bucket by an incremental blob write | 700 instructions less than the UPDATE of a 1 KB bucket, and no copy of the 4 KB one. |
+
+The linger is tied to the queue time, and not to the host's load, because only a call that has already waited can afford it.
+A call that did not wait sends the batch at once, so the latency at peak and that of cold entities stay as they were.
+
+### What gained nothing
+
+| Attempt | Result |
+|---|---|
+| C flags (`-fno-semantic-interposition -fno-plt`; SQLite without API armor, shared cache and test hooks), and no `trace` spans in h2 | 3.4% fewer instructions, but 113, 127 and 129 µs against 112, 114 and 122 (quiet). |
+| The same with one codegen unit, and C at `-O2` | 108, 114 and 119 µs (quiet). The build took 594 s instead of 406, with four builds running at once. |
+| The same with one codegen unit and fat LTO | 104, 105 and 115 µs, at 18,555 to 21,620 writes/s (quiet). That may be 7%, but the build took 859 s, and every new user waits for it. |
+| A stack of free blocks for each thread, in front of mimalloc | Allocation was 5% of the worker and 9% of HTTP, nearly all cache misses. Yet 115 and 123 µs against 108 and 120 (10 cores). |
+| A linger of up to 16 ms instead of 8, with batches of 512 KiB | 118, 116 and 118 µs against 117, 114 and 131 (10 cores). What remains of the log appears to be bytes and heartbeats. |
+| Transparent huge pages | 117 and 119 µs against 115 and 123 (10 cores). |
+| One or two HTTP threads instead of four | HTTP 31 instead of 35 µs (10 cores). We had guessed that cold wake-ups were a third of its cost. Too little for moving connections between threads. |
+
 ## What is left
 
-The worker's profile is flat: JavaScript 36%, commit 26%, the application's SQL 16%, the idempotency key 14%. Comparing
-and checksumming pages on another thread would shorten the serial path by about an eighth, and was not built. The HTTP
-threads use as much CPU per write as the worker. At 3,000 writes/s most of the cost, and of a read's latency, appears to
-be waking idle cores; running short turns on the HTTP thread would save two wake-ups, but needs a way to move a turn
-that turns out long, and was not built either.
+- The worker's profile is flat: the interpreter 13%, copying pages 9%, comparing them 6%, checksums 4%, SQLite's virtual
+  machine 4%, and no other function above 3%. It also sleeps for about 5% of the time, probably on the log's lock while a
+  batch is encoded.
+- The worker needs 48 µs on the quiet 32-core machine and 37 µs on the busy one, where all other threads are slower. The cause
+  is not known. On 20 cores it changes cores only 2 to 4 times a second. Pinned to one it reached 27,781 and 28,512 writes/s
+  against 27,068 and 23,787, which is too few runs to show a gain.
+- About half of the HTTP threads' time is inside h2 and a quarter in our handler. The hottest instructions there are the first
+  accesses to a request's state after its 80 ms of waiting.
+- Each log byte is compressed, signed, uploaded, read back, merged and compressed again. More than half of the bytes are in the
+  sixth of the holds in which SQLite rebalances or defragments pages, and a delta cannot say that bytes have moved.
+- Cold holds at saturation cost 173 µs, at 41,573 a second over 5,000 flights (10 cores, before the last three changes). Workers
+  took 98 µs of that, which includes their polling. This path was not profiled.
 
 ## The default cache size
 
