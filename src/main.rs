@@ -119,7 +119,11 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Entity(arguments) => run_async(entity::run(arguments)),
         Command::Migrate(arguments) => run_async(migrate::run(arguments)),
         Command::Logs(arguments) => run_async(logs::run(arguments)),
-        Command::ObjectStore(arguments) => run_async(object_store::run(arguments)),
+        Command::ObjectStore(arguments) => {
+            // A local cluster's nodes share its cores.
+            pindb_transport::lengthen_time_slice();
+            run_async(object_store::run(arguments))
+        }
         Command::Bench(arguments) => run_async(bench::run(*arguments)),
         Command::Chaos(arguments) => run_async(chaos::run(arguments)),
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pindb_transport::TaskScope;
+use pindb_transport::{TaskScope, lengthen_time_slice};
 
 const THREAD_COUNT: usize = 2;
 
@@ -12,6 +12,7 @@ pub(crate) fn start_archive_runtime(parent: TaskScope) -> io::Result<TaskScope> 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(THREAD_COUNT)
         .thread_name("archive")
+        .on_thread_start(lengthen_time_slice)
         .enable_all()
         .build()?;
     let tasks = parent.to_runtime_scope(runtime.handle().clone());

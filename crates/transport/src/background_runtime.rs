@@ -6,6 +6,7 @@ use std::io;
 use tokio::runtime::{Builder, Handle};
 
 use crate::TaskScope;
+use crate::time_slice::set_bulk_scheduling;
 
 const MAX_THREAD_COUNT: usize = 4;
 /// Such a thread gets about a tenth of a core that an ordinary thread also needs, so overload cannot starve it.
@@ -32,23 +33,7 @@ pub(crate) fn start_background_runtime(tasks: &TaskScope) -> io::Result<Handle> 
     Ok(handle)
 }
 
-/// It fails, and changes nothing, if the process has a lower priority already.
 fn lower_thread_priority() {
     HAS_LOW_PRIORITY.set(true);
-    // Since Linux 6.12, a thread that wakes up can preempt one with a longer time slice.
-    const TIME_SLICE_NS: u64 = 20_000_000;
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: NICE_VALUE,
-        sched_priority: 0,
-        sched_runtime: TIME_SLICE_NS,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: The kernel only reads `attributes`, whose `size` field is correct. Thread 0 is the calling thread.
-    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
-        tracing::debug!(error = %io::Error::last_os_error(), "cannot lower a background thread's priority");
-    }
+    set_bulk_scheduling(libc::SCHED_BATCH, NICE_VALUE);
 }

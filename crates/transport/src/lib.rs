@@ -15,6 +15,7 @@ mod send_queue;
 mod simulated_conditions;
 mod task_scope;
 mod tcp_network;
+mod time_slice;
 mod timer;
 
 pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
@@ -30,4 +31,5 @@ pub use seeded_environment::SeededEnvironment;
 pub use simulated_conditions::{NetworkFaults, SimulatedConditions};
 pub use task_scope::TaskScope;
 pub use tcp_network::{TcpNetwork, TcpNetworkOptions};
+pub use time_slice::lengthen_time_slice;
 pub use timer::Timer;

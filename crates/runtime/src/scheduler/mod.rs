@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use background::BackgroundPermits;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 pub(crate) use polling::poll_in_caller;
-use polling::{PollingPolicy, WakeSignal};
+use polling::{PollingPolicy, Readiness, WakeSignal};
 pub(crate) use preemption::{PageFaultObserver, yield_if_long};
 
 use crate::panic_guard::abort_on_panic;
@@ -59,12 +59,6 @@ struct IdleWorker {
     id: u64,
     thread: Thread,
     signal: Arc<WakeSignal>,
-}
-
-impl IdleWorker {
-    fn is_polling(&self) -> bool {
-        self.signal.is_polling.load(Ordering::Relaxed)
-    }
 }
 
 struct ForegroundWorker {
@@ -111,15 +105,15 @@ impl PoolState {
     /// task gets the worker whose core has its data cached, and other tasks leave that worker alone.
     fn wake_idle_worker(&mut self) -> Option<Thread> {
         let address = self.new_tasks.front().or(self.continuing_tasks.front()).map(get_task_address);
-        let first_polling_index = self.idle.iter().position(IdleWorker::is_polling);
+        let readiness = self.idle.iter().map(|worker| worker.signal.get_readiness());
+        let (best_readiness, first_index) = readiness.zip(0..).min()?;
         let find_worker = |address| {
             self.idle.iter().rposition(|worker| {
-                worker.repeated_task_address == address
-                    && (first_polling_index.is_none() || worker.is_polling())
+                worker.repeated_task_address == address && worker.signal.get_readiness() == best_readiness
             })
         };
-        let index = find_worker(address).or_else(|| find_worker(None)).or(first_polling_index).unwrap_or(0);
-        let worker = (index < self.idle.len()).then(|| self.idle.remove(index))?;
+        let index = find_worker(address).or_else(|| find_worker(None)).unwrap_or(first_index);
+        let worker = self.idle.remove(index);
         self.foreground.push(ForegroundWorker {
             id: worker.id,
             slice_start_time: None,
@@ -290,13 +284,16 @@ impl WorkerPool {
                 unfinished_task = has_work.then_some(task);
                 continue;
             }
-            let awake_count =
-                state.foreground.len() + state.idle.iter().filter(|worker| worker.is_polling()).count();
+            let awake_count = state.foreground.len()
+                + state
+                    .idle
+                    .iter()
+                    .filter(|worker| worker.signal.get_readiness() != Readiness::Sleeping)
+                    .count();
             let should_poll = !state.is_stopped
                 && state.polling.should_poll(awake_count)
                 && Instant::now() >= next_poll_time;
-            signal.is_woken.store(false, Ordering::Relaxed);
-            signal.is_polling.store(should_poll, Ordering::Relaxed);
+            signal.reset(should_poll);
             state.idle.push(IdleWorker {
                 repeated_task_address,
                 id,

@@ -4,7 +4,8 @@
 //! less (journal/peak-latency.md).
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 /// Workers poll only while tasks arrive at shorter intervals than this on average.
@@ -12,6 +13,7 @@ const MAX_MEAN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_DURATION: Duration = Duration::from_millis(12);
 /// The weight of the latest interval in the mean is one over this.
 const MEAN_SAMPLE_COUNT: u32 = 64;
+const MAX_POLL_INTERVAL_US: u64 = 100;
 /// A yield that takes this long has run another thread, so the core is not spare.
 const CONTENDED_YIELD_DURATION: Duration = Duration::from_micros(500);
 /// After such a yield, the worker does not poll for this many times its duration.
@@ -30,7 +32,6 @@ pub(crate) async fn poll_in_caller(is_done: impl Fn() -> bool) {
     let end_time = now + CALLER_POLL_DURATION;
     POLL_END_TIME.set(Some(end_time));
     while !is_done() && Instant::now() < end_time {
-        std::thread::yield_now();
         tokio::task::yield_now().await;
     }
 }
@@ -60,19 +61,51 @@ impl PollingPolicy {
     }
 }
 
+/// How soon an idle worker can start a task, soonest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Readiness {
+    Polling,
+    Sleeping,
+    /// It was polling, and another thread has its core.
+    Preempted,
+}
+
 /// What an idle worker shares with the threads that may wake it.
 #[derive(Default)]
 pub(super) struct WakeSignal {
     pub is_woken: AtomicBool,
-    pub is_polling: AtomicBool,
+    is_polling: AtomicBool,
+    last_poll_time_us: AtomicU64,
+}
+
+fn read_clock_us() -> u64 {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START_TIME.elapsed().as_micros() as u64
 }
 
 impl WakeSignal {
+    pub fn reset(&self, is_polling: bool) {
+        self.is_woken.store(false, Ordering::Relaxed);
+        self.is_polling.store(is_polling, Ordering::Relaxed);
+        self.last_poll_time_us.store(read_clock_us(), Ordering::Relaxed);
+    }
+
+    pub fn get_readiness(&self) -> Readiness {
+        if !self.is_polling.load(Ordering::Relaxed) {
+            Readiness::Sleeping
+        } else if read_clock_us() < self.last_poll_time_us.load(Ordering::Relaxed) + MAX_POLL_INTERVAL_US {
+            Readiness::Polling
+        } else {
+            Readiness::Preempted
+        }
+    }
+
     /// Returns once `is_woken` is set or polling should end, with the time for which the worker must not poll again.
     pub fn poll_until_woken(&self) -> Duration {
         let (mut now, mut backoff) = (Instant::now(), Duration::ZERO);
         let end_time = now + MAX_POLL_DURATION;
         while !self.is_woken.load(Ordering::Acquire) && now < end_time && backoff.is_zero() {
+            self.last_poll_time_us.store(read_clock_us(), Ordering::Relaxed);
             std::thread::yield_now();
             let yield_duration = now.elapsed();
             now += yield_duration;
