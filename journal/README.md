@@ -16,6 +16,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
+| | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |

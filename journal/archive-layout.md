@@ -84,6 +84,41 @@ On real processes, with a development build of 81ef606 on a loaded machine, one 
 
 The effect of checkpoints on p99 latency was not measured by itself.
 
+## Bulk loads
+
+A checkpoint of one busy entity held its input about five times: compressed, decoded, reassembled, merged and split into chunks.
+It now folds 4 MiB at a time into per-chunk deltas, and reads the next step meanwhile. Compaction passes on a chunk that has one
+version without merging it.
+
+Compaction by size alone rewrote a growing database at each doubling, which saved a restore nothing but a few indexes. The indexes
+already say how many layers hold each chunk. Below an average of two, large layers are now merged only when outweighed 24 times.
+Overwritten data is compacted as before. The floor is two uploads, as a segment and as a layer.
+
+| Single runs | 7eb0119 | Afterwards |
+|---|---|---|
+| One 0.8 GB database of random rows, in 4 MB commits: bytes uploaded per byte | 3.98 | 2.52 |
+| The same: the owner's peak memory, MiB | 1,048 | 802 |
+| One 10 GB database (loaded in 224 s): bytes uploaded per byte | not run | 3.49 |
+| The whole of `pindb bench peak`: MiB uploaded | 5,076 | 4,092 to 4,814 in five runs |
+
+The full size mix gains little, because its small entities were rarely compacted anyway.
+
+With every checkpoint at a low priority, the full size mix took from 45 to 80 s to load on 12 cores that compilers shared, with
+the log's backlog high and the host nearly idle in the slow run. Segment uploads wait for checkpoints, so a job now takes the normal
+priority while checkpoints are behind. One run afterwards took 41 s.
+
+## Soak
+
+`scripts/soak` shortly before d4fca5e: 30 minutes at 500 writes/s, with two minutes of retention. All 903,219 writes and the archive were verified,
+and no call failed. The live data grows in this workload, from 8,000 to 25,991 entities with a day's idempotency keys, so memory and
+the bucket still rise slowly.
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| Largest node, MiB | 423 | 438 | 456 | 454 | 476 | 487 |
+| Largest relay disk, MiB | 28 | 28 | 28 | 28 | 28 | 28 |
+| Bucket, MiB (1,078 uploaded) | 153 | 145 | 206 | 204 | 216 | 264 |
+
 ## Checks
 
 The randomized test passed 1,500 seeds, and each of four decoder fuzzers 2 million cases (493a91e). Of six defects that

@@ -44,3 +44,9 @@ host drops without losing its lease.
   fill two disks that other logs need. The writer uses the lowest, but at least an eighth of the third highest.
 - A relay was replaced only when it fell behind. With three full relays every write is refused, so none ever falls
   behind, and the log would have stayed unwritable beside idle candidates. A member without credit now counts as stalled.
+
+## On full disks
+
+Six real nodes each had a 160 MiB file system that another program then filled. Over 31 s, 20 of them without the object store,
+three heavy writers got 606 acknowledgements and 141 refusals with status 429. None of 1,482 light writes and 2,229 reads failed,
+and every row count was right afterwards.

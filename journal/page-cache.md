@@ -31,13 +31,17 @@ A cold hold takes 11.7 µs in memory and 23.9 µs spilled. Reads that miss the k
 - **Prompt writeback made fsync slower.** I expected the kernel's periodic flush of the spill files to hurt a relay on the
   same disk. A separate probe wrote 7 MB/s at random offsets beside an open-loop 4 KiB `fdatasync`. Its p99 was 14.4, 8.4
   and 11.4 ms with default writeback, and 14.6, 12.3 and 15.4 ms with `sync_file_range` after each MiB (42 s each,
-  alternating, on a busy shared disk). It was not adopted. Repeat this on a quiet disk if relay latency has spikes about
-  30 s apart.
+  alternating, on a busy shared disk). It was not adopted. A second probe measured the third of five `fdatasync` calls, 1,000
+  times a second on 10 dedicated cores, in single runs of 4 to 40 s. Its p99 was 0.8 and 0.9 ms without spilling, 1.2 ms with
+  spilling but no writeback, and 3.3 ms with each file flushed every 30 s. With one file flushed every 1, 5 and 20 ms it was 0.9,
+  2.3 to 3.2, and 1.1 ms. Appending instead of overwriting gave 46 ms. The disk had other users, so pacing is neither shown to
+  help nor ruled out. The test machine lets pages stay dirty for 600 s instead of the usual 30, so its short benchmarks hardly
+  ever include spill writeback.
 
 ## Keeping memory on one core
 
-Publishing first replaced the committed frame with the pending one, which freed another thread's allocation. It now
-copies into the old frame. Connection pool shards were first chosen by database, and are now chosen by thread. Both
+Publishing first replaced the committed frame with the pending one, which freed another thread's allocation. It then
+copied into the old frame, until [pooled frames](memory-budget.md) made the copy unnecessary. Connection pool shards were first chosen by database, and are now chosen by thread. Both
 changes are in 753b27b. Three alternating runs of 74782db and 592973d on an idle machine:
 
 | | Before | After |
