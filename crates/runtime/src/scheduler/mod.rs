@@ -32,7 +32,8 @@ const CORES_PER_POLLING_WORKER: usize = 4;
 const WORKER_STACK_BYTES: usize = 8 << 20;
 /// Tasks that were idle go first, but a continuing task runs after this many of them.
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
-const MAX_ACTIVATION_WORKERS: usize = 2;
+/// A second one shortens a failover by about 0.2 s, and delays resident entities (journal/failover-restore.md).
+const MAX_ACTIVATION_WORKERS: usize = 1;
 
 pub(crate) trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains.
@@ -73,7 +74,6 @@ struct PoolState {
     continuing_tasks: VecDeque<Arc<dyn Task>>,
     /// First calls after a failover or a move. Thousands arrive at once, so they use only some of the workers.
     activation_tasks: VecDeque<Arc<dyn Task>>,
-    activation_limit: usize,
     is_activation_next: bool,
     consecutive_new_task_count: u32,
     foreground: Vec<ForegroundWorker>,
@@ -94,7 +94,7 @@ impl PoolState {
 
     fn can_start_activation(&self) -> bool {
         !self.activation_tasks.is_empty()
-            && self.foreground.iter().filter(|worker| worker.is_activating).count() < self.activation_limit
+            && self.foreground.iter().filter(|worker| worker.is_activating).count() < MAX_ACTIVATION_WORKERS
     }
 
     fn needs_worker(&self) -> bool {
@@ -154,10 +154,9 @@ impl WorkerPool {
         thread_limit: usize,
         polling_limit: usize,
     ) -> io::Result<Arc<Self>> {
-        let activation_limit = foreground_limit.div_ceil(2).min(MAX_ACTIVATION_WORKERS);
         let polling = PollingPolicy::new(polling_limit.min(foreground_limit / CORES_PER_POLLING_WORKER));
         let pool = Arc::new(Self {
-            state: Mutex::new(PoolState { activation_limit, polling, ..PoolState::default() }),
+            state: Mutex::new(PoolState { polling, ..PoolState::default() }),
             monitor_wakeup: Condvar::new(),
             submission_count: AtomicU64::new(0),
             foreground_limit,
