@@ -40,17 +40,11 @@ the bulk load, about 5 s longer. The last row gained nothing: its change (156929
 Phases at 81ef606: the log's recovery takes 162 to 221 ms. Counted from its end, partitions open after 40 to 410 ms,
 and their entities are all restored after 306 to 1,079 ms. The first write comes 1.0 s after the kill.
 
-**The target is missed by a little**: the median of the nine later runs is 2.07 s, with a range of 1.96 to 2.75 s. The
+**The target was missed by a little**: the median of the nine later runs is 2.07 s, with a range of 1.96 to 2.75 s. The
 survivors' own p99 over the 12 s is 35 to 99 ms beside a floor of 23 to 54 ms: the one machine is saturated. In a
 profile on a loaded machine, the kernel's zeroing of new pages was the largest cost, about a quarter of the CPU time.
 A restored byte passes through four new buffers (response, block, image, page cache), so the next step is to
 decompress into reused buffers and build pages directly in the cache.
-
-## Uploading the tail, or serving it from the relays
-
-Only the upload was built. Serving from the relays could save at most the recovery's two PUTs, a part of its 162 to
-254 ms, and would still need one PUT to close the log. It would add a second read path, and the tail would depend on
-relays that may be the next to fail.
 
 ## A 10 GB database
 
@@ -92,5 +86,59 @@ to the hot flight's probe write, on a heavily loaded machine:
 | Up to 48 | 2.85 s | 2.50 s | 3.33 s |
 
 Both third runs shared the cores with a compiler, and in the later one 16,740 hot holds failed; their error codes were
-not kept. No run had a wrong answer. A large hot flight still misses 2 s. Its successor could start the page-in at the
-first suspicion.
+not kept. No run had a wrong answer. A large hot flight still missed 2 s.
+
+## Using the lease's idle time
+
+A profile at 7eb0119 corrected the guess above: restoring was about a quarter of the CPU time, and the calls themselves most of
+the rest. The bound is the lease (750 ms), a seal (10), the closing put (about 50), the slowest of 32 claims (about 150), and
+some 15 core-seconds, or 0.5 s on 32 cores: about 1.5 s. All other work was moved into the lease.
+
+Method: `host-death --warmup 1 --duration 6` with the full size mix on an idle 32-core virtual machine, at 907cb98 with one change
+turned off at a time. Each row is **one run**, and the totals vary more than most changes gain, so the column that a change acts on
+says more. In the first row the machine waited for its hypervisor. Milliseconds from the kill:
+
+| Variant | First index read | Seal to tail uploaded | Last claim | Last 50 KB | 1 GB | Nodes' CPU in 3 s | Survivors' p99 / floor |
+|---|---|---|---|---|---|---|---|
+| All changes | 438 | 76 | 1,217 | 2,080 | 3,041 | 36.0 s | 39 / 27 |
+| No upload before the seal | 414 | 140 | 1,075 | 1,621 | 1,142 | 25.2 s | 38 / 51 |
+| Warm-up at 450 ms, not 255 | 605 | 10 | 1,048 | 1,563 | 1,148 | 26.9 s | 38 / 25 |
+| Prefetch at normal priority | 393 | 86 | 1,169 | 1,664 | 1,291 | 25.9 s | 38 / 32 |
+| No decoding on the entity's worker | 388 | 29 | 1,117 | 1,649 | 898 | 29.1 s | 33 / 22 |
+| First calls on all workers, not two | 414 | 41 | 987 | 1,546 | 947 | 26.5 s | 51 / 49 |
+| First calls on one worker | 489 | 131 | 1,036 | 1,742 | 1,146 | 27.0 s | 25 / 22 |
+
+The earlier warm-up and the low priority show no gain here. Starting the upload at 355 ms instead of 455 then brought its column
+to 10 or 11 ms in all seven later runs. At 5aa78ed:
+
+| Workers for first calls | Last write | Survivors' p99 / floor |
+|---|---|---|
+| Two | 1,769 and 1,831 | 33 / 21 and 54 / 29 |
+| **One (chosen)** | 1,816 and 1,871 | 23 / 18 and 23 / 23 |
+
+Only one worker comes within both targets on a machine that all nodes share. It serves about 4,000 first calls a second, so a
+cluster with three successors would need over 3 s for a full host (calculated).
+
+Single runs with two workers: three nodes of one site killed, one of them full, 1.70 s; the host and two relays, 1.84 s; after
+47 s with `log.segment_interval_ms=60`, 1.62 s; the large hot flight of the previous section, now read whole during the lease,
+1.41 s. **A paused host took 2.03 and 2.53 s.** Its claims were as early as after a kill, but the nodes used 34 and 46 s of CPU time.
+Both runs also waited for the hypervisor, and the cause is not established. The 1 GB database is sometimes last, probably when
+much of its bulk load is still in segments.
+
+What failed:
+
+- Yielding the core after each first call cost about 0.3 s (1.76 and 1.78 s against 1.37 and 1.61, 7,000 entities on 10 dedicated
+  cores) and did not clearly help the survivors.
+- Low-priority reads of the tail starved on a saturated machine while calls waited for them, so those have normal priority.
+- A thread inherits its creator's priority, so background tasks left low-priority threads in the archive's blocking pool (02aa44b).
+- A duplicate cannot speed up a conditional put that was applied; it fails and needs a read. A slow put now gets that read at once.
+  In the same small runs the last claim came 182 and 116 ms after the close, against 193 to 252 ms in six runs without it and
+  the previous fix.
+
+## Planned moves without retries
+
+The first run without retries failed 1,433 hot holds, whose queue overflowed during the restore. A busy entity now skips the wait
+behind cold restores, and may queue four times as many calls for 10 s. With the full size mix no move began within 4 s,
+presumably because its uploads waited for checkpoints; they no longer do. No call has failed since. The slowest hold took 425 ms
+with the full mix (279 ms on cold flights), and 356 ms with 2,000 small flights, one run each. Three serial puts take 150 to 330 ms
+of that, and the hot flight's replay and backlog the rest.

@@ -7,36 +7,35 @@ whole failover should take less than 2 s, of which the lease takes 750 ms.
 
 ## Options
 
-**Upload first.** One node seals the log, reads the tail, uploads it as segments and closes the manifest. Successors
-then restore from the object store alone. Only two object store requests are serial: the segments go up in parallel
-while later ones are still being read, and the manifest was already read at the first suspicion.
+- **Upload after the seal.** One relay seals the log, reads the tail, uploads it as segments and closes the manifest. Successors
+  restore from the object store alone.
+- **Serve from the relay.** That relay encodes the segments, closes the manifest at once, answers the successors' ranged reads from
+  memory, and uploads afterwards. It is commit d9a4c47, removed by 5aa78ed. Raw batches would be worse: they are in log order, so
+  each successor would fetch all of them.
+- **Upload before the seal.** As the first, but the relay uploads up to 32 MiB after 355 ms of silence, and the successors read it.
+  The recovery records those segments if they end within the sealed tail, so R7 and R8 are unchanged.
 
-**Serve from the relays.** The manifest is closed at once, successors read the tail from relays, and the upload follows.
+`pindb bench host-death --local` on 10 dedicated cores, with data in RAM and an object store of 40 ms (p99 200 ms). Three runs each,
+in alternation. Milliseconds from the kill:
 
-Five runs of `pindb bench host-death --local --entities 500 --max-size-kb 0` at peak load, with an object store of 40 ms
-(p99 200 ms), on a heavily loaded shared machine. Each recovery logs these phases.
+| Tail | Option | Log closed | Last claim | Every entity written |
+|---|---|---|---|---|
+| About 13 MB, at peak load; 500 entities | After the seal | 1,016 / 1,080 / 1,051 | 1,235 / 1,274 / 1,250 | 1,496 / 1,511 / 1,485 |
+| | Serve | 988 / 926 / 963 | 1,167 / 1,095 / 1,202 | 1,385 / 1,383 / 1,393 |
+| | **Before the seal** | 791 / 831 / 813 | 996 / 1,051 / 1,089 | 1,191 / 1,274 / 1,254 |
+| 261 MB, of at most 268; 8,700 entities | After the seal | 1,979 / 1,822 / 2,072 | 3,132 / 2,536 / 2,404 | 3,531 / 3,377 / 3,584 |
+| | Serve | 1,772 / 1,690 / 1,723 | 1,990 / 1,870 / 1,999 | 2,761 / 2,662 / 2,804 |
+| | **Before the seal** | 1,728 / 1,813 / 1,958 | 1,960 / 2,189 / 2,240 | 3,117 / 3,234 / 3,516 |
 
-| Phase | ms |
-|---|---|
-| Seal and read the tail | 78, 82, 98, 133, 148 |
-| Encode and upload what remains after the last read | 61, 66, 87, 91, 198 |
-| Close the manifest | 25, 28, 39, 52, 58 |
-| Whole recovery | 171, 195, 245, 297, 335 |
-| From the kill until every entity has acknowledged a write | 1,315, 1,435, 1,480, 1,505, 1,517 |
-
-Four earlier runs without phase times took 157 to 549 ms for the recovery, and 1,236 to 2,152 ms in all.
-
-The second option was not built. From these phases, it would save the upload and the successors' reads of the final
-segments, and could overlap the tail's transfer with the claims: an estimated 150 to 400 ms.
+For the large tail, the object store failed every request until the kill, and `log.max_unarchived_mib` was raised so that the load
+was not throttled.
 
 ## Choice
 
-Upload first.
+Upload before the seal. It beats serving by 130 ms with a usual tail, because reading and encoding the tail cost as much as the
+upload, and serving still has them on its path. It loses by about 470 ms with the largest, which exists only after an outage.
+Serving also breaks R8: a closed log depends on one relay, while successors acknowledge writes on top of it.
 
-- Relays store batches in log order, not by partition. Each of up to 32 successors would fetch the whole tail, 512 MiB
-  in all, unless relays learned to index records.
-- A closed log would depend on relays. After the loss of the owner and two relays, an acknowledged batch can have one
-  copy left, and successors would acknowledge new writes on top of it. R8 rules that out.
-- Restore would have two sources, and the second would run only during failures.
-
-The price is that a failover waits for the whole backlog to be uploaded, which can be 256 MiB after an outage.
+The first version uploaded only the relay's own batches. A writer that dies between its five sends leaves another member a batch
+ahead, which costs a whole further upload, so the relay now asks the others too. A false suspicion costs unrecorded segments,
+which garbage collection removes.
