@@ -71,7 +71,7 @@ function awaitResult(
     // An instance that ended with the rollback has no operations left through which the error could arrive.
     if (session !== currentSession && handlerPromises.delete(handlerId)) reportFailure(callId, error);
   };
-  void linkWaiter({ handlerId, promise: undefined, awaitedPromise: undefined, expectFailure }, promise);
+  void linkWaiter({ handlerId, promise: undefined, latestLink: undefined, expectFailure }, promise);
   void nativeThen.call(
     promise,
     (result) => {

@@ -7,40 +7,44 @@
 /** Bounds the search, because promises that wait for each other form a cycle. */
 const MAX_LINK_COUNT = 10_000;
 
-/** An async function's activation, a promise callback or a handler, which may wait for a promise. */
-export interface Waiter {
-  handlerId: number;
-  /** The promise that its exception rejects, if that is known. */
+/** What the rejection of a promise causes. All fields are undefined once the link is removed. */
+interface Link {
+  handlerId: number | undefined;
+  /** The promise that the exception rejects, if that is known. */
   promise: Promise<unknown> | undefined;
-  /** The promise to which it is linked. */
-  awaitedPromise: Promise<unknown> | undefined;
   /** Only a handler has this. It is called after a rollback for an `error` that has yet to arrive. */
   expectFailure?: (error: unknown) => void;
 }
 
-const waiters = new WeakMap<Promise<unknown>, Waiter>();
+/** An async function's activation, a promise callback or a handler, which may wait for a promise. */
+export interface Waiter extends Link {
+  handlerId: number;
+  latestLink: Link | undefined;
+}
+
+/** No link refers to its key or its waiter. Such a cycle would keep each call's result until a cycle collection. */
+const links = new WeakMap<Promise<unknown>, Link>();
 
 /** Records that `waiter` fails if `value` is a promise that is rejected, and returns `value`. */
 export function linkWaiter<T>(waiter: Waiter, value: T): T {
+  if (!(value instanceof Promise)) return value;
+  const { handlerId, promise, expectFailure } = waiter;
   // Of the handlers that share a promise, the first is the one whose code settles it.
-  if (value instanceof Promise && (waiters.get(value) ?? waiter).handlerId === waiter.handlerId) {
-    waiters.set(value, waiter);
-    waiter.awaitedPromise = value;
-  }
+  if ((links.get(value)?.handlerId ?? handlerId) === handlerId)
+    links.set(value, (waiter.latestLink = { handlerId, promise, expectFailure }));
   return value;
 }
 
-/** Removes the link of `waiter`, so that a settled promise does not keep later ones in memory. */
+/** Removes the link of `waiter`, which is not a handler, so that a settled promise keeps no later one in memory. */
 export function unlinkWaiter(waiter: Waiter): void {
-  if (waiter.awaitedPromise === undefined) return;
-  waiters.delete(waiter.awaitedPromise);
-  waiter.awaitedPromise = undefined;
+  const link = waiter.latestLink;
+  if (link !== undefined) link.handlerId = link.promise = waiter.latestLink = undefined;
 }
 
 /** Returns the handler of `thrower`, if the exception that leaves `thrower` is certain to fail it. */
-export function findFailingHandler(thrower: Waiter): Waiter | undefined {
-  let waiter: Waiter | undefined = thrower;
-  for (let linkCount = 0; waiter?.promise !== undefined && linkCount < MAX_LINK_COUNT; linkCount++)
-    waiter = waiters.get(waiter.promise);
-  return waiter?.expectFailure && waiter.handlerId === thrower.handlerId ? waiter : undefined;
+export function findFailingHandler(thrower: Waiter): Link | undefined {
+  let link: Link | undefined = thrower;
+  for (let linkCount = 0; link?.promise !== undefined && linkCount < MAX_LINK_COUNT; linkCount++)
+    link = links.get(link.promise);
+  return link?.expectFailure && link.handlerId === thrower.handlerId ? link : undefined;
 }

@@ -43,7 +43,7 @@ export function beginHandler(): number {
 
 /** Returns the origin of code that starts now, and whose exception rejects `promise`. */
 export function getCurrentJob(promise?: Promise<unknown>): Job {
-  return { index: jobIndex, handlerId: currentHandlerId, promise, awaitedPromise: undefined };
+  return { index: jobIndex, handlerId: currentHandlerId, promise, latestLink: undefined };
 }
 
 /** Records that code which started in `origin` runs again. */

@@ -121,3 +121,25 @@ async fn instance_limit_refuses_new_entities() {
     assert_eq!(call_method(&host, "b", "run").await.unwrap_err().code, ErrorCode::Overloaded);
     call_method(&host, "a", "run").await.unwrap();
 }
+
+/// QuickJS collects cycles only once the heap has grown by half, which this instance's limit does not allow.
+#[tokio::test]
+async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
+    let config = JavaScriptConfig { max_heap_mib: 16, ..JavaScriptConfig::default() };
+    for body in [
+        "return 'x'.repeat(1e5);",
+        "return this.createText();",
+        "return await this.createText();",
+        "return Promise.all([this.createText()]);",
+        "await this.createText().then((text) => { throw text; }).then(() => 1).catch(() => {});",
+        "return Promise.resolve().then(() => this.createText()).finally(() => {});",
+    ] {
+        let members = format!(
+            "buffer = new ArrayBuffer(11 << 20); async createText() {{ return 'x'.repeat(1e5); }} async run() {{ {body} }}"
+        );
+        let host = TestHost::start(load_class(&members, &config));
+        for call_index in 0..100 {
+            assert_eq!(call_method(&host, "a", "run").await.err(), None, "call {call_index} of {body}");
+        }
+    }
+}
