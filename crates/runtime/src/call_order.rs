@@ -108,7 +108,8 @@ impl Drop for OutgoingCall {
     }
 }
 
-/// For a partition's recently used streams, the greatest index that has arrived. The newer generation is first.
+/// The greatest index that has arrived, for each stream of a partition that was used recently or has a running call.
+/// The newer generation is first.
 #[derive(Default)]
 pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, watch::Sender<u64>>; 2]>);
 
@@ -116,7 +117,9 @@ impl IncomingStreams {
     fn get_arrived_index(&self, stream_id: u64) -> watch::Sender<u64> {
         let [newer, older] = &mut *self.0.lock();
         if newer.len() == STREAMS_PER_GENERATION {
-            *older = std::mem::take(newer);
+            // Each running call holds a sender. Without its stream, the next call would wait for its result.
+            older.retain(|_, arrived_index| arrived_index.sender_count() > 1);
+            older.extend(newer.drain());
         }
         newer.entry(stream_id).or_insert_with(|| older.remove(&stream_id).unwrap_or_default()).clone()
     }

@@ -46,3 +46,19 @@ async fn calls_arrive_in_order_without_waiting_for_earlier_results() {
     call_method(&host, "a", "run").await.unwrap();
     assert_eq!(call_method(&host, "b", "readLog").await.unwrap(), json!(Vec::from_iter(0..100)));
 }
+
+#[tokio::test]
+async fn call_does_not_wait_for_an_earlier_result_after_many_other_callers() {
+    let host = start_class(
+        "signal = Promise.withResolvers();
+         wait() { return this.signal.promise; }
+         notify() { this.signal.resolve(); }
+         async run() {
+           const stub = this.env.Test.getByName('b'), result = stub.wait();
+           await stub.readLog();
+           for (let index = 0; index < 600; index++) await this.env.Test.getByName('c').readLog();
+           await Promise.all([result, stub.notify()]);
+         }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+}
