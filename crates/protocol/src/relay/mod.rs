@@ -1,12 +1,14 @@
 //! The relay role, as a state machine without I/O. It holds watermarks; the batches are in the caller's disk log.
 
+mod action;
+mod config;
 mod failure_detector;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+pub use self::action::RelayAction;
+pub use self::config::RelayCoreConfig;
 use self::failure_detector::{CHECK_INTERVAL, FailureDetector};
 use crate::{
     Batch, BatchIndex, BootId, Generation, LogId, LogManifest, MemberStatus, Mutation, NodeId, NodeInstance,
@@ -18,23 +20,6 @@ pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
 /// One in this many heartbeats is also answered with the relay's capacity.
 const CAPACITY_REPORT_ROUNDS: u64 = 20;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct RelayCoreConfig {
-    /// The bound on batches that wait for the disk. Further appends are dropped, and sent again later.
-    pub max_unsynced_mib: u64,
-    /// How often the relay reads the manifest of a log whose writer is silent.
-    pub manifest_poll_interval_ms: u64,
-    /// How long a member waits for each earlier member's recovery before it starts its own.
-    pub recovery_takeover_ms: u64,
-}
-
-impl Default for RelayCoreConfig {
-    fn default() -> Self {
-        Self { max_unsynced_mib: 128, manifest_poll_interval_ms: 2000, recovery_takeover_ms: 1500 }
-    }
-}
-
 /// What a relay found on its disk at start-up. All of it, and the current boot id, must have been synced since.
 /// A corrupt disk counts as empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,53 +28,6 @@ pub struct DiskContents {
     pub boot_ids: Vec<BootId>,
     /// The last batch of each log.
     pub logs: Vec<(LogId, BatchIndex)>,
-}
-
-/// What a [`RelayCore`] asks its caller to do.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum RelayAction {
-    /// Write the batch after those of all earlier `Store` actions, sync it, then call `handle_synced`.
-    Store {
-        log_id: LogId,
-        batch: Batch,
-    },
-    /// The batches up to `archived_index` may be deleted.
-    Trim {
-        log_id: LogId,
-        archived_index: BatchIndex,
-    },
-    /// All batches of the log that were stored so far may be deleted.
-    DropLog {
-        log_id: LogId,
-    },
-    Reply {
-        writer: NodeId,
-        message: WriterMessage,
-    },
-    Send {
-        recipients: Vec<NodeId>,
-        message: RelayMessage,
-    },
-    /// Try to read the log's manifest, then call `handle_manifest`.
-    ReadManifest {
-        log_id: LogId,
-    },
-    /// This relay will probably run a recovery when the lease period ends. It may upload its batches now.
-    PrepareRecovery {
-        log_id: LogId,
-    },
-    /// Run a recovery, then call `handle_recovery_ended`.
-    Recover {
-        log_id: LogId,
-    },
-    /// The writer is silent, and a failover may follow.
-    Suspected {
-        log_id: LogId,
-        writer: NodeInstance,
-    },
-    Closed {
-        log_id: LogId,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
