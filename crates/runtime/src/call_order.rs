@@ -3,7 +3,7 @@
 //! A call must not wait for the result of the one before it, which may depend on it. So the calls travel
 //! concurrently, each names the latest earlier one that has not ended, and the receiver holds it until that
 //! one has arrived. If that takes long, the sender tries again with its current knowledge. The receiver's
-//! state is therefore only a cache, and a move or a failover needs no special step.
+//! state is therefore only a cache, which a move or a failover need not transfer.
 
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::host::Host;
 use crate::responder::CallResult;
-use crate::{CallError, ErrorCode, Operation, Request, Router};
+use crate::{CallError, ErrorCode, Operation, Outcome, Request, Router};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
 const MISSING_PREDECESSOR_MESSAGE: &str = "an earlier call from the same entity has not arrived";
@@ -108,17 +108,43 @@ impl Drop for OutgoingCall {
     }
 }
 
-/// The greatest index that has arrived, for each stream of a partition that was used recently or has a running call.
-/// The newer generation is first.
 #[derive(Default)]
-pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, watch::Sender<u64>>; 2]>);
+struct StreamPosition {
+    arrived_index: u64,
+    /// The greatest index of a call that has ended with an outcome other than `not_applied`.
+    applied_index: u64,
+    running_count: usize,
+}
+
+/// A call that has arrived and has no result yet.
+struct RunningCall<'a> {
+    position: &'a watch::Sender<StreamPosition>,
+    index: u64,
+    may_be_applied: bool,
+}
+
+impl Drop for RunningCall<'_> {
+    fn drop(&mut self) {
+        self.position.send_if_modified(|position| {
+            if self.may_be_applied {
+                position.applied_index = position.applied_index.max(self.index);
+            }
+            position.running_count -= 1;
+            position.running_count == 0
+        });
+    }
+}
+
+/// A partition's streams that were used recently or have a running call. The newer generation is first.
+#[derive(Default)]
+pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, watch::Sender<StreamPosition>>; 2]>);
 
 impl IncomingStreams {
-    fn get_arrived_index(&self, stream_id: u64) -> watch::Sender<u64> {
+    fn get_position(&self, stream_id: u64) -> watch::Sender<StreamPosition> {
         let [newer, older] = &mut *self.0.lock();
         if newer.len() == STREAMS_PER_GENERATION {
             // Each running call holds a sender. Without its stream, the next call would wait for its result.
-            older.retain(|_, arrived_index| arrived_index.sender_count() > 1);
+            older.retain(|_, position| position.sender_count() > 1);
             older.extend(newer.drain());
         }
         newer.entry(stream_id).or_insert_with(|| older.remove(&stream_id).unwrap_or_default()).clone()
@@ -130,18 +156,35 @@ impl IncomingStreams {
         order: CallOrder,
         submission: impl Future<Output = CallResult>,
     ) -> CallResult {
-        let arrived_index = self.get_arrived_index(order.stream_id);
-        let mut receiver = arrived_index.subscribe();
-        let predecessor = receiver.wait_for(|&index| index >= order.predecessor_index);
+        let position = self.get_position(order.stream_id);
+        let mut receiver = position.subscribe();
+        let predecessor = receiver.wait_for(|position| position.arrived_index >= order.predecessor_index);
         if tokio::time::timeout(PREDECESSOR_TIMEOUT, predecessor).await.is_err() {
             return Err(CallError::not_applied(ErrorCode::Unavailable, MISSING_PREDECESSOR_MESSAGE));
         }
+        position.send_if_modified(|position| {
+            position.running_count += 1;
+            false
+        });
+        let mut call = RunningCall { position: &position, index: order.index, may_be_applied: true };
         let mut submission = pin!(submission);
         let first_poll = futures::poll!(&mut submission);
-        arrived_index.send_modify(|index| *index = order.index.max(*index));
-        match first_poll {
+        position.send_modify(|position| position.arrived_index = position.arrived_index.max(order.index));
+        let result = match first_poll {
             Poll::Ready(result) => result,
             Poll::Pending => submission.await,
+        };
+        call.may_be_applied = !result.as_ref().is_err_and(|error| error.outcome == Outcome::NotApplied);
+        drop(call);
+
+        // After `NotOwner` the router repeats the call at the next owner, which must not place it after a later one.
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::NotOwner) {
+            _ = receiver.wait_for(|position| position.running_count == 0).await;
+            if position.borrow().applied_index > order.index {
+                let message = "the entity moved after a later call from the same entity had run";
+                return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+            }
         }
+        result
     }
 }

@@ -166,3 +166,24 @@ async fn throttling_delays_only_the_responses_to_writes_and_never_past_their_dea
     assert_eq!(host.execute_json(urgent).await.unwrap(), 2);
     assert!(!throttled.is_finished());
 }
+
+#[tokio::test]
+async fn ordered_call_is_sent_to_the_next_owner_only_if_no_later_call_may_have_had_an_effect() {
+    let host = start_host();
+    host.log.set_paused(true);
+    host.log.set_lease_expired(true);
+    let [first_read, write, last_read] =
+        [(1, "get", "[]"), (2, "add", "[1]"), (3, "get", "[]")].map(|(index, method, arguments)| {
+            let order = json!({ "stream_id": 1, "index": index, "predecessor_index": index - 1 });
+            let order = serde_json::from_value(order).unwrap();
+            let operation =
+                Operation::OrderedCall { method: method.into(), arguments: arguments.into(), order };
+            spawn_request(&host, Request::new(create_key("a"), operation))
+        });
+    wait_for_unconfirmed(&host, 3).await;
+    host.log.seal();
+    // A router repeats a call after `NotOwner`, and this one would then see the write.
+    assert_refused(first_read.await.unwrap(), ErrorCode::Unavailable);
+    assert_error(write.await.unwrap(), ErrorCode::NoOwner, Outcome::Unknown);
+    assert_refused(last_read.await.unwrap(), ErrorCode::NotOwner);
+}
