@@ -35,7 +35,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
-| | [fleet-measurements](fleet-measurements.md) | Every run on 32 to 880 hosts, the failed ones included |
+| | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
+| | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | A model's review of the upper layers |

@@ -47,6 +47,30 @@ seed.
 A request that timed out is usually still executed. Reassigning a claim after a fixed 250 ms therefore multiplied the work
 exactly when there was no capacity for it.
 
+## A restart of all nodes
+
+It took about 150 s at 2,400 hosts. The floor is 22 s: 76,800 claims at 3,500 puts a second. The sweep scattered each log's
+partitions over 32 hosts or over time, so every partition read every index of the log again. A trace showed a second cause
+that we had missed: each claim also prefetched its data, with five reads.
+
+| Change | 280 hosts | 600 hosts |
+|---|---|---|
+| Hosts take turns, and each claims the partitions in its previous log's segments | 9.8 s, 45,937 segment reads | 16.5 s |
+| Prefetch waits until the claims are done | 8.4 s, 3,871 segment reads | 12.0 s, after the fault phases |
+
+600 hosts took 26 s before. 2,400 hosts now take 63 s. Nine tenths of the partitions have an owner after about 35 s. The rest
+are left to the sweep, where each reads its log's indexes alone. They include the partitions without a record in their host's
+last log, which two writes a second make common. A list of partitions in the node's registration would cover those, at the cost
+of a put after each change of ownership; it was not built. Pacing the sweep at 3,000 claims a second took a first start from
+33 s to 30 s.
+
+## Merges in lockstep
+
+The median node made 1.6 to 2.0 object store requests a second at 2,400 hosts, and 0.4 at 600. We suspected rebalancing, but
+nothing moved. Only the largest fleet's window contains the first segment merge, a minute after the start, which adds about 12
+requests. And hosts that start together merged in the same second, far above the request limit, so most requests were retried.
+A random delay of up to 9 s (441939e) gave 0.87, which is the other sizes' 0.5 plus one merge in 30 s.
+
 ## Bugs that simulation found
 
 - Digests used a multiplicative hash. Partitions that differ only in their top bits collided and cancelled under XOR, so a
@@ -61,5 +85,4 @@ exactly when there was no capacity for it.
 
 ## Open
 
-A restart of all nodes costs 240 to 520 object store requests per host, since each partition reads the indexes of every log
-in its history. Partitions are never merged. A returning host gets its partitions back only after a fixed delay.
+Partitions are never merged. A returning host gets its partitions back only after a fixed delay.

@@ -16,7 +16,32 @@ entry lists every run, the failed ones included.
 | 200 processes again | Stopped at 29 of 38 s by a watchdog that allowed too little for set-up | It was serving its full rate. |
 | 200 processes, with a longer watchdog | 1,461 of 3,000 writes/s, one needless failover, 0 violations; it recovered by itself | The machine was shared and had a load average of 198. Cold calls were already slow before the first fault. |
 
-The last five runs used 1c122e1.
+The last five runs used 1c122e1. The following runs used default settings, after the changes in [overload](overload.md). Each
+machine caused its own faults by the wall clock, and all were within 80 ms of their time.
+
+| Run | Outcome | Cause and response |
+|---|---|---|
+| 16 two-core hosts, each call in its own packet | Collapsed after the first fault, and left no report. No needless failover | Hosts were 73% busy, and in a site of two hosts the survivor gets twice the load. Later runs had three or more hosts per site, and generators sent calls every 20 ms. |
+| 88 hosts | 48,377 of 52,100 writes/s; generators dropped 341,068 calls; 0 violations | Hosts had idle cores. A generator thread with 32,768 calls in flight timed out its own responses and never caught up, which stopping it for 6 s reproduced on one machine. `--max-in-flight 2048` and 8 cores for generators that face a fault were added together. |
+| 88 hosts again | 46,318 writes/s, no failed call | The cut site's main generator missed its start, so that site had a ninth of its load. Preparation now ends 12 s before the start instead of 2 s. |
+| 200 processes on 20 dedicated cores | 998 of 1,000 writes/s, no failed call | |
+| 880 hosts | 506,403 writes/s through all four faults, no failed call | One generator of 80 lost its network links and logged nothing. |
+| 24 hosts | 13,276 of 14,500 writes/s; 16,173 failed calls; 0 violations; no needless failover | Calls backed up from the first fault to the end, as with 16 hosts. Not fixed: see [overload](overload.md#open). | |
+
+The last four runs used 2e54a3c with the client and generator changes of efee696, built without link-time optimization.
+
+## Where the time goes when a site is cut off
+
+At 880 hosts, nine tenths of the recoveries ended within 1.9 s. A log's last partition had an owner after 4.3 to 7.9 s, so the time
+is in the 3,500 claims and their index reads. The busiest object store machine had 0.3 of its 2 cores idle. Three successors then
+had no idle time and thousands of waiting calls, and two generators' hot streams needed the remaining 45 s to work off their
+backlog. Successors are chosen by partition count and not by load, and a flight of 300 holds/s is too cool to be moved.
+
+## Slow calls at the start of the first run on 880 hosts
+
+They were all on one generator of 80, in two episodes of 2 s, and hit about one call in 11, which is one of its hosts. Its floor
+probe was normal. A link between two machines that stalled would fit, and that network is known to delay first packets, but the
+host's log was not collected.
 
 ## Wrong guesses
 
@@ -30,6 +55,6 @@ The last five runs used 1c122e1.
 
 ## Next
 
-1. Batch forwarded calls, and have clients return to the owner sooner, so that an overload stays on its host.
-2. Let the batch interval rise by itself when a host lacks CPU.
-3. After the loss of a site, restore requested entities before prefetching takes the object store's bandwidth.
+1. Choose successors by load, and move partitions away from a saturated host.
+2. Bound a host's admission by queueing delay.
+3. Find what makes 3,500 simultaneous claims take 4 to 8 s.
