@@ -39,5 +39,5 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
-| | [independent-review](independent-review.md) | A model's review of the upper layers |
+| | [independent-review](independent-review.md) | Two reviews by models: the upper layers, and the changes since version 0.1.0 |
 | | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |

@@ -1,4 +1,4 @@
-# Independent review of the upper layers
+# Independent reviews
 
 A model that wrote none of pindb first used it from the docs alone: it built a bank ledger, deployed it, migrated it,
 deleted its rows and restored them, and sent about 200 odd or bad requests. It then read the request, transaction,
@@ -49,7 +49,56 @@ It now uses `lastIndexOf`, with the same limit and sizes, and fails if the count
 ## Left
 
 - The timeout of an import, restore or fork covers only the wait for an owner.
-- A commit larger than a small `relay.max_disk_mib` gets 429, not 413, although no retry can succeed.
 - That 1 GB import left 5.7 GB in the data directory, which includes the bucket.
 - A node that cannot reach a live owner waits for a handshake timeout before each call goes through a relay.
 - `wall_clock_offset_ms` shifts `Date.now()`, but neither `new Date()` nor SQLite's clock.
+
+## Second review: the changes since 7eb0119
+
+Another model, which also wrote none of the code, read the diff of `archive`, `client`, `cluster`, `javascript`, `node`,
+`object-store`, `protocol`, `relay`, `replication`, `runtime`, `storage`, `transport`, `bench`, `local-cluster`, the clients and
+the command line. It did not read `peer-bench`, the scripts, the examples, or most changes to the docs and the journal.
+
+### Fixed
+
+Each has a test that failed before the fix.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| Two entity calls could run out of order. | After a seal, a read got `not_owner`, which the router repeats at the next owner, while the write after it got `unknown`. The repeated call would see that write. | The call waits until its stream has no running call, and fails with `unavailable` if a later one may have had an effect. |
+| Ordered calls deadlocked under load. | With `wait()` running, 600 other streams evicted its position, so `notify()` waited for its result. Both failed after 30 s. | A stream with a running call is never evicted. |
+| Every async result stayed on the heap until a cycle collection. | A promise's entry in the `WeakMap` referred to the promise. With 11 of 16 MiB in use, the 49th call that returned 100 kB got `limit_exceeded`. | The entry is a copy of the waiter's fields. Its cost in time was not measured. |
+
+For the first fault, failing the call whenever the entity had committed since its arrival would be simpler. It was not built,
+because a planned move of a busy entity would then fail its queued calls.
+
+`relay/mod.rs` had 486 lines and was split. The docs lacked the failure detector's allowance and two limits.
+
+### Assumptions checked in the source
+
+- SQLite's journal checksum samples bytes 96, 296 and so on, so it misses the change counters at 24 and 92 that commits omit.
+- `SQLITE_FCNTL_RESET_CACHE` works only outside a transaction, which the connection asserts. It is now the only guard against a
+  pooled connection's stale pages, and it runs after a change of database or version, a rolled-back write and a discarded commit.
+- `sqlite3_blob_write` accepts the null handle of a failed open.
+- QuickJS marks a `WeakMap`'s values through their keys, and collects cycles when the heap has grown by half.
+
+### Wrong guesses
+
+- That a transaction which undoes its writes now yields no commit, and so closes its connection. Unchanged pages are still
+  logged. Only a transaction that writes nothing but an unchanged header page does that.
+- That a tail uploaded after a false suspicion could mislead a point-in-time restore or the garbage collector. Both use an
+  unrecorded segment only up to the pruned index, and replay accepts overlaps. R10 as worded holds for recorded segments only.
+- That the staging limit deadlocks with the background permits. A blocking worker gives up its permit, and does not wait for
+  another while it holds the limit's mutex.
+
+### Fault tests
+
+Every edit to an existing fault test adapts a signature, moves code into a helper, or adds assertions or cases. None changes a
+limit, a timeout or a seed. The simulated host now also lingers, throttles and restores from the read cache, so a seed gives
+another history than before. The key index's unit test expects 8 to 40 buckets instead of 20 to 160, for buckets four times as large.
+
+### Left
+
+- A damaged block keeps its partition's checkpoints or compactions failing (from reading, not tested).
+- An application's own cyclic garbage can still reach the heap limit.
+- The monitor of CPU pressure lives in `transport`, although it also paces the log's batches.
