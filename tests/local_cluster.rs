@@ -118,6 +118,19 @@ async fn saved_files_are_deployed_unless_they_are_broken() {
 }
 
 #[tokio::test]
+async fn reload_names_the_node_that_has_not_loaded_it() {
+    let application = write_application(&format_source("1"));
+    let cluster = TestCluster::start(&[application.path().to_str().unwrap(), "--nodes", "5"]).await;
+    let read_log = || std::fs::read_to_string(cluster.get_data_directory().join("../dev.log")).unwrap();
+    let start_offset = read_log().len();
+    cluster.send_signal("node-5", Signal::STOP);
+    std::fs::write(application.path().join("index.js"), format_source("2")).unwrap();
+    wait_until("the application is reloaded", async || read_log().find("reloaded")).await;
+    let log = read_log().split_off(start_offset);
+    assert!(log.contains("node node-5 has not loaded the new version"), "{log}");
+}
+
+#[tokio::test]
 async fn bad_arguments_are_named() {
     let directory = tempfile::tempdir().unwrap();
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,5 +1,6 @@
 //! Start-up, deployment and shutdown of a local cluster.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -7,7 +8,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use pindb_client::{ClusterFile, NodeProcess, ObjectStoreProcess};
 use pindb_transport::ClusterAuthority;
 use reqwest::{Certificate, Method};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::configuration::{OBJECT_STORE_NAME, format_node_id, write_config_files};
@@ -36,6 +37,12 @@ pub struct LocalClusterOptions {
     pub first_port: Option<u16>,
     /// `KEY=VALUE` settings for every node.
     pub overrides: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct ChangeResponse {
+    /// The nodes that have not confirmed the change, each with the reason.
+    pending_nodes: BTreeMap<String, String>,
 }
 
 /// Running processes. Dropping the cluster kills them.
@@ -144,7 +151,13 @@ impl LocalCluster {
             let path = format!("secrets/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
             self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await?;
         }
-        self.send_to_host(Method::POST, "deployments", &application.bundle).await
+        let response = self.send_to_host(Method::POST, "deployments", &application.bundle).await?;
+        for (node_id, reason) in response.pending_nodes {
+            tracing::warn!(
+                "node {node_id} has not loaded the new version yet, and will keep trying: {reason}"
+            );
+        }
+        Ok(())
     }
 
     /// Sends `body` to the first host that accepts a connection.
@@ -153,12 +166,15 @@ impl LocalCluster {
         method: Method,
         path: &str,
         body: &impl Serialize,
-    ) -> Result<(), LocalClusterError> {
+    ) -> Result<ChangeResponse, LocalClusterError> {
         for url in self.cluster_file.list_host_urls() {
             let request =
                 self.http_client.request(method.clone(), format!("{url}/v1/{path}")).timeout(DEPLOY_TIMEOUT);
             let reason = match request.bearer_auth(&self.cluster_file.token).json(body).send().await {
-                Ok(response) if response.status().is_success() => return Ok(()),
+                Ok(response) if response.status().is_success() => match response.json().await {
+                    Ok(body) => return Ok(body),
+                    Err(error) => error.to_string(),
+                },
                 Ok(response) => describe_response(response).await,
                 Err(error) if error.is_connect() => continue,
                 Err(error) => error.to_string(),
