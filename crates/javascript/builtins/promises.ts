@@ -35,6 +35,7 @@ Promise.prototype.finally = function (this: Promise<unknown>, onFinally) {
   if (latestOrigin?.promise === result) void linkWaiter(latestOrigin, this);
   return result;
 };
+Object.defineProperty(Reflect.get(Promise.prototype, "finally"), "name", { value: "finally" });
 
 Promise.all = function all(this: PromiseConstructor, values: unknown) {
   const origin = getCurrentJob(nativeAll.call(this, values));

@@ -9,11 +9,13 @@ const MAX_LENGTH = 2 ** 26;
 
 for (const name of METHOD_NAMES.split(" ")) {
   const nativeMethod = Reflect.get(Array.prototype, name) as (...parameters: unknown[]) => unknown;
-  Reflect.set(Array.prototype, name, function (this: unknown[], ...parameters: unknown[]): unknown {
-    if (this.length > MAX_LENGTH)
+  const guardedMethod = function (this: unknown[], ...parameters: unknown[]): unknown {
+    if (this?.length > MAX_LENGTH)
       throw new RangeError(
         `${name}() accepts at most ${MAX_LENGTH} elements, but the length is ${this.length}`,
       );
     return nativeMethod.apply(this, parameters);
-  });
+  };
+  Object.defineProperties(guardedMethod, { name: { value: name }, length: { value: nativeMethod.length } });
+  Reflect.set(Array.prototype, name, guardedMethod);
 }

@@ -48,6 +48,7 @@ export class SqlStorage {
     }
     const singleWriteCursor = host.createSingleWriteCursor(SqlCursor.prototype);
     const exec = host.createExec(enterStorage, SqlCursor.prototype, singleWriteCursor);
+    Object.defineProperty(exec, "length", { value: 1 });
     Object.defineProperty(this.prototype, "exec", describeMethod(exec));
   }
 

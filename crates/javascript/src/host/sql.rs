@@ -31,7 +31,11 @@ fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
     let sql = call.get_argument(0);
     let text = matches!(sql.get_kind(), Kind::String).then(|| sql.to_text()).transpose()?;
     let Some(sql) = text.as_ref().and_then(|text| text.to_str()) else {
-        Exception::throw_type(&call.context.to_ctx(), "the SQL must be a string without unpaired surrogates");
+        let message = match text {
+            Some(_) => "the SQL has an unpaired surrogate, which UTF-8 cannot encode".to_owned(),
+            None => format!("the SQL must be a string, but its type is {}", sql.to_value().type_name()),
+        };
+        Exception::throw_type(&call.context.to_ctx(), &message);
         return Err(Thrown);
     };
     let query = Query { call, cursor_prototype, single_write_cursor, binds_integers };

@@ -132,3 +132,33 @@ async fn cursor_methods_share_one_position_and_keep_every_column_name() {
     let request = create_call_request("Test", "a", "run", &json!([]));
     assert_eq!(host.execute_json(request).await.unwrap(), expected);
 }
+
+#[tokio::test]
+async fn replaced_methods_keep_their_names_and_parameter_counts() {
+    let host = start_class(
+        "run() {
+           return [[].slice, [].join, Promise.prototype.then, Promise.prototype.finally, Promise.all, this.sql.exec]
+             .map((method) => `${method.name}/${method.length}`);
+         }",
+    );
+    let expected = json!(["slice/2", "join/1", "then/2", "finally/1", "all/1", "exec/1"]);
+    let request = create_call_request("Test", "a", "run", &json!([]));
+    assert_eq!(host.execute_json(request).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn invalid_sql_argument_is_described() {
+    let host = start_class(
+        r#"run() {
+           return [undefined, "\ud800"].map((sql) => {
+             try { this.sql.exec(sql); } catch (error) { return String(error); }
+           });
+         }"#,
+    );
+    let expected = json!([
+        "TypeError: the SQL must be a string, but its type is undefined",
+        "TypeError: the SQL has an unpaired surrogate, which UTF-8 cannot encode"
+    ]);
+    let request = create_call_request("Test", "a", "run", &json!([]));
+    assert_eq!(host.execute_json(request).await.unwrap(), expected);
+}
