@@ -54,7 +54,7 @@ impl Default for LogWriterConfig {
             relay_timeout_ms: 800,
             relay_stall_timeout_ms: 2000,
             relay_selection_interval_ms: 2000,
-            batch_interval_us: 500,
+            batch_interval_us: 250,
             max_batch_interval_us: 2000,
             max_batch_linger_us: 8000,
             max_batch_kib: 256,

@@ -8,6 +8,7 @@ use crate::{Batch, BatchIndex, EntityKey, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_BULK_INTERVAL_US: u64 = 500;
 /// A record may linger for its request's queue time divided by this, which bounds the relative cost in latency.
 const LINGER_DIVISOR: u32 = 8;
 /// A commit is light if its entity has at most this many unconfirmed bytes with it.
@@ -18,7 +19,7 @@ impl<T> LogWriter<T> {
     pub(super) fn update_linger_end(&mut self, now: Duration, queue_time: Duration) {
         let linger =
             (queue_time / LINGER_DIVISOR).min(Duration::from_micros(self.config.max_batch_linger_us));
-        let is_useful = linger > Duration::from_micros(self.config.batch_interval_us);
+        let is_useful = linger > Duration::from_micros(self.get_bulk_interval_us());
         let linger_end = if is_useful { now + linger } else { Duration::ZERO };
         if self.queue.get_queued_bytes() == 0 || linger_end < self.linger_end {
             self.linger_end = linger_end;
@@ -32,6 +33,11 @@ impl<T> LogWriter<T> {
         self.pacer.count_commit(now, counted_bytes);
         self.light_pacer.count_commit(now, if is_light { counted_bytes } else { 0 });
         self.has_queued_light_commit |= is_light;
+    }
+
+    /// Full batches at the shortest interval would fill the window, and small commits would wait for it.
+    fn get_bulk_interval_us(&self) -> u64 {
+        self.config.batch_interval_us.max(MIN_BULK_INTERVAL_US)
     }
 
     fn get_paced_interval_us(&self) -> u64 {
@@ -71,7 +77,7 @@ impl<T> LogWriter<T> {
         let last_index = self.tail.get_last_index();
         let base_us = self.config.batch_interval_us;
         let is_full = self.has_full_batch();
-        let paced_us = if is_full { base_us } else { self.get_paced_interval_us() };
+        let paced_us = if is_full { self.get_bulk_interval_us() } else { self.get_paced_interval_us() };
         // With a short round trip even a busy log is often idle, so it still waits for what its load adds.
         let interval_us = if self.commit_index < last_index { paced_us } else { paced_us - base_us };
         Some(

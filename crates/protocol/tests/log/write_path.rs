@@ -85,7 +85,11 @@ fn acknowledgements_from_outside_the_ensemble_do_not_count() {
 fn high_rate_is_batched_within_the_batch_interval() {
     // A growing interval gives 616 batches in its first 600 ms, and then 50 in each 100 ms.
     for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 820)] {
-        let config = pindb_protocol::LogWriterConfig { max_batch_interval_us, ..Default::default() };
+        let config = pindb_protocol::LogWriterConfig {
+            batch_interval_us: 500,
+            max_batch_interval_us,
+            ..Default::default()
+        };
         let mut harness = Harness::start_with_config(5, config);
         for _ in 0..20_000 {
             harness.try_append("hot", 900).unwrap();
