@@ -60,7 +60,7 @@ pub(crate) struct SharedState {
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
     /// Limits the threads that decode data for restores.
-    pub decode_permits: Semaphore,
+    pub decode_permits: Arc<Semaphore>,
     /// Limits the groups of prefetched entities in memory, over all partitions.
     pub prefetch_permits: Arc<Semaphore>,
     /// Limits the extents in flight that no restore has asked for yet.
@@ -105,7 +105,7 @@ impl Archive {
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
-            decode_permits: Semaphore::new(DECODE_THREAD_COUNT),
+            decode_permits: Arc::new(Semaphore::new(DECODE_THREAD_COUNT)),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
             prefetch_start_time: Default::default(),
@@ -156,12 +156,33 @@ impl Archive {
     }
 
     /// Runs CPU-bound work of a restore on one of a few threads.
+    ///
+    /// The returned future neither holds a permit nor waits for one. A buffered stream does not poll its futures
+    /// while its consumer works, and if they held all permits, a consumer that needs one would wait forever.
     pub(crate) async fn run_decoder<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _permit = self.shared.decode_permits.acquire().await;
-        self.shared.tasks.run_blocking(work).await
+        let (permits, tasks) = (self.shared.decode_permits.clone(), self.shared.tasks.clone());
+        let run_with_permit = |permit| async move {
+            let work = move || {
+                let _permit = permit;
+                work()
+            };
+            tasks.run_blocking(work).await
+        };
+        if let Ok(permit) = permits.clone().try_acquire_owned() {
+            return run_with_permit(permit).await;
+        }
+        let task = self.shared.tasks.spawn(async move {
+            run_with_permit(permits.acquire_owned().await.expect("the semaphore is never closed")).await
+        });
+        match AbortOnDropHandle::new(task).await {
+            Ok(Some(output)) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The node is stopping, and is about to drop the calling task.
+            _ => std::future::pending().await,
+        }
     }
 
     /// Runs `operation` on the archive's runtime until the returned future, which any thread can poll, is dropped.

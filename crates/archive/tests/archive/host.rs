@@ -75,7 +75,7 @@ impl TestCluster {
         self.create_archive_in(TaskScope::new_single_threaded())
     }
 
-    fn create_archive_in(&self, tasks: TaskScope) -> Archive {
+    pub fn create_archive_in(&self, tasks: TaskScope) -> Archive {
         Archive::new(self.store.clone(), self.config.clone(), self.environment.clone(), tasks)
     }
 

@@ -1,8 +1,11 @@
 //! Restores after a failover, and their cost in requests.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
 use pindb_protocol::{EntityMetadata, PartitionSource, RestoredPages, Sequence};
+use pindb_transport::TaskScope;
 
 use crate::faulty_store::{FaultyStore, StoreState};
 use crate::host::{LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
@@ -112,6 +115,25 @@ async fn every_commit_in_the_retention_window_can_be_restored() {
             .await;
         assert!(matches!(result, Err(ArchiveError::Invalid(message)) if message.contains(cause)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_restores_through_many_old_segments_do_not_deadlock() {
+    let cluster = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    for _ in 0..100 {
+        host.append_commit(&mut model, &key, 20);
+        host.archive_tail().await;
+    }
+    sleep_seconds(3600).await;
+    // Decoders wait for permits only if they run on other threads. The paused clock stands still while one runs.
+    let archive = cluster.create_archive_in(TaskScope::new());
+    let restores = model.entities[&key].history.iter().rev().take(90).map(async |commit| {
+        let target = RestoreTarget::Sequence(commit.sequence);
+        assert_commit(&archive.restore_entity_at(ROOT_PARTITION, &key, target).await.unwrap(), commit).await;
+    });
+    let result = tokio::time::timeout(Duration::from_secs(600), join_all(restores)).await;
+    assert!(result.is_ok(), "the restores are deadlocked");
 }
 
 #[tokio::test(start_paused = true)]
