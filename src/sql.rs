@@ -30,6 +30,12 @@ pub struct Arguments {
 }
 
 fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<Statement>> {
+    // SQLite ends a line comment only at LF, so the comment would silently include the rest of the script.
+    anyhow::ensure!(
+        script.contains('\n')
+            || script.trim_end().split_once("--").is_none_or(|(_, tail)| !tail.contains('\r')),
+        "the script's lines end with CR, which does not end a -- comment; save it with LF or CRLF line endings"
+    );
     let (complete, remainder) = split_statements(script.trim_start_matches('\u{feff}'));
     let mut statements: Vec<Statement> = complete
         .into_iter()
@@ -77,4 +83,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let response =
         entity.execute_sql_with_options(&parse_script(&script, &arguments.parameters)?, &options).await?;
     print_response(&response, arguments.format)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn comment_in_a_script_with_cr_line_endings_is_rejected() {
+        let lines = ["DELETE FROM holds -- expired", "WHERE seat = 1;", "SELECT 1;"];
+        let error = parse_script(&lines.join("\r"), &[]).unwrap_err();
+        assert!(error.to_string().contains("lines end with CR"), "{error}");
+        for script in [&lines.join("\n"), &lines.join("\r\n"), "SELECT 1;\rSELECT 2; -- end\r"] {
+            assert_eq!(parse_script(script, &[]).unwrap().len(), 2, "{script:?}");
+        }
+    }
 }
