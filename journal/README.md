@@ -41,3 +41,4 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | Two reviews by models: the upper layers, and the changes since version 0.1.0 |
 | | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |
+| | [first-use](first-use.md) | A model's trial as a new user, the upgrade from 0.1.0, and a deadlock in restores |
