@@ -19,7 +19,6 @@ use crate::http_threads::HttpThreads;
 
 /// A connection returns to its usual thread after this long without a sign of overload.
 const RETURN_DELAY: Duration = Duration::from_secs(1);
-const NICE_VALUE: i32 = 5;
 /// An idle overload thread looks for work only this often, so that requests share wake-ups and system calls.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -59,14 +58,11 @@ impl OverloadThreads {
 
 fn start_overload_thread(tasks: &TaskScope) -> io::Result<Handle> {
     thread_local!(static NEXT_POLL_TIME: Cell<Instant> = Cell::new(Instant::now()));
-    let runtime = start_runtime_thread_with("http-overload", tasks, |builder| {
+    start_runtime_thread_with("http-overload", tasks, |builder| {
         builder
             .on_thread_park(|| std::thread::sleep(NEXT_POLL_TIME.get() - Instant::now()))
             .on_thread_unpark(|| NEXT_POLL_TIME.set(Instant::now() + POLL_INTERVAL))
-    })?;
-    // On Linux this affects only the calling thread. It fails if the process has a lower priority already.
-    runtime.spawn(async { rustix::process::setpriority_process(None, NICE_VALUE) });
-    Ok(runtime)
+    })
 }
 
 /// Returns `connection` if it outlasts its refusals.
