@@ -1,6 +1,7 @@
 //! Writes the JSON of plain objects, arrays and primitives, several times faster than `JSON.stringify` with a
 //! replacer. Every other value goes to the general encoder in `builtins/json.ts`.
 
+use pindb_runtime::write_json_string;
 use rquickjs::Exception;
 use rquickjs::atom::PredefinedAtom;
 
@@ -44,7 +45,9 @@ impl JsonWriter<'_> {
                 self.write_primitive(&(number as i64))
             }
             Kind::Number(number) if number.is_finite() => self.output.extend_from_slice(&value.to_text()?),
-            Kind::String if let Some(text) = value.to_text()?.to_str() => self.write_primitive(&text),
+            Kind::String if let Some(text) = value.to_text()?.to_str() => {
+                write_json_string(&mut self.output, text)
+            }
             Kind::Object if value.is_array() && has_default_json()? => self.write_array(value, depth)?,
             Kind::Object if value.is_direct_instance(self.object_prototype)? && has_default_json()? => {
                 self.write_object(value, depth)?

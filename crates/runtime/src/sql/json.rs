@@ -60,7 +60,9 @@ pub(super) fn write_value(output: &mut Vec<u8>, value: ValueRef<'_>) {
                 &TaggedValue::Float(if value > 0.0 { "Infinity" } else { "-Infinity" }.into()),
             );
         }
-        ValueRef::Text(bytes) if let Ok(text) = std::str::from_utf8(bytes) => write_json(output, text),
+        ValueRef::Text(bytes) if let Ok(text) = std::str::from_utf8(bytes) => {
+            crate::write_json_string(output, text)
+        }
         ValueRef::Text(bytes) | ValueRef::Blob(bytes) => {
             write_json(output, &TaggedValue::Blob(STANDARD.encode(bytes)))
         }

@@ -1,0 +1,39 @@
+//! Writes JSON strings. serde_json examines one byte at a time, which is most of the cost of a large response.
+
+const CHUNK_BYTES: usize = 128;
+
+pub fn write_json_string(output: &mut Vec<u8>, mut text: &str) {
+    output.reserve(text.len() + 2);
+    output.push(b'"');
+    while !text.is_empty() {
+        let chunk;
+        (chunk, text) = text.split_at(text.floor_char_boundary(CHUNK_BYTES));
+        // Without an early exit, this loop is vectorized.
+        if chunk.bytes().fold(false, |found, byte| found | (byte < 0x20) | (byte == b'"') | (byte == b'\\')) {
+            let quote_index = output.len();
+            serde_json::to_writer(&mut *output, chunk).expect("serialization into memory cannot fail");
+            output.pop();
+            output.remove(quote_index);
+        } else {
+            output.extend_from_slice(chunk.as_bytes());
+        }
+    }
+    output.push(b'"');
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_output_equals_that_of_serde_json_at_every_chunk_boundary() {
+        for character in ('\0'..='\u{7f}').chain(['é', '€', '🛫']) {
+            for offset in 0..CHUNK_BYTES + 4 {
+                let text = format!("{}{character}", "a".repeat(offset)).repeat(offset % 4);
+                let mut output = Vec::new();
+                write_json_string(&mut output, &text);
+                assert_eq!(output, serde_json::to_vec(&text).unwrap());
+            }
+        }
+    }
+}
