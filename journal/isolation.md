@@ -48,9 +48,82 @@ slower threads.
 | One core, 10,000 holds/s offered, at `0960cd8` | 16.8 to 19.8 | 39.9, 40.4, 44.0 | 23.6 to 27.0 | 1,656 to 2,326 |
 | The same on one core before the change, one run | 316 | 628 | 226 | 2,041 |
 
-Calls that another node forwards do not pass these threads, and overload through forwarding was not measured.
+## Overload, second round
 
-## Not solved: large commits
+From here on, figures are single runs of 4 to 6 s with 2,000 flights, on 10 dedicated cores of a machine whose other cores
+were busy. Under overload the generator takes 3 of those cores and threads wait for one, so only large differences count.
+None of this was repeated on an idle machine.
 
-Beside 100 MB commits, cold reads keep their p99 of about 2 ms, so the scheduler does its part. Cold holds had a p99 of 19.4,
-32.0 and 35.0 ms, and the floor itself rose to between 18.1 and 21.6 ms, which points at the path to the relays' disks.
+A refusal cost about 50 µs, much of it wake-ups and system calls: 25,000 waiting refusals occupy 250 connections, each with
+one request per packet. Three changes were measured only together: a connection's refusals end at multiples of 100 ms, an
+idle overload thread polls once per millisecond, and a socket leaves the usual thread's event loop with its connection.
+
+| 30,000 holds/s, files in memory | Cold p99 | Floor | Writes/s | HTTP threads' context switches/s |
+|---|---|---|---|---|
+| Before | 27.5 | 22.9 | 12,420 | 10,084 |
+| After (`d6e88fb`) | 27.0 | 18.8 | 17,713 | 4,160 |
+| All calls forwarded by one node, before | 529 | 53.5 | 10,069 | |
+| After, with that node refusing the excess itself | 49.2 | 22.3 | 14,571 | |
+
+Forwarding adds a round trip of 10 ms. A later run had 14,957 writes/s against 21,037 at saturation, with cold 30.1 and floor
+21.4; forwarded, 11,442 with 65.9 and 25.4. So on 10 cores goodput still falls. After an overload's end, hot calls were
+below 100 ms again in 0.7 and 1.1 s, and within 5 ms of the floor in 2.0 and 1.6 s. The retries of the delayed refusals
+take the first 0.7 s.
+
+**One core.** Reading requests is the bottleneck there, so the entity's queue never filled, nothing was refused and no
+connection moved. A connection that calls a busy entity now also moves when its task waits 3 ms to run (`7b9a7ad`).
+
+| One core, 10,000 holds/s | Cold p99 | Floor | Writes/s |
+|---|---|---|---|
+| Connections move only after a refusal | 423 | 151 | 3,367 |
+| Also on lag; calls had become cheaper too | 37.1 | 23.2 | 6,293 |
+| The same after 3 s of overload, nice 5 | 80.6 | 31.3 | 2,160 |
+| Nice 1 | 41.8 | 24.3 | 6,111 |
+| **Normal priority (kept)** | 56.4 | 28.8 | 7,129 |
+| The same, refusing a busy entity's calls at 50 ms of lag | 39.3 | 22.9 | 6,616 |
+| 20,000 holds/s, as kept | 289 | 122 | 767 |
+| 20,000 holds/s, refusing at 50 ms of lag | 59.0 | 33.4 | 1,415 |
+
+The lower priority was a wrong guess: requests aged in socket buffers until their clients had gone. That core commits
+15,155 holds/s for closed-loop clients, so goodput still collapses. Refusing on lag is promising, and was not committed
+because one stall could then refuse calls on a healthy host, which was not tested.
+
+## Large commits
+
+We expected the fragments to be too fast for the relays' disks. A scheduler trace and a disk probe showed two other causes.
+
+| Five writers, an fdatasync per millisecond each | p99 of the third, ms |
+|---|---|
+| 64 MB/s each, into pre-written files | 1.0 |
+| The same beside 64 MB/s of 16 MB files with one fsync each, as the local object store wrote them | 10.7 |
+| The same, with those files written back in steps of 256 KiB | 1.3 |
+| 64 MB/s each while further files are pre-written | 2.7 |
+| 64 MB/s each without pre-writing | 3.7 |
+
+The other was the `munmap` of the commit's 100 MB buffer: 21 to 25 ms on the replication thread, under the writer's lock.
+
+| Beside 100 MB commits, on disk | Cold p99 | Floor |
+|---|---|---|
+| Before | 45.0 | 38.8 |
+| Stepwise writeback, stepwise release and an adaptive window | 19.2, 19.4 | 13.7, 14.9 |
+| Without the writeback | 47.9 | 42.0 |
+| Without the release | 26.4 | 18.3 |
+| With the window held to its old 768 KiB | 17.4 | 16.3 |
+| **All three, and two fragments per batch at most beside small commits (kept)**, five runs | 18.2 to 25.6, and 51.3 | 14.2 to 17.7 |
+| The same on one core, files in memory | 38.8 | 27.6 |
+
+So the adaptive window costs a little isolation on this machine. It is there for other paths: a fixed one held 1 MB writes to
+37 ms and 62 a second, and would queue on a slow link. They now take 21 ms, against a roofline of about 15 (the floor, and 5 MB
+to one disk), and the archive's backlog stops them at about 100 a second. Serializing the store's writeback, skipping the relays'
+pre-writing and 16 KiB fragments showed no gain above the noise.
+
+## Other observations
+
+- The hot flight's p99 beside an endless loop was 14.2 ms without any change (floor 11.8), and 27.0 in a noisy run (floor
+  15.7). The cause of the earlier 27 to 55 ms is not established. A candidate is the generator, which stalled for 7 to 21 ms
+  on the first touch of a huge page, and no longer uses them.
+- Commits of entities with few unconfirmed bytes have their own batch interval, so that a saturated entity does not lengthen
+  it. Its gain was not measured by itself.
+- A 1 MB read went from 5.6 to 4.1 ms, and from 505 to 644 a second, with JSON strings copied in chunks, among other changes.
+- At `8069b29`, with files in memory, a native `Wallet` took 35,483 deposits/s at 104 µs and 76,907 reads/s at 37 µs. In
+  JavaScript it took 30,710 at 123 µs and 68,716 at 46 µs.

@@ -27,3 +27,9 @@ the same as pindb's at d3329de. The expected advantage in latency was an artifac
 Unreplicated workerd stopped accepting connections at 3,300 holds/s in three of three runs; the cause was not examined.
 That ended its sweep before the closed-loop runs, so those now come first, and a peer that fails under overload ends only
 its own sweep.
+
+**A shorter sweep.** Three whole sweeps of five systems took too long to be run. Later rounds now repeat only the reported
+loads, and the defaults ran to the end in 407 s on 12 shared cores. Each replicated peer has its own floor probe, because
+pindb's floor came from another run and another delay mechanism. In that run, PostgreSQL with early lock release was 5.1 ms
+above its floor and pindb 2.2 ms, and their read p99s were 1.65 and 1.94 ms. At 3,300 holds/s, twice its capacity, the workerd
+cluster's open connections exhausted the generator's file descriptors.
