@@ -14,6 +14,11 @@ from ledger_workload import Worker, choose_name
 from lifecycle_workload import create_event
 from record import OK, UNKNOWN, Event
 
+# The report prints these counters, to show which mechanisms a run has exercised.
+COUNTER_PATTERN = (
+    r"^pindb_(log_throttled_commits|cache_spill_read_pages|cache_page_fetches|host_dropped_databases)_total (\d+)"
+)
+
 
 def deploy_application(client: Client, version: int) -> Event:
     """Runs `pindb deploy`, because only the binary can bundle an application."""
@@ -76,5 +81,7 @@ def run_backlog_samples(client: Client, max_unarchived_mib: int) -> Worker:
     while True:
         event = client.send_request(create_event(client, "backlog"), "GET", "/metrics")
         match = re.search(rb"^pindb_log_unarchived_bytes (\S+)", event.result or b"", re.MULTILINE)
+        counters = re.findall(COUNTER_PATTERN, (event.result or b"").decode(), re.MULTILINE)
+        client.recorder.add_event(Event("counters", id=event.node, result={name: int(text) for name, text in counters}))
         event.arguments, event.result = max_unarchived_mib << 20, float(match[1]) if match else None
         yield 0.1

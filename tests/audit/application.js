@@ -82,6 +82,54 @@ export class Ledger extends Entity {
     return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
   }
 
+  // The calls are not awaited in turn, so they also queue at the target. Some are made in later transactions.
+  // The outcome of a successful read is its rows.
+  async appendAroundCalls(id, target, callCount) {
+    const firstRow = insertRow(this.ctx, `${id}.0`);
+    const calls = [];
+    for (let index = 0; index < callCount; index++) {
+      const stub = this.env.Ledger.getByName(target);
+      const call = index % 3 === 2 ? stub.read() : stub.storeNote(`${id}.call${index}`, null);
+      calls.push(call.then((result) => result?.rows ?? "ok").catch((error) => error.outcome));
+      if (index % 16 === 2) await scheduler.wait(1);
+    }
+    const outcomes = await Promise.all(calls);
+    return { ...createResult([firstRow, insertRow(this.ctx, `${id}.1`)]), outcomes };
+  }
+
+  // Each handler stops the helper's exception, so the helper's row must commit.
+  async appendAroundCatch(id, handlerIndex) {
+    let firstRow;
+    const writeAndThrow = async () => {
+      await scheduler.wait(1);
+      firstRow = insertRow(this.ctx, `${id}.0`);
+      throw new Error("deliberate failure");
+    };
+    const readRows = () => selectLastRows(this.ctx);
+    const handlers = [
+      () => writeAndThrow().finally(readRows).catch(readRows),
+      () => Promise.allSettled([writeAndThrow().finally(readRows)]),
+      async () => {
+        try {
+          await this.#readInFinally(writeAndThrow());
+        } catch (error) {
+          if (!firstRow) throw error;
+        }
+      },
+    ];
+    await handlers[handlerIndex]();
+    if (!firstRow) throw new Error("the helper did not write its row");
+    return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  async #readInFinally(promise) {
+    try {
+      await promise;
+    } finally {
+      selectLastRows(this.ctx);
+    }
+  }
+
   storeNote(id, note) {
     insertRow(this.ctx, id, 1, note && JSON.stringify(note));
   }
@@ -119,6 +167,20 @@ export class Ledger extends Entity {
     await this.throwAfterTimer(id, target);
   }
 
+  async throwAfterTimerThroughFinally(id, target) {
+    try {
+      await this.#readInFinally(this.throwAfterTimer(id, target));
+    } finally {
+      insertRow(this.ctx, `${id}.finally.never`);
+    }
+  }
+
+  async throwAfterTimerThroughPromises(id, target) {
+    insertRow(this.ctx, `${id}.0`);
+    const failure = scheduler.wait(5).then(() => this.#writeAndThrow(id, target));
+    await Promise.all([failure.finally(() => selectLastRows(this.ctx))]);
+  }
+
   fetch() {
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
@@ -138,10 +200,15 @@ export class Document extends Entity {
     return [...this.ctx.storage.sql.exec("SELECT id FROM entries ORDER BY position").raw()].flat();
   }
 
-  append(id) {
-    insertRow(this.ctx, id, 100);
+  append(id, paddingCount) {
+    insertRow(this.ctx, id, paddingCount);
     return this.read();
   }
+}
+
+// A few rows that clients overwrite and delete with SQL.
+export class Table extends Entity {
+  static migrations = [SCHEMA];
 }
 
 // One alarm, whose handler reports to a Ledger so that the audit sees it without calling the Timer.

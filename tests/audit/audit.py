@@ -16,7 +16,6 @@ from pathlib import Path
 from client import Target
 from database_file import describe_database
 from faults import FAULTS, inject_faults
-from ledger_workload import LEDGER_NAMES
 from local_cluster import LocalCluster
 from record import OK, UNKNOWN, Event, Recorder, load_events, save_events
 from report import print_report
@@ -37,7 +36,7 @@ ARCHIVE_WAIT_SECONDS = 13
 
 
 def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
-    """Kills every node, and reads each Ledger from the bucket alone."""
+    """Kills every node, and reads each Ledger and Table from the bucket alone."""
     last_write_time = max(event.end for event in recorder.events if event.kind == "append")
     time.sleep(max(0, last_write_time + ARCHIVE_WAIT_SECONDS - time.monotonic()))
     cluster.stop_processes(cluster.nodes)
@@ -51,17 +50,21 @@ def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
             Event(kind, outcome=UNKNOWN if process.returncode else OK, message=process.stdout + process.stderr)
         )
 
-    export_directory = cluster.directory / "export"
     run_command("archive_verify", "verify")
-    run_command("archive_verify", "export-all", str(export_directory), "--class=Ledger")
-    catalog = export_directory / "entities.jsonl"
-    files = {
-        item["name"]: item["file"]
-        for item in map(json.loads, catalog.read_text().splitlines() if catalog.exists() else [])
-    }
-    for name in LEDGER_NAMES:
-        content = (export_directory / files[name]).read_bytes() if name in files else b""
-        recorder.add_event(Event("archive_export", f"Ledger/{name}", result=describe_database(content)))
+    for class_name, final_kind, kind in [
+        ("Ledger", "final_export", "archive_export"),
+        ("Table", "table_export", "table_archive_export"),
+    ]:
+        export_directory = cluster.directory / f"export-{class_name}"
+        run_command("archive_verify", "export-all", str(export_directory), f"--class={class_name}")
+        catalog = export_directory / "entities.jsonl"
+        files = {
+            f"{class_name}/{item['name']}": item["file"]
+            for item in map(json.loads, catalog.read_text().splitlines() if catalog.exists() else [])
+        }
+        for entity in {event.entity for event in recorder.events if event.kind == final_kind}:
+            content = (export_directory / files[entity]).read_bytes() if entity in files else b""
+            recorder.add_event(Event(kind, entity, start=time.monotonic(), result=describe_database(content)))
 
 
 def audit_local_cluster(arguments: argparse.Namespace) -> bool:

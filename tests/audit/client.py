@@ -76,7 +76,8 @@ class Client:
         event.arguments = arguments
         self.send_entity_request(event, "POST", f"/call/{method}", arguments, **options)
         if event.outcome == OK and event.entity.startswith("Ledger/"):
-            event.rows, event.version, event.result = event.result["rows"], event.result["version"], None
+            event.rows, event.version = event.result["rows"], event.result["version"]
+            event.result = event.result.get("outcomes")
         return event
 
 

@@ -2,6 +2,7 @@
 
 from history import Assertions, History
 from ledger_checks import WRITES
+from lifecycle_workload import LARGE_PADDING_COUNTS
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
 DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
@@ -28,6 +29,12 @@ def check_quorum(history: History) -> Assertions:
     for event in history.select_successes("backlog"):
         if event.result is not None:
             yield event.result <= event.arguments, event, "the unarchived bytes exceed their bound"
+    for event in history.select_events("append", "sql", "document_append"):
+        if event.code in ("archive_backlog", "too_large") and not event.has_key:
+            yield event.outcome == NOT_APPLIED, event, "a refused commit must have the outcome not_applied"
+        if event.code == "too_large":
+            is_large = event.kind == "document_append" and event.arguments[1] in LARGE_PADDING_COUNTS
+            yield is_large, event, "a small commit was refused for good"
 
 
 def check_archive(history: History) -> Assertions:
@@ -75,7 +82,7 @@ def check_tokens(history: History) -> Assertions:
 
 def may_await_entity_call(history: History, request: Event, deployment_time: float) -> bool:
     """Returns whether code from before `deployment_time` may still have awaited an entity call in `request.entity`."""
-    for event in history.select_events("readOther", "appendAroundCall", "throwAfterCall"):
+    for event in history.select_events("readOther", "appendAroundCall", "appendAroundCalls", "throwAfterCall"):
         caller = event.result["caller"] if event.kind == "readOther" else event.entity
         is_answered = event.outcome != UNKNOWN or event.code == "application_error"
         end = event.end if is_answered else deployment_time + DEPLOY_DRAIN_TIMEOUT_SECONDS

@@ -21,6 +21,10 @@ class Forger:
         events = list(filter(is_suitable, self.history.select_events(kind)))
         return events[len(events) // 2]
 
+    def find_fork(self) -> Event:
+        """Returns a fork that was sent only once."""
+        return self.find_event("fork", lambda event: event.outcome == OK and not event.has_key)
+
     def change_event(self, original: Event, **changes: Any) -> list[Event]:
         return [replace(event, **changes) if event is original else event for event in self.history.events]
 
@@ -70,6 +74,19 @@ class Forger:
     def accept_revoked_token(self) -> list[Event]:
         return self.repeat_at_end(replace(self.find_event("token_revoke"), kind="token_use"))
 
+    def swap_calls(self) -> list[Event]:
+        event = self.find_event("appendAroundCalls", lambda event: event.result and event.result[:2] == [OK, OK])
+        entity, first, second = f"Ledger/{event.arguments[1]}", f"{event.id}.call0", f"{event.id}.call1"
+        new_ids = {first: second, second: first}
+        entries = [[row[0], new_ids.get(row[1], row[1]), *row[2:]] for row in self.history.final_entries[entity]]
+        return self.change_export(entity, entries=entries)
+
+    def import_twice(self) -> list[Event]:
+        """The final read returns the imported ids, without the later appends."""
+        imports = {event.entity: event for event in self.history.select_successes("import") if event.has_key}
+        read = self.find_event("document_read", lambda event: event.entity in imports and (event.result or [])[1:])
+        return self.change_event(read, result=imports[read.entity].arguments, sequence=(read.sequence or 0) + 9)
+
     def list_forgeries(self) -> Iterator[Forgery]:
         find = self.find_event
         yield "P1", "lost write", lambda: self.lose_returned_row("append")
@@ -97,9 +114,27 @@ class Forger:
         yield "entity_calls", "revealed lost write", lambda: self.lose_returned_row("appendAroundCall")
         yield "web_sockets", "revealed lost write", lambda: self.lose_returned_row("socket_message")
         yield "web_sockets", "repeated message", lambda: self.repeat_at_end(find("socket_message"))
+        yield "call_order", "swapped calls", self.swap_calls
+        yield (
+            "tables",
+            "stale read",
+            lambda: self.repeat_at_end(replace(find("table_write"), kind="table_read", rows=[])),
+        )
+        yield (
+            "tables",
+            "missing commits",
+            lambda: self.change_event(find("table_archive_export"), result={"entries": [], "damage": []}),
+        )
+        yield "P1", "rollback of a caught exception", lambda: self.lose_returned_row("appendAroundCatch")
+        yield "data_tools", "second application", self.import_twice
+        yield (
+            "data_tools",
+            "different result",
+            lambda: self.add_copy(find("restore", lambda event: event.has_key and event.result), result={}),
+        )
         yield "alarms", "lost alarm", self.lose_alarm
-        yield "data_tools", "fork of another state", lambda: self.change_event(find("fork"), arguments=["other"])
-        yield "data_tools", "applied refusal", lambda: self.change_event(find("fork"), outcome=NOT_APPLIED)
+        yield "data_tools", "fork of another state", lambda: self.change_event(self.find_fork(), arguments=["other"])
+        yield "data_tools", "applied refusal", lambda: self.change_event(self.find_fork(), outcome=NOT_APPLIED)
         yield "data_tools", "stale export", lambda: self.repeat_at_end(find("export"))
         yield (
             "listing",

@@ -104,6 +104,35 @@ def pause_owner(cluster: LocalCluster, victims: Victims) -> Fault:
     cluster.send_signal([victims.owner], signal.SIGCONT)
 
 
+def pause_for_about_one_lease(cluster: LocalCluster, node: str) -> None:
+    """After 340 ms a relay uploads the log's tail and successors read it. The lease ends after 750 ms."""
+    cluster.send_signal([node], signal.SIGSTOP)
+    time.sleep(random.uniform(0.3, 0.9))
+    cluster.send_signal([node], signal.SIGCONT)
+
+
+def pause_six_nodes_briefly(cluster: LocalCluster, victims: Victims) -> Fault:
+    for node in [victims.owner, *victims.relays]:
+        pause_for_about_one_lease(cluster, node)
+    yield []
+
+
+def kill_owner_after_brief_pause(cluster: LocalCluster, victims: Victims) -> Fault:
+    """The tail that was uploaded during the pause lacks the writes that the owner acknowledges after it."""
+    pause_for_about_one_lease(cluster, victims.owner)
+    time.sleep(random.choice([0, 0.2, 1, 5]))
+    yield from kill_owner_and_two_relays(cluster, victims)
+
+
+def kill_owner_after_brief_partition(cluster: LocalCluster, victims: Victims) -> Fault:
+    """Unlike a paused owner, this one still accepts calls and uploads segments while a relay uploads its tail."""
+    cluster.set_node_faults([victims.owner], blocked_nodes=victims.relays[: random.randint(2, 5)])
+    time.sleep(random.uniform(0.3, 0.9))
+    cluster.set_node_faults([victims.owner])
+    time.sleep(random.choice([0, 0.2, 1]))
+    yield from kill_owner(cluster, victims)
+
+
 def pause_three_relays(cluster: LocalCluster, victims: Victims) -> Fault:
     cluster.send_signal(victims.relays[:3], signal.SIGSTOP)
     yield []
@@ -204,6 +233,13 @@ def drain_owner_during_store_errors(cluster: LocalCluster, victims: Victims) -> 
     cluster.set_object_store_faults()
 
 
+def kill_owner_during_backpressure(cluster: LocalCluster, victims: Victims) -> Fault:
+    cluster.set_object_store_faults(max_puts_per_second=1)
+    time.sleep(12)
+    yield from kill_owner(cluster, victims)
+    cluster.set_object_store_faults()
+
+
 def kill_owner_during_store_outage(cluster: LocalCluster, victims: Victims) -> Fault:
     cluster.stop_processes([OBJECT_STORE])
     time.sleep(2)
@@ -221,6 +257,9 @@ FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
         restart_with_old_disks,
         restart_with_corrupt_disks,
         pause_owner,
+        pause_six_nodes_briefly,
+        kill_owner_after_brief_pause,
+        kill_owner_after_brief_partition,
         pause_three_relays,
         isolate_owner_with_slow_clock,
         partition_owner_with_two_relays,
@@ -235,6 +274,7 @@ FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
         move_entities,
         kill_owner_during_store_errors,
         drain_owner_during_store_errors,
+        kill_owner_during_backpressure,
         kill_owner_during_store_outage,
     )
 }

@@ -8,7 +8,7 @@ from ledger_workload import THROWING_METHODS
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
 ATOMIC_WRITES = ("append", "appendAroundSavepoint", "sql", "hrana_commit", "socket_write")
-WRITES = (*ATOMIC_WRITES, "appendAroundAwait", "appendAroundCall")
+WRITES = (*ATOMIC_WRITES, "appendAroundAwait", "appendAroundCall", "appendAroundCalls", "appendAroundCatch")
 FAILING_WRITES = (*THROWING_METHODS, "failing_sql", "hrana_rollback")
 READS = ("read", "quorum_read", "query", "readOther", "hrana_begin")
 
@@ -181,6 +181,24 @@ def check_entity_calls(history: History) -> Assertions:
                 event,
                 f"a call revealed the lost write {note}",
             )
+
+
+def check_call_order(history: History) -> Assertions:
+    for event in history.select_events("appendAroundCalls"):
+        _, target, call_count = event.arguments
+        previous_position = 0
+        for index, outcome in enumerate(event.result or [UNKNOWN] * call_count):
+            if isinstance(outcome, list):
+                read_position = sum(row[0] for row in outcome)
+                yield read_position >= previous_position, event, f"read {index} arrived before an earlier call"
+                previous_position = read_position
+                continue
+            positions = history.get_positions(f"Ledger/{target}", f"{event.id}.call{index}")
+            expected_counts = {OK: [1], NOT_APPLIED: [0], UNKNOWN: [0, 1]}.get(outcome, [])
+            yield len(positions) in expected_counts, event, f"call {index} with outcome {outcome} is at {positions}"
+            if outcome == OK and positions:
+                yield positions[0] > previous_position, event, f"call {index} arrived before an earlier call"
+                previous_position = positions[0]
 
 
 def check_web_sockets(history: History) -> Assertions:

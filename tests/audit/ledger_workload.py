@@ -14,8 +14,24 @@ from web_socket import WebSocket
 LEDGER_NAMES = [f"ledger-{index}" for index in range(48)]
 LEDGER_WEIGHTS = [1 / (index + 1) for index in range(len(LEDGER_NAMES))]
 SELECT_LAST_ROW = "SELECT position, id, nonce FROM entries ORDER BY position DESC LIMIT 1"
-THROWING_METHODS = ["throwAtOnce", "throwBeforeAwait", "throwAfterTimer", "throwAfterCall", "throwInHelper"]
-WRITE_KINDS = ["append", "append", "sql", "appendAroundAwait", "appendAroundCall", "appendAroundSavepoint"]
+THROWING_METHODS = [
+    "throwAtOnce",
+    "throwBeforeAwait",
+    "throwAfterTimer",
+    "throwAfterCall",
+    "throwInHelper",
+    "throwAfterTimerThroughFinally",
+    "throwAfterTimerThroughPromises",
+]
+WRITE_KINDS = [
+    "append",
+    "append",
+    "sql",
+    "appendAroundAwait",
+    "appendAroundCall",
+    "appendAroundSavepoint",
+    "appendAroundCatch",
+]
 
 # A worker yields the seconds to sleep before its next step.
 Worker = Iterator[float]
@@ -45,6 +61,8 @@ def create_write(client: Client, kind: str, name: str, has_key: bool = False) ->
         "append": [random.choice([1, 1, 10, 100])],
         "appendAroundAwait": [random.choice([0, 5, 100])],
         "appendAroundCall": [name, choose_name()],
+        "appendAroundCalls": [random.choice([LEDGER_NAMES[0], choose_name()]), random.choice([4, 8, 64])],
+        "appendAroundCatch": [random.randrange(3)],
     }
     return Event(
         kind,
@@ -129,6 +147,12 @@ def run_large_writes(client: Client) -> Worker:
         write = create_write(client, "append", random.choice(LEDGER_NAMES[:8]))
         write.arguments[1] = 10000
         send_write(client, write, random.choice(client.nodes))
+        yield 0.1
+
+
+def run_ordered_calls(client: Client) -> Worker:
+    while True:
+        send_write(client, create_write(client, "appendAroundCalls", choose_name()), random.choice(client.nodes))
         yield 0.1
 
 

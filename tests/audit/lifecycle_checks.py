@@ -1,5 +1,7 @@
 """Checks of deletion, import, export, restore, fork, listing and alarms."""
 
+from dataclasses import replace
+
 from history import Assertions, History, group_events, pair_with_earlier_maximum
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
@@ -69,11 +71,31 @@ def check_document(events: list[Event]) -> Assertions:
         state, sequence = new_state, new_sequence
 
 
+def merge_attempts(events: list[Event]) -> list[Event]:
+    """Replaces the attempts of each keyed request with one event, since together they may take effect only once."""
+    merged = [event for event in events if not event.has_key]
+    for attempts in group_events((event for event in events if event.has_key), lambda event: event.id).values():
+        decisive = min(attempts, key=lambda event: ([OK, UNKNOWN, NOT_APPLIED].index(event.outcome), event.end))
+        merged.append(replace(decisive, start=min(event.start for event in attempts)))
+    return merged
+
+
+def check_replacement_retries(history: History) -> Assertions:
+    keyed = [event for event in history.select_events(*REPLACEMENTS) if event.has_key]
+    for event in keyed:
+        yield event.code != "idempotency_key_reused", event, "an identical retry was refused"
+    successes = (event for event in keyed if event.outcome == OK)
+    for first, *retries in group_events(successes, lambda event: event.id).values():
+        for event in retries:
+            yield event.result == first.result, event, f"the first result was {first.result}"
+
+
 def check_data_tools(history: History) -> Assertions:
     for events in group_events(
         history.select_events(*REPLACEMENTS, *DOCUMENT_READS, "document_append"), lambda event: event.entity
     ).values():
-        yield from check_document(events)
+        yield from check_document(merge_attempts(events))
+    yield from check_replacement_retries(history)
     for event in history.select_successes("export"):
         yield not event.result["damage"], event, f"the export is damaged: {event.result['damage'][:3]}"
     for event in history.select_events("restore", "fork"):

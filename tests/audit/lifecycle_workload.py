@@ -2,6 +2,7 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from urllib.parse import quote
 
@@ -11,6 +12,8 @@ from ledger_workload import LEDGER_NAMES, Worker
 from record import OK, Event
 
 DOCUMENTS = [f"Document/document-{index}" for index in range(6)]
+# Commits of 1 to 32 MB. The largest exceeds the local audit's log.max_unarchived_mib.
+LARGE_PADDING_COUNTS = [125_000, 250_000, 500_000, 1_000_000, 4_000_000]
 
 
 def create_event(client: Client, kind: str, entity: str = "") -> Event:
@@ -28,12 +31,14 @@ def read_document(client: Client, entity: str) -> Event:
     return client.call_method(create_event(client, "document_read", entity), "read", [])
 
 
-def append_to_document(client: Client, entity: str) -> Event:
+def append_to_document(client: Client, entity: str, padding_count: int = 100) -> Event:
     event = create_event(client, "document_append", entity)
-    return client.call_method(event, "append", [event.id])
+    return client.call_method(event, "append", [event.id, padding_count])
 
 
-def replace_document(client: Client, kind: str, entity: str, expected_ids: list[str], body: Any = None) -> Event:
+def replace_document(
+    client: Client, kind: str, entity: str, expected_ids: list[str], body: Any = None, key: str = ""
+) -> Event:
     """Sends a request of `kind` after which `entity` must hold exactly `expected_ids`."""
     method, suffix = {
         "delete": ("DELETE", ""),
@@ -42,7 +47,7 @@ def replace_document(client: Client, kind: str, entity: str, expected_ids: list[
         "fork": ("POST", "/fork"),
     }[kind]
     event = create_event(client, kind, entity)
-    event.arguments = expected_ids
+    event.arguments, event.id, event.has_key = expected_ids, key or event.id, bool(key)
     return client.send_entity_request(event, method, suffix, body, timeout_ms=random.choice([30, 5000, 5000, 5000]))
 
 
@@ -77,6 +82,46 @@ def run_document_replacements(client: Client) -> Worker:
             source_name, entity = entity.split("/")[1], f"Document/fork-{client.recorder.create_id()}"
             replace_document(client, kind, entity, state.result, {"from": source_name, "sequence": state.sequence})
         read_document(client, entity)
+
+
+def run_idempotent_replacements(client: Client) -> Worker:
+    """Sends a replacement twice at once, and again after each append, which a second application would discard."""
+    clients = [client, Client(client.target, client.recorder)]
+    while True:
+        yield 0.05
+        key, kind = client.recorder.create_id(), random.choice(["import", "restore", "fork"])
+        entity = f"Document/keyed-{key}"
+        if (state := append_to_document(client, entity)).outcome != OK:
+            continue
+        append_to_document(client, entity)
+        ids = [key] if kind == "import" else state.result
+        body: Any = {"sequence": state.sequence}
+        if kind == "import":
+            body = create_database(ids, random.choice([1, 1, 200000]))
+        elif kind == "fork":
+            body["from"], entity = entity.split("/")[1], f"Document/fork-{key}"
+        for attempt_count in (2, 1, 1, 1):
+            with ThreadPoolExecutor() as executor:
+                attempts = [
+                    executor.submit(replace_document, sender, kind, entity, ids, body, key)
+                    for sender in clients[:attempt_count]
+                ]
+            # An append before the fork has succeeded would create its target.
+            if OK in [attempt.result().outcome for attempt in attempts]:
+                append_to_document(client, entity)
+            yield random.choice([0, 0, 1])
+
+
+def run_large_commits(client: Client) -> Worker:
+    """Writes enough to one entity to be throttled and refused."""
+    while True:
+        entity = f"Document/large-{client.recorder.create_id()}"
+        for padding_count in random.choices(LARGE_PADDING_COUNTS, [8, 8, 4, 1, 1], k=6):
+            append_to_document(client, entity, padding_count)
+            yield 0.3
+        export_database(client, "export", entity)
+        replace_document(client, "delete", entity, [])
+        yield 2
 
 
 def list_entities(client: Client, query: str) -> list[dict[str, Any]] | None:

@@ -9,6 +9,7 @@ from multiprocessing import get_context
 import cluster_checks
 import ledger_checks
 import lifecycle_checks
+import table_checks
 from doctoring import Forger, Forgery
 from history import Assertions, History, group_events
 from record import NOT_APPLIED, OK, UNKNOWN, Event
@@ -31,6 +32,8 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "hrana": (ledger_checks.check_hrana, "An interactive transaction is atomic and isolated"),
     "rollback": (ledger_checks.check_rollback, "An exception discards the writes and calls since the last await"),
     "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
+    "call_order": (ledger_checks.check_call_order, "Calls from one instance to one entity arrive once, in order"),
+    "tables": (table_checks.check_tables, "Overwrites and deletions survive eviction, failover and archiving"),
     "web_sockets": (ledger_checks.check_web_sockets, "Messages reveal only durable writes, in order and without gaps"),
     "alarms": (lifecycle_checks.check_alarms, "An alarm fires without a request, unless it was deleted"),
     "data_tools": (
@@ -49,12 +52,17 @@ def format_event(event: Event) -> str:
 
 def print_traffic(history: History) -> None:
     calls = [event for event in history.events if event.node and event.kind not in ("socket_message", "socket_close")]
-    print(f"\n{'call':<24}{OK:>9}{NOT_APPLIED:>13}{UNKNOWN:>9}")
+    print(f"\n{'call':<32}{OK:>9}{NOT_APPLIED:>13}{UNKNOWN:>9}")
     for kind, events in [*sorted(group_events(calls, lambda event: event.kind).items()), ("all calls", calls)]:
         counts = Counter(event.outcome for event in events)
-        print(f"{kind:<24}{counts[OK]:>9}{counts[NOT_APPLIED]:>13}{counts[UNKNOWN]:>9}")
+        print(f"{kind:<32}{counts[OK]:>9}{counts[NOT_APPLIED]:>13}{counts[UNKNOWN]:>9}")
     print(f"\nWebSocket messages received: {len(history.select_events('socket_message'))}")
     print(f"Errors: {dict(Counter(event.code for event in calls if event.code).most_common())}")
+    # A restart resets a node's counters.
+    maxima: dict[str, Counter[str]] = {}
+    for event in history.select_events("counters"):
+        maxima[event.id] = maxima.get(event.id, Counter[str]()) | Counter[str](event.result)
+    print(f"Lower bounds of counters: {dict(sum(maxima.values(), Counter[str]()))}")
     faults = Counter(event.id for event in history.select_events("fault"))
     print(f"Faults injected: {faults.total()} {dict(faults)}")
 

@@ -12,10 +12,12 @@ import ledger_workload as ledger
 import lifecycle_workload as lifecycle
 from client import Client, Target
 from record import OK, Event, Recorder
+from table_workload import run_table_writes
 
 RECOVERY_TIMEOUT_SECONDS = 30
 # The longest alarm delay is 8 s, and a handler that failed during a fault is retried at doubling intervals.
 ALARM_TIMEOUT_SECONDS = 45
+FINAL_FORK_COUNT = 48
 
 
 def retry_until_ok(send: Callable[[], Event]) -> Event:
@@ -38,6 +40,10 @@ def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) 
         (ledger.run_hrana_transactions, 5),
         (lifecycle.run_document_calls, 3),
         (lifecycle.run_document_replacements, 5),
+        (ledger.run_ordered_calls, 3),
+        (run_table_writes, 8),
+        (lifecycle.run_idempotent_replacements, 4),
+        (lifecycle.run_large_commits, 1),
         (lifecycle.run_listings, 3),
         (lifecycle.run_alarms, 3),
         (admin.run_deployments, 1),
@@ -84,6 +90,28 @@ def wait_for_alarms(client: Client) -> None:
             return
 
 
+def record_availability(recorder: Recorder, event: Event) -> None:
+    recorder.add_event(
+        Event(
+            "availability", event.entity, start=event.start, end=event.end, outcome=event.outcome, message=event.message
+        )
+    )
+
+
+def fork_earlier_states(target: Target, recorder: Recorder) -> None:
+    """A fork may time out during a fault, so only these forks show that earlier states can be restored."""
+
+    def fork_state(state: Event) -> None:
+        key, body = recorder.create_id(), {"from": state.entity.split("/")[1], "sequence": state.sequence}
+        arguments = (Client(target, recorder), "fork", f"Document/fork-{key}", state.result, body, key)
+        record_availability(recorder, retry_until_ok(lambda: lifecycle.replace_document(*arguments)))
+
+    appends = [event for event in recorder.events if event.kind == "document_append" and event.outcome == OK]
+    states = [event for event in appends if event.entity in lifecycle.DOCUMENTS]
+    with ThreadPoolExecutor(24) as executor:
+        list(executor.map(fork_state, random.sample(states, min(len(states), FINAL_FORK_COUNT))))
+
+
 def record_final_state(target: Target, recorder: Recorder) -> None:
     client = Client(target, recorder)
     wait_for_alarms(client)
@@ -91,12 +119,15 @@ def record_final_state(target: Target, recorder: Recorder) -> None:
     for creation in [event for event in recorder.events if event.kind == "token_create" and event.outcome == OK]:
         for node in client.nodes:
             admin.use_token(client, creation, node)
+    fork_earlier_states(target, recorder)
 
     def record_entity(entity: str) -> None:
         client = Client(target, recorder)
         class_name, name = entity.split("/")
         if class_name == "Document":
             event = retry_until_ok(partial(lifecycle.read_document, client, entity))
+        elif class_name == "Table":
+            event = retry_until_ok(partial(lifecycle.export_database, client, "table_export", entity))
         else:
             event = retry_until_ok(
                 lambda: ledger.send_write(
@@ -104,12 +135,9 @@ def record_final_state(target: Target, recorder: Recorder) -> None:
                 )
             )
             retry_until_ok(partial(lifecycle.export_database, client, "final_export", entity))
-        recorder.add_event(
-            Event(
-                "availability", entity, start=event.start, end=event.end, outcome=event.outcome, message=event.message
-            )
-        )
+        record_availability(recorder, event)
 
     documents = {event.entity for event in recorder.events if event.entity.startswith("Document/")}
+    tables = {event.entity for event in recorder.events if event.kind == "table_write" and event.outcome == OK}
     with ThreadPoolExecutor(24) as executor:
-        list(executor.map(record_entity, [*(f"Ledger/{name}" for name in ledger.LEDGER_NAMES), *documents]))
+        list(executor.map(record_entity, [*(f"Ledger/{name}" for name in ledger.LEDGER_NAMES), *documents, *tables]))
