@@ -72,3 +72,72 @@ acknowledgements of lost writes, 1,361 violations for WebSocket messages, 106 fo
 The checker was also wrong once: it reported WebSocket writes through an isolated node as acknowledged without a quorum. That
 node was only a proxy to the owner's client port, which the simulated isolation leaves open. The runtime's author, also a model,
 checked that correction and the one for finding 2.
+
+## The second audit
+
+Another model that had written none of pindb read the audit, and extended it to the changes since 0.1.0.
+
+| Change | Check |
+|---|---|
+| Rollback before `finally` | Exceptions through `finally`, `.then` and `Promise.all` leave no write. Three kinds of handler keep the write. |
+| Ordered entity calls, batch linger | Up to 64 unawaited writes and reads queue at one entity, and must arrive once and in order. |
+| Keyed import, restore and fork | Sent twice at once, and again after appends that a second application would discard. |
+| Throttling, 413, streaming checkpoints | Commits of 1 to 32 MB, and an object store that takes one put a second. |
+| Compact idle entities, omitted header page | 480 tables with overwrites, deletions and schema changes are compared with a model, also from the bucket alone. |
+| The tail's upload during the lease | Pauses and partitions of 300 to 900 ms, alone and followed by the owner's death. |
+
+No metric shows that a batch lingered, that an entity was compact or that a prepared tail was used, so the audit only creates
+their conditions. It does not check the throttle's delay, the rotation of the cluster secret, the rebuilding of an index, or an
+upgrade. Its client sends about 1,000 calls a second, so it does not test overload.
+
+Release builds throughout. The local runs had their data in RAM, and shared a busy 32-core machine.
+
+| Run | Commit | Calls | Faults | Violations |
+|---|---|---|---|---|
+| Trial of the brief faults | about 0bff226 | 20,809 | 3 | 0 |
+| All faults but backpressure | about 0bff226 | 179,638 | 25 | 0 |
+| Brief faults and backpressure, 2 s segments (at least 396 throttled commits) | about 0bff226 | 196,664 | 20 | 0 |
+| All faults, 4 MiB cache, 48 MiB of spill files and of relay disk, 2 s segments (at least 929 throttled commits, 34 answers of 413) | cebbd8d | 276,439 | 26 | 0 |
+| Moves, drains, pauses, partitions and graceful restarts | 9efdb9a | 258,096 | 24 | 0 |
+| 11 virtual machines | 9efdb9a | 324,722 | 19 | 99, finding 5 |
+| Only clock skew, 300 ms segments | 9efdb9a | 72,776 | 12 | 26, finding 5 |
+| The same | 4ede3c2 | 67,450 | 12 | 0 |
+| With three kills among the skews | 9efdb9a | 34,989 | 12 | 15, finding 5 |
+| The same | 4ede3c2 | 42,421 | 12 | 0 |
+| With three kills after the skews | 9efdb9a | 79,439 | 15 | 27, finding 5 |
+| The same | 4ede3c2 | 91,930 | 15 | 0 |
+| 11 virtual machines, a shorter plan with the same last faults | 4ede3c2 | 158,113 | 8 | 0 |
+| **11 virtual machines, the first plan** | 62dddb5 | 249,278 | 19 | 0 |
+| **All faults** | 62dddb5 | 202,715 | 26 | 0 |
+
+The machines were nine nodes at three sites, the object store and the client. Settings were the defaults, but for a 16 MiB cache
+on five nodes. The plan had 10 power losses (4 of all nodes, 3 of a site, 1 of the object store; 2 followed by two empty disks, 1 by
+two old disks), 4 pauses (2 of them brief), 3 partitions, three slow disks and 10% packet loss.
+
+### Finding 5: a deadlock of restores stopped a failover
+
+After the machines' last power loss, 12 partitions had no owner for four minutes, until every node was restarted. So 95 entities were
+not served and 4 alarms did not fire in time. One `Ledger` could not be exported, which the checker reports as lost writes. Its export after the
+restart held every write, and the count in the table uses that export.
+
+A restore to an earlier state could hold all of a node's decoder permits for ever. The trial as a new user had just found this, and
+ebd96b8 fixes it. The first guess was a second bug, in failover. But opening a partition needs a permit too, so such a node records
+its claim and never serves. No stack was captured on the machines; the evidence is this:
+
+- Over 100 restores and forks timed out in that run, and 13 of 2,350 under the same plan after the fix.
+- Locally, without the fix, 4 to 8 partitions of each of three killed hosts stayed unserved for 5 to 10 s, while a failover otherwise took 0.5 s.
+
+The audit had accepted every restore that timed out as a request of unknown outcome, and its frequent restarts cleared the deadlock.
+Now 48 forks of earlier states must succeed after the faults. This fails without the fix:
+
+```sh
+tests/audit/audit.py local BINARY --fault skew_clocks --rounds 12 --set log.segment_interval_ms=300
+```
+
+A claim still has no timeout, so any other hang while a healthy host opens a partition would have the same effect.
+
+### Controls
+
+There are now 21 checks and 32 doctored records, and all 32 are detected. Two were missed at first, because they changed only one of
+several attempts of a keyed fork; they now choose a fork without a key. On a build from before these changes, 23,114 calls gave 109
+violations of rollback, 1,769 of call order and 179 refusals of a key.

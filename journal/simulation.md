@@ -45,7 +45,8 @@ Seeds 0 to 129,999 at e439bbd had 55 failures. Three more bugs came from smaller
 | 7 | Simulator: a breakpoint fired after the faults had ended. | Breakpoints end with the faults. |
 | 1 | Simulator: its host read pages of a database that it had deleted meanwhile. | Only truncated pages are excused. |
 
-After these fixes, seeds 0 to 19,999 pass at 1c122e1, and seeds 0 to 119,999 at c4085fc. Several of the bugs appeared once
+After these fixes, seeds 0 to 19,999 pass at 1c122e1, and seeds 0 to 119,999 at c4085fc and again at 62dddb5 (dev profile,
+3,195,618 faults, 29,117,916 confirmed writes, 1,134,140 closed logs, 6.1 core-hours). Several of the bugs appeared once
 in 130,000 seeds, so a run of that size does not rule out others as rare.
 
 The first corrections of the simulator were too lenient, as a review by another model showed: they removed the overload
