@@ -33,3 +33,6 @@ loads, and the defaults ran to the end in 407 s on 12 shared cores. Each replica
 pindb's floor came from another run and another delay mechanism. In that run, PostgreSQL with early lock release was 5.1 ms
 above its floor and pindb 2.2 ms, and their read p99s were 1.65 and 1.94 ms. At 3,300 holds/s, twice its capacity, the workerd
 cluster's open connections exhausted the generator's file descriptors.
+
+On an idle machine the same sweep aborted twice, at the workerd cluster. It opens thousands of connections to its bucket, and the
+delay proxy's four threads for each exhausted the process's memory mappings. The proxy now serves 2,048 connections at a time.

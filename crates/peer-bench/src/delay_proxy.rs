@@ -3,11 +3,13 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroU64;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 const MAX_QUEUED_CHUNKS: usize = 4096;
+/// Each direction of a connection takes two threads, and a process aborts when their stacks exhaust its memory mappings.
+const MAX_DIRECTIONS: usize = 4096;
 
 /// Returns an address whose connections reach `upstream` with `round_trip` added.
 pub fn start_delay_proxy(upstream: SocketAddr, round_trip: Duration) -> io::Result<SocketAddr> {
@@ -17,10 +19,14 @@ pub fn start_delay_proxy(upstream: SocketAddr, round_trip: Duration) -> io::Resu
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let address = listener.local_addr()?;
     thread::spawn(move || {
+        let token = Arc::new(());
         for client in listener.incoming().flatten() {
+            while Arc::strong_count(&token) > MAX_DIRECTIONS {
+                thread::sleep(round_trip);
+            }
             let result = TcpStream::connect(upstream).and_then(|server| {
-                forward_with_delay(client.try_clone()?, server.try_clone()?, round_trip / 2)?;
-                forward_with_delay(server, client, round_trip / 2)
+                forward_with_delay(client.try_clone()?, server.try_clone()?, round_trip / 2, token.clone())?;
+                forward_with_delay(server, client, round_trip / 2, token.clone())
             });
             // Connections that were queued when the peer stopped are refused.
             if let Err(error) = result
@@ -33,7 +39,13 @@ pub fn start_delay_proxy(upstream: SocketAddr, round_trip: Duration) -> io::Resu
     Ok(address)
 }
 
-fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream, delay: Duration) -> io::Result<()> {
+/// Holds `token` until the forwarding ends.
+fn forward_with_delay(
+    mut source: TcpStream,
+    mut destination: TcpStream,
+    delay: Duration,
+    token: Arc<()>,
+) -> io::Result<()> {
     destination.set_nodelay(true)?;
     let (sender, receiver) = mpsc::sync_channel::<(Instant, Vec<u8>)>(MAX_QUEUED_CHUNKS);
     thread::spawn(move || {
@@ -43,6 +55,7 @@ fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream, delay: 
         {}
     });
     thread::spawn(move || -> io::Result<()> {
+        let _token = token;
         rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))?;
         for (due_at, chunk) in receiver {
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
