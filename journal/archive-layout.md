@@ -119,6 +119,15 @@ the bucket still rise slowly.
 | Largest relay disk, MiB | 28 | 28 | 28 | 28 | 28 | 28 |
 | Bucket, MiB (1,078 uploaded) | 153 | 145 | 206 | 204 | 216 | 264 |
 
+That run could not show levelling off, so `scripts/soak --fixed-size` overwrites one row in each of 2,048 entities. In 30 minutes
+at about 0bff226, all 960,389 answers were right, and `archive verify` restored every entity.
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| Largest node, MiB | 107 | 111 | 113 | 119 | 115 | 116 |
+| Largest relay disk, MiB | 23 | 23 | 23 | 23 | 23 | 23 |
+| Bucket, MiB | 479 | 671 | 656 | 718 | 769 | 672 |
+
 ## Checks
 
 The randomized test passed 1,500 seeds, and each of four decoder fuzzers 2 million cases (493a91e). Of six defects that

@@ -64,7 +64,7 @@ saturation. That is nine nodes, 10 ms apart, but **not** the full size mix. Rang
   owner and the object store shared one virtual disk. That is the likely cause, and was not isolated.
 - The entity's thread (41–53 µs), HTTP (30 µs) and archiving (10 µs) leave the log almost nothing of 100 µs.
 
-## The hot flight's p99 on a full host is still unexplained
+## An inconclusive probe of the hot flight's p99 on a full host
 
 The work above was tuned on 1,000 to 2,000 small flights. With the full size mix, the hot flight's p99 turned out worse
 than the baseline's (see docs/performance.md). One run each of `pindb bench peak --local --duration 12 --warmup 3` at
@@ -79,4 +79,6 @@ c4085fc, on a noisy machine:
 | 2,000 flights of 50 KB | 22.5 ms | +7.6, +7.2 ms |
 
 The floor varied more than the effect, and the small host, which does not spill either, was no better, so this shows
-nothing. Spilling is the first variant to repeat on an idle machine.
+nothing. [Tracing](peak-latency.md) later found the causes.
+
+At `53a71bf`, TLS between nodes raised the cost of a hold at saturation from 164 to 183 µs (172 to 238).
