@@ -36,3 +36,5 @@ cluster's open connections exhausted the generator's file descriptors.
 
 On an idle machine the same sweep aborted twice, at the workerd cluster. It opens thousands of connections to its bucket, and the
 delay proxy's four threads for each exhausted the process's memory mappings. The proxy now serves 2,048 connections at a time.
+The cluster's cold saturation then failed with status 500, so the sweep omits it. In the one run that had finished, it cost 4,426 µs
+per hold against 971 on one flight, so no reported figure depends on it.

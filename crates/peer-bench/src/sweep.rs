@@ -36,7 +36,8 @@ fn list_first_loads(options: &Options, system: SystemName) -> Vec<(Traffic, u32)
         SystemName::Postgres => &[(Hot, 64), (Cold, 256)],
         SystemName::PostgresEarly => &[(Hot, 64), (Hot, 128), (Cold, 256)],
         SystemName::Workerd => &[(Idle, 0), (Hot, 64), (Hot, 256), (Cold, 256)],
-        SystemName::WorkerdCluster => &[(Hot, 64), (Hot, 256), (Cold, 256)],
+        // Saturating its cold flights opens more connections to the bucket than the delay proxy serves.
+        SystemName::WorkerdCluster => &[(Hot, 64), (Hot, 256)],
     };
     closed_loads.iter().copied().chain(options.loads.iter().map(|&load| (Open, load))).collect()
 }
