@@ -47,3 +47,25 @@ each throw would search all inputs of a `Promise.all`.
 Two more faults of the same kind turned up. A `for await` loop awaits its iterator's end before the body's exception leaves
 it, and so does a `finally` block with an `await`; both now report the exception first. And an early rollback may include the
 constructor's writes, which ends the instance and cancels the timer that the `finally` block waits for, so such a call fails at once.
+
+## Commit only on evidence of a catch
+
+Prediction alone committed whenever it failed, so every path that it did not know was a half-applied commit: `Promise.race`, a
+promise executor, an async generator, a helper that nobody awaits. More links would have left the next path open. The default had
+to turn round. The options were compared by reasoning, and the last was built.
+
+| Option | Objection |
+|---|---|
+| Roll back whenever an exception leaves an async function, caught or not | It is the simplest rule, but a documented program that records a failure and throws would succeed without its record. It also needs a savepoint per async call. |
+| Roll back at once unless a `catch` is predicted, and fail the call if one turns up | A `catch` around a `for await` loop or a `new Promise` cannot be predicted, so documented programs would fail. |
+| **Hold the transaction open until the exception is caught, at most to the end of the turn** | Jobs that run meanwhile must join it. If it is rolled back, their calls have to fail, so the instance is aborted. |
+
+By the end of the turn the exception has gone wherever it can go without I/O, so its fate is observed and not predicted. Prediction
+remains, in both directions, only to avoid joins, and for an exception that waits in a `finally` block.
+
+Only code that had written holds the transaction; otherwise a validation error in a helper that is not awaited would abort its caller.
+The promise hook notes the job's write count at each promise's creation. That also reveals exceptions that a built-in turns into a
+rejection (`new Promise`, `Promise.try`, a default parameter) without a list of such built-ins. The synchronous path gains one counter
+update per statement, which was not timed.
+
+`uncaught_exceptions.rs` crosses 17 paths with four kinds of thrower, for a failing call, a concurrent call, no waiter and three kinds of catch.

@@ -18,6 +18,8 @@ export class Event {
   }
 }
 
+export const CALL_LISTENERS = Symbol("callListeners");
+
 export class EventTarget {
   /** For each event type, the listeners and whether each runs only once. */
   readonly #listeners = new Map<string, Map<Listener, boolean>>();
@@ -40,15 +42,20 @@ export class EventTarget {
   }
 
   dispatchEvent(event: Event): boolean {
+    this[CALL_LISTENERS](event);
+    return !event.defaultPrevented;
+  }
+
+  /** Returns the results of the listeners. */
+  [CALL_LISTENERS](event: Event): unknown[] {
     event.target = this;
     const handler: unknown = Reflect.get(this, `on${event.type}`);
-    if (typeof handler === "function") handler.call(this, event);
+    const results: unknown[] = typeof handler === "function" ? [handler.call(this, event)] : [];
     for (const [listener, runsOnce] of [...(this.#listeners.get(event.type) ?? [])]) {
       if (runsOnce) this.removeEventListener(event.type, listener);
-      if (typeof listener === "function") listener.call(this, event);
-      else listener.handleEvent(event);
+      results.push(typeof listener === "function" ? listener.call(this, event) : listener.handleEvent(event));
     }
-    return !event.defaultPrevented;
+    return results;
   }
 
   get [Symbol.toStringTag](): string {

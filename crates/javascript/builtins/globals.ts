@@ -6,8 +6,15 @@ import "./sparse-arrays.ts";
 import { formatStackTrace } from "./errors.ts";
 import { trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
-import { linkWaiter } from "./propagation.ts";
-import { continueJob, finishAwait, getCurrentJob, recordPropagation, recordThrow } from "./transaction.ts";
+import { guardPromise, linkWaiter } from "./propagation.ts";
+import {
+  continueJob,
+  finishAwait,
+  getCurrentJob,
+  recordCatch,
+  recordPropagation,
+  recordThrow,
+} from "./transaction.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
@@ -47,6 +54,8 @@ defineGlobal("__pindbLatestPromise", undefined);
 defineGlobal("__pindbGetJob", getCurrentJob);
 defineGlobal("__pindbContinueJob", continueJob);
 defineGlobal("__pindbLink", linkWaiter);
+defineGlobal("__pindbGuard", guardPromise);
+defineGlobal("__pindbRecordCatch", recordCatch);
 defineGlobal("__pindbFinishAwait", finishAwait);
 defineGlobal("__pindbRecordPropagation", recordPropagation);
 defineGlobal("__pindbRecordThrow", recordThrow);

@@ -11,6 +11,7 @@ import {
   getCurrentJob,
   handlerPromises,
   keepTransaction,
+  recordRejection,
   rollBackCurrentJob,
   rollBackJobThatEnded,
   rollBackJobThatThrew,
@@ -88,8 +89,9 @@ function awaitResult(
 }
 
 export function trackRejection(promise: Promise<unknown>, reason: unknown, isHandled: boolean): void {
-  if (isHandled) unhandledRejections.delete(promise);
-  else unhandledRejections.set(promise, { reason, handlerId: getCurrentJob().handlerId });
+  if (isHandled) return void unhandledRejections.delete(promise);
+  unhandledRejections.set(promise, { reason, handlerId: getCurrentJob().handlerId });
+  recordRejection(reason, promise);
 }
 
 function reportUnhandledRejections(): void {

@@ -11,6 +11,8 @@ export interface Host {
   isCommonJs(name: string): boolean;
   mapPosition(moduleName: string, line: number, column: number): string;
   isRejected(promise: Promise<unknown>): boolean;
+  isPending(promise: Promise<unknown>): boolean;
+  getClassId(value: unknown): number;
   runJob(): boolean;
 
   // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.
@@ -44,8 +46,7 @@ export interface Host {
   commit(): void;
   rollBack(): void;
   beginSavepoint(): void;
-  releaseSavepoint(): void;
-  rollBackSavepoint(): void;
+  endSavepoint(keepsChanges: boolean): void;
   deleteAll(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
@@ -55,6 +56,10 @@ export interface Host {
   cancelOperation(operationId: number): void;
   setEventsBlocked(isBlocked: boolean): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
+
+  // writes.rs. `hasWrittenSince` returns `undefined` for a promise that an earlier job created.
+  hasJobWritten(): boolean;
+  hasWrittenSince(promise: Promise<unknown>): boolean | undefined;
 
   // web_socket.rs
   hasWebSockets(): boolean;

@@ -1,8 +1,10 @@
-// Predicts whether an exception will fail a handler, before promise jobs have carried it there.
+// Predicts whether an exception will fail a handler or be caught, before promise jobs have carried it there.
 //
 // Each link says that the rejection of one promise is certain to reject another: an `await` or a `return` that no
 // `catch` guards, a `then` without a rejection callback, a `finally` or a `Promise.all`. A missing link only
 // leaves the outcome open, but a wrong one would roll back the writes of a call that succeeds.
+
+import { host } from "./host.ts";
 
 /** Bounds the search, because promises that wait for each other form a cycle. */
 const MAX_LINK_COUNT = 10_000;
@@ -47,4 +49,30 @@ export function findFailingHandler(thrower: Waiter): Link | undefined {
   for (let linkCount = 0; link?.promise !== undefined && linkCount < MAX_LINK_COUNT; linkCount++)
     link = links.get(link.promise);
   return link?.expectFailure && link.handlerId === thrower.handlerId ? link : undefined;
+}
+
+/** The promises whose rejection reaches a `catch` block or a rejection callback. */
+const guardedPromises = new WeakSet<Promise<unknown>>();
+
+/** The result of the latest `Promise.race` that each promise entered. */
+const races = new WeakMap<Promise<unknown>, Promise<unknown>>();
+
+/** Records that the rejection of `value`, if it is a promise, will be caught. Returns `value`. */
+export function guardPromise<T>(value: T): T {
+  if (value instanceof Promise) guardedPromises.add(value);
+  return value;
+}
+
+export function linkRace(race: Promise<unknown>, value: unknown): void {
+  if (value instanceof Promise) races.set(value, race);
+}
+
+/** Returns whether a `catch` is known to wait for the rejection of `promise`. */
+export function isGuarded(promise: Promise<unknown> | undefined): boolean {
+  for (let linkCount = 0; promise !== undefined && linkCount < MAX_LINK_COUNT; linkCount++) {
+    if (guardedPromises.has(promise)) return true;
+    const race = races.get(promise);
+    promise = links.get(promise)?.promise ?? (race && host.isPending(race) ? race : undefined);
+  }
+  return false;
 }

@@ -3,11 +3,25 @@
 // A turn runs an event's handler and then promise jobs, which may belong to several calls. In an `Entity` each
 // job is one transaction. An exception that is certain to fail its handler rolls the job back before any other job
 // runs. Otherwise the transaction stays open until a later job needs its own, so that the exception can still roll
-// it back if it arrives. A failing handler never rolls back a job that belongs to another one.
-// `src/instrumentation/` inserts the calls that tell whose a job is.
+// it back if it arrives. `src/instrumentation/` inserts the calls that tell whose a job is.
+//
+// A transaction in which code wrote and then threw commits only once the exception is known to be caught. Until
+// then later jobs join it, and the end of the turn rolls it back. If code that does not fail has relied on a
+// transaction that is rolled back, the instance is aborted, which fails its calls and discards queued responses.
 
+import { describeError } from "./errors.ts";
+import {
+  addException,
+  clearExceptions,
+  endSavepointExceptions,
+  findUncaughtException,
+  hasExceptions,
+  listUnguardedExceptions,
+  removeGuardedExceptions,
+  setCaught,
+} from "./exceptions.ts";
 import { host } from "./host.ts";
-import { findFailingHandler, unlinkWaiter, type Waiter } from "./propagation.ts";
+import { findFailingHandler, isGuarded, unlinkWaiter, type Waiter } from "./propagation.ts";
 import { currentSession, type Session, startSession } from "./session.ts";
 
 const NO_JOB = -1;
@@ -32,6 +46,9 @@ let currentHandlerId = NO_HANDLER;
 
 /** The latest exception that left an async function or a promise callback in the open transaction's job. */
 let thrown: { error: unknown; handlerId: number; origin: Job; endedJob: boolean } | undefined;
+
+/** Set if later jobs have joined the open transaction because of `error`, or responded while it was open. */
+let joined: { error: unknown; hasOtherHandler: boolean } | undefined;
 
 /** The results of the async handlers that have not been answered yet, by handler id. */
 export const handlerPromises = new Map<number, Promise<unknown>>();
@@ -63,9 +80,45 @@ export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unkn
   continueJob(origin);
   if (transactionJobIndex === jobIndex) {
     thrown = { error, handlerId: currentHandlerId, origin, endedJob: origin.index !== jobIndex };
+    const { promise } = origin;
+    if ((promise && host.hasWrittenSince(promise)) ?? host.hasJobWritten())
+      holdTransaction(error, promise, thrown.endedJob);
     rollBackIfHandlerWillFail();
   }
   return recordPropagation(error, origin);
+}
+
+/** Records a rejection that has no handler yet. A built-in such as `new Promise` reports an exception only thus. */
+export function recordRejection(error: unknown, promise: Promise<unknown>): void {
+  if (transactionJobIndex !== jobIndex || !host.hasWrittenSince(promise)) return;
+  if (thrown === undefined || !Object.is(thrown.error, error)) recordThrow(error, getCurrentJob(promise));
+  else if (thrown.origin.promise !== promise) holdTransaction(error, promise, false);
+}
+
+/** Records that `error` has reached a `catch` block or a rejection callback, and returns it. */
+export function recordCatch(error: unknown): unknown {
+  setCaught(error, true);
+  return error;
+}
+
+/** Keeps the open transaction of an `Entity` from committing until `error` is caught. */
+function holdTransaction(error: unknown, promise: Promise<unknown> | undefined, endedJob: boolean): void {
+  if (!currentSession?.entityClass.isDurableObject)
+    addException({ error, handlerId: currentHandlerId, promise, endedJob, savepointCount });
+}
+
+/** If an uncaught exception holds the transaction open, makes the current job a part of it and returns true. */
+function joinHeldTransaction(): boolean {
+  const exception = findUncaughtException();
+  if (exception === undefined) return false;
+  joined ??= { error: exception.error, hasOtherHandler: false };
+  joined.hasOtherHandler ||= exception.handlerId !== currentHandlerId;
+  return true;
+}
+
+function forgetExceptions(): void {
+  clearExceptions();
+  joined = undefined;
 }
 
 /** Records that an earlier job's `error` has reached a function that will not catch it, and returns it. */
@@ -73,6 +126,7 @@ export function recordPropagation(error: unknown, origin: Job): unknown {
   if (transactionJobIndex !== jobIndex && thrown !== undefined && Object.is(thrown.error, error)) {
     thrown.origin = origin;
     rollBackIfHandlerWillFail();
+    if (hasExceptions && isGuarded(origin.promise)) setCaught(error, true);
   }
   return error;
 }
@@ -90,21 +144,44 @@ export function enterTransaction(session: Session): void {
     );
   }
   if (transactionJobIndex === jobIndex) return;
+  if (hasExceptions && joinHeldTransaction()) {
+    transactionJobIndex = jobIndex;
+    return;
+  }
   if (transactionJobIndex !== NO_JOB && savepointCount === 0 && !session.entityClass.isDurableObject) {
     host.commit();
+    if (hasExceptions) forgetExceptions();
     constructedSession = undefined;
   }
   transactionJobIndex = jobIndex;
   thrown = undefined;
 }
 
-/** Precedes a response and the end of a turn, both of which commit. */
+/** Precedes the end of a turn, which commits. */
 export function endTransaction(): void {
   if (savepointCount > 0)
     throw new Error("the callback of storage.transaction() may await only storage operations");
+  if (hasExceptions) rollBackUncaughtExceptions();
   transactionJobIndex = NO_JOB;
   thrown = undefined;
   constructedSession = undefined;
+}
+
+function rollBackUncaughtExceptions(): void {
+  const exceptions = listUnguardedExceptions();
+  // A function whose promise is still pending waits in a `finally` block, and would go on after the rollback.
+  const fatal = exceptions.find(
+    ({ endedJob, promise }) => joined ?? (!endedJob || (promise && host.isPending(promise))),
+  );
+  if (fatal !== undefined) abortInstance(fatal.error);
+  else if (exceptions.length > 0) rollBackTransaction();
+  forgetExceptions();
+}
+
+function abortInstance(error: unknown): void {
+  host.abort(
+    `${describeError(error)}\nThe instance was aborted, because nothing caught this exception and other code had run on top of the writes before it.`,
+  );
 }
 
 /** Rolls back the open transaction of an `Entity`, if the current job opened it. */
@@ -117,13 +194,15 @@ export function rollBackJobThatThrew(error: unknown, handlerId: number): void {
   if (thrown?.handlerId === handlerId && Object.is(thrown.error, error)) rollBackTransaction();
 }
 
-/** The same for a rejection that nothing handles. Code that went on after the throw keeps its writes. */
+/** The same for a rejection that nothing handles. If other code has gone on since, `endTransaction` decides. */
 export function rollBackJobThatEnded(error: unknown, handlerId: number): void {
-  if (thrown?.endedJob) rollBackJobThatThrew(error, handlerId);
+  setCaught(error, false);
+  if (thrown?.endedJob && joined === undefined) rollBackJobThatThrew(error, handlerId);
 }
 
 /** Exempts the open transaction from `rollBackJobThatThrew`, because a successful response may depend on it. */
 export function keepTransaction(): void {
+  if (hasExceptions && !joinHeldTransaction()) forgetExceptions();
   thrown = undefined;
 }
 
@@ -138,7 +217,12 @@ function rollBackIfHandlerWillFail(): void {
 /** Returns whether it rolled back. */
 function rollBackTransaction(): boolean {
   if (currentSession?.entityClass.isDurableObject || savepointCount > 0) return false;
+  if (joined?.hasOtherHandler) {
+    abortInstance(joined.error);
+    return false;
+  }
   host.rollBack();
+  if (hasExceptions) forgetExceptions();
   transactionJobIndex = NO_JOB;
   thrown = undefined;
   if (constructedSession !== undefined) startSession(constructedSession.entityClass, constructedSession.name);
@@ -154,8 +238,8 @@ export function beginSavepoint(session: Session): void {
 
 export function endSavepoint(keepsChanges: boolean): void {
   savepointCount--;
-  if (keepsChanges) host.releaseSavepoint();
-  else host.rollBackSavepoint();
+  if (hasExceptions) endSavepointExceptions(savepointCount, keepsChanges);
+  host.endSavepoint(keepsChanges);
 }
 
 const emptyQueueWaiters: (() => void)[] = [];
@@ -181,6 +265,7 @@ export function runJobs(): void {
       // A function that threw before its first `await` was not linked to its caller yet.
       if (transactionJobIndex === jobIndex) rollBackIfHandlerWillFail();
     }
+    if (hasExceptions) removeGuardedExceptions();
     currentHandlerId = NO_HANDLER;
     jobIndex++;
   } while (host.runJob() || resumeEmptyQueueWaiter());

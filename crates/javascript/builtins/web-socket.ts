@@ -3,7 +3,7 @@
 
 import { deserializeValue, serializeValue } from "./clone.ts";
 import { TextDecoder } from "./encoding.ts";
-import { Event, EventTarget } from "./events.ts";
+import { CALL_LISTENERS, Event, EventTarget } from "./events.ts";
 import { host, viewBytes } from "./host.ts";
 import { Request, requireResponse } from "./http.ts";
 import { getSession, type Instance, type Session } from "./session.ts";
@@ -230,7 +230,7 @@ export function deliverMessage(instance: Instance, socketId: number, data: strin
   const registry = getRegistry();
   const socket = registry.getSocket(socketId);
   if (getConnection(socket).keepAliveTimerId !== undefined)
-    return socket.dispatchEvent(Object.assign(new Event("message"), { data }));
+    return deliverEvent(socket, Object.assign(new Event("message"), { data }));
   if (getConnection(socket).attachment === LISTENERS_MARKER)
     return socket.close(SERVICE_RESTART, "the instance was replaced");
   if (data === registry.autoResponse?.request) return socket.send(registry.autoResponse.response);
@@ -244,5 +244,10 @@ export function deliverClose(instance: Instance, socketId: number, code: number,
   const wasClean = code !== ABNORMAL_CLOSURE;
   if (connection.keepAliveTimerId === undefined)
     return instance.webSocketClose?.(socket, code, reason, wasClean);
-  return socket.dispatchEvent(Object.assign(new Event("close"), { code, reason, wasClean }));
+  return deliverEvent(socket, Object.assign(new Event("close"), { code, reason, wasClean }));
+}
+
+/** Returns the promise of an async listener that has thrown, so that the event fails and not the whole instance. */
+function deliverEvent(socket: WebSocket, event: Event): unknown {
+  return socket[CALL_LISTENERS](event).find((result) => result instanceof Promise && host.isRejected(result));
 }

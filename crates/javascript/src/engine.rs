@@ -27,7 +27,7 @@ impl Engine {
         runtime.set_max_stack_size(MAX_STACK_BYTES);
         runtime.set_loader(modules.clone(), modules.clone());
         runtime.set_host_promise_rejection_tracker(Some(Box::new(track_rejection)));
-        runtime.set_promise_hook(Some(Box::new(record_latest_promise)));
+        runtime.set_promise_hook(Some(Box::new(track_promise)));
         let context = Context::full(&runtime)?;
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
@@ -70,16 +70,24 @@ fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: Value<'js>, 
     }
 }
 
-/// An async function's promise is created just before its code starts, which is how the code learns of it.
-fn record_latest_promise<'js>(
-    ctx: Ctx<'js>,
-    event: PromiseHookType,
-    promise: Value<'js>,
-    _parent: Value<'js>,
-) {
-    if event == PromiseHookType::Init && ctx.globals().set("__pindbLatestPromise", promise).is_err() {
-        // The heap is exhausted, which ends the instance.
-        ctx.catch();
+fn track_promise<'js>(ctx: Ctx<'js>, event: PromiseHookType, promise: Value<'js>, _parent: Value<'js>) {
+    match event {
+        // An async function's promise is created just before its code starts, which is how the code learns of it.
+        PromiseHookType::Init => {
+            host::record_promise_creation(&promise);
+            if ctx.globals().set("__pindbLatestPromise", promise).is_err() {
+                // The heap is exhausted, which ends the instance.
+                ctx.catch();
+            }
+        }
+        // The `then` method of a thenable threw.
+        PromiseHookType::After if ctx.has_exception() => {
+            let error = ctx.catch();
+            if call_export::<()>(&ctx.globals(), "__pindbRecordThrow", (error.clone(),)).is_ok() {
+                ctx.throw(error);
+            }
+        }
+        _ => {}
     }
 }
 

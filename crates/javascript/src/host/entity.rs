@@ -7,7 +7,8 @@ use pindb_runtime::{OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::scope::{count_outgoing_bytes, fail_scope, with_raw_turn, with_scope, with_turn};
+use super::scope::{count_outgoing_message, fail_scope, with_raw_turn, with_scope, with_turn};
+use super::writes::{count_writes, record_savepoint_end, record_savepoint_start};
 use crate::raw::{Call, OwnedValue, RawContext, RawResult};
 
 /// Longer `console` messages are truncated.
@@ -18,19 +19,29 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 
     host.define("commit", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.commit()))?;
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
-    host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;
-    host.define("releaseSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.release_savepoint()))?;
-    host.define("rollBackSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.roll_back_savepoint()))?;
-    host.define("deleteAll", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.delete_all()))?;
+    host.define("beginSavepoint", |ctx: Ctx<'js>| {
+        with_turn(&ctx, |turn| turn.begin_savepoint()).map(|()| record_savepoint_start())
+    })?;
+    host.define("endSavepoint", |ctx: Ctx<'js>, keeps_changes: bool| {
+        record_savepoint_end(keeps_changes);
+        with_turn(
+            &ctx,
+            |turn| if keeps_changes { turn.release_savepoint() } else { turn.roll_back_savepoint() },
+        )
+    })?;
+    host.define("deleteAll", |ctx: Ctx<'js>| {
+        with_turn(&ctx, |turn| turn.delete_all()).map(|()| count_writes(1))
+    })?;
 
     host.define_native(c"getAlarm", get_alarm)?;
     host.define("setAlarm", |ctx: Ctx<'js>, time_ms: Option<f64>| {
+        count_writes(1);
         use_turn(&ctx, |turn| turn.set_alarm_time_ms(time_ms.map(|time_ms| time_ms as u64)))
     })?;
     host.define_native(c"getTime", get_time)?;
 
     host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
-        count_outgoing_bytes(method.len() + json.len());
+        count_outgoing_message(method.len() + json.len());
         with_turn(&ctx, |turn| Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0))
     })?;
     host.define("startTimer", |ctx: Ctx<'js>, delay_ms: f64| {

@@ -8,7 +8,7 @@ use pindb_runtime::TaskOutput;
 use reqwest::redirect::Policy;
 use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
 
-use super::scope::{count_outgoing_bytes, with_turn};
+use super::scope::{count_outgoing_message, with_turn};
 use super::{HostObject, copy_bytes};
 use crate::JavaScriptConfig;
 
@@ -52,7 +52,7 @@ pub(super) fn install_functions<'js>(
             let request =
                 FetchRequest { method, url, headers, body: body.as_ref().map(copy_bytes), follows_redirects };
             let header_bytes: usize = request.headers.iter().flatten().map(String::len).sum();
-            count_outgoing_bytes(
+            count_outgoing_message(
                 request.url.len() + header_bytes + request.body.as_ref().map_or(0, Vec::len),
             );
             let client = client.clone();

@@ -12,6 +12,7 @@ mod scope;
 mod sql;
 mod url;
 mod web_socket;
+mod writes;
 
 use std::ffi::CStr;
 
@@ -22,6 +23,7 @@ pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::modules::{declare_importer, import_module, run_job};
 pub(crate) use self::responses::send_responses;
 pub(crate) use self::scope::{Activity, defer_panic, run_in_scope, should_stop};
+pub(crate) use self::writes::record_promise_creation;
 use crate::isolate::Program;
 use crate::raw::{NativeFunction, RawContext};
 
@@ -37,6 +39,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     sql::install_functions(&host)?;
     url::install_functions(&host)?;
     web_socket::install_functions(&host)?;
+    writes::install_functions(&host)?;
     ctx.globals().set("__pindbHost", host.0)
 }
 

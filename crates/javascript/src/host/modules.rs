@@ -1,10 +1,11 @@
 //! Access to the engine: synchronous imports, promise jobs and source positions.
 
 use rquickjs::promise::PromiseState;
-use rquickjs::{Ctx, Exception, Module, Object, Promise, Result, qjs};
+use rquickjs::{Ctx, Exception, Module, Object, Promise, Result, Value, qjs};
 
 use super::HostObject;
 use super::scope::{fail_scope, with_scope};
+use super::writes::JobWrites;
 use crate::builtins::BUILTIN_PREFIX;
 use crate::module_table::{EXACT_NAME_PREFIX, ModuleTable};
 use crate::raw::{Call, OwnedValue, RawContext, RawResult, Thrown};
@@ -19,6 +20,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTab
         namespace
     })?;
     host.define("isRejected", |promise: Promise<'js>| promise.state() == PromiseState::Rejected)?;
+    host.define("isPending", |promise: Promise<'js>| promise.state() == PromiseState::Pending)?;
+    // SAFETY: this only reads the class of a live value.
+    host.define("getClassId", |value: Value<'js>| unsafe { qjs::JS_GetClassID(value.as_raw()) })?;
     host.define_native(c"runJob", run_next_job)?;
     let table = modules.clone();
     host.define("resolveImport", move |ctx: Ctx<'js>, importer: String, specifier: String| {
@@ -45,6 +49,7 @@ pub(crate) fn import_module<'js>(ctx: &Ctx<'js>, name: &str) -> Result<Object<'j
 }
 
 fn run_next_job<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    with_scope(|scope| scope.job_writes = JobWrites::default());
     Ok(call.context.create_boolean(run_job(call.context)?))
 }
 

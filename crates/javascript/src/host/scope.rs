@@ -9,6 +9,7 @@ use pindb_runtime::{EntityError, ErrorCode, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::responses::QueuedResponse;
+use super::writes::{JobWrites, count_writes};
 use crate::allocator::HeapUsage;
 use crate::raw::{RawContext, RawResult, Thrown};
 
@@ -29,6 +30,7 @@ pub(super) struct Scope<'a> {
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,
     pub responses: Vec<QueuedResponse>,
+    pub job_writes: JobWrites,
     panic_payload: Option<Box<dyn Any + Send>>,
 }
 
@@ -74,6 +76,7 @@ pub(crate) fn run_in_scope<'a, T>(
         outgoing_bytes: 0,
         failure: None,
         responses: Vec::new(),
+        job_writes: JobWrites::default(),
         panic_payload: None,
     };
     let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));
@@ -117,6 +120,12 @@ pub(super) fn count_outgoing_bytes(payload_bytes: usize) {
             scope.failure.get_or_insert(EntityError::new(message).with_code(ErrorCode::LimitExceeded));
         }
     });
+}
+
+/// [`count_outgoing_bytes`] for a message or request, which is part of the open transaction.
+pub(super) fn count_outgoing_message(payload_bytes: usize) {
+    count_outgoing_bytes(payload_bytes);
+    count_writes(1);
 }
 
 /// Runs `body` with the current turn, and throws its error or the absence of a turn.

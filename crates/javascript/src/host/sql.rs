@@ -1,5 +1,7 @@
 //! `sql.exec`: values go directly between QuickJS and SQLite, and none is changed silently.
 
+use std::cell::Cell;
+
 use pindb_runtime::{EntityError, Session};
 use pindb_storage::split_first_statement;
 use rquickjs::{ArrayBuffer, Coerced, Exception, Object, Type, Value};
@@ -9,6 +11,7 @@ use rusqlite::types::{Null, ValueRef};
 use super::HostObject;
 use super::cursor::CursorBuilder;
 use super::scope::{with_raw_turn, with_turn};
+use super::writes::count_writes;
 use crate::raw::{Call, Kind, OwnedValue, RawResult, RawValue, Thrown};
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
@@ -38,8 +41,11 @@ fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
         Exception::throw_type(&call.context.to_ctx(), &message);
         return Err(Thrown);
     };
-    let query = Query { call, cursor_prototype, single_write_cursor, binds_integers };
-    with_raw_turn(call.context, |turn| query.execute(turn.get_session()?, sql))
+    let query =
+        Query { call, cursor_prototype, single_write_cursor, binds_integers, write_count: Cell::new(0) };
+    let cursor = with_raw_turn(call.context, |turn| query.execute(turn.get_session()?, sql));
+    count_writes(query.write_count.get());
+    cursor
 }
 
 struct Query<'a, 'js> {
@@ -50,6 +56,8 @@ struct Query<'a, 'js> {
     single_write_cursor: RawValue<'js>,
     /// Whether whole numbers and booleans are bound as INTEGER. Durable Objects bind them as REAL and TEXT.
     binds_integers: bool,
+    /// The statements that succeeded and are not read-only.
+    write_count: Cell<usize>,
 }
 
 impl<'js> Query<'_, 'js> {
@@ -87,8 +95,10 @@ impl<'js> Query<'_, 'js> {
         }
         let initial_change_count = session.get_total_changes();
         let count_changes = || session.get_total_changes() - initial_change_count;
+        let write_count = self.write_count.get() + usize::from(!statement.readonly());
         if statement.column_count() == 0 {
             statement.raw_execute()?;
+            self.write_count.set(write_count);
             return Ok(match count_changes() {
                 1 => self.single_write_cursor.to_owned(),
                 change_count => CursorBuilder::new(self.cursor_prototype)?.finish(change_count),
@@ -98,6 +108,8 @@ impl<'js> Query<'_, 'js> {
         let mut cursor = CursorBuilder::new(self.cursor_prototype)?;
         let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
+            // A statement with `RETURNING` has made all its changes before its first row.
+            self.write_count.set(write_count);
             for index in 0..row.as_ref().column_count() {
                 cursor.push_value(self.convert_column(row.get_ref(index)?)?)?;
             }

@@ -5,7 +5,7 @@ use rquickjs::convert::List;
 use rquickjs::{Ctx, Result, Value};
 
 use super::entity::use_turn;
-use super::scope::{count_outgoing_bytes, with_raw_turn, with_turn};
+use super::scope::{count_outgoing_message, with_raw_turn, with_turn};
 use super::{HostObject, copy_bytes};
 use crate::raw::{Call, OwnedValue, RawResult};
 
@@ -45,14 +45,14 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             Some(text) => WebSocketMessage::Text(text.to_string()?),
             None => WebSocketMessage::Binary(copy_bytes(&data.get()?).into()),
         };
-        count_outgoing_bytes(match &message {
+        count_outgoing_message(match &message {
             WebSocketMessage::Text(text) => text.len(),
             WebSocketMessage::Binary(bytes) => bytes.len(),
         });
         use_turn(&ctx, |turn| turn.send_web_socket_message(WebSocketId(socket_id), message))
     })?;
     host.define("closeWebSocket", |ctx: Ctx<'js>, socket_id: u64, code: u16, reason: String| {
-        count_outgoing_bytes(reason.len());
+        count_outgoing_message(reason.len());
         use_turn(&ctx, |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason))
     })
 }

@@ -26,9 +26,11 @@ const BODY_PREFIX_WITHOUT_PROMISE: &str = "const __pindbJob=__pindbGetJob();try{
 const BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error,__pindbJob)}";
 /// A generator may run inside its consumer's job, so its exception does not show that a job has ended.
 const GENERATOR_BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error)}";
+const CATCH_SUFFIX: &str = "}catch(error){throw __pindbRecordCatch(error)}";
 const PROPAGATION_SUFFIX: &str = "}catch(error){throw __pindbRecordPropagation(error,__pindbJob)}";
 const AWAIT_PREFIX: &str = "__pindbFinishAwait(__pindbJob,";
 const LINK_AFFIXES: [&str; 2] = [" __pindbLink(__pindbJob,(", "))"];
+const GUARD_AFFIXES: [&str; 2] = [" __pindbGuard((", "))"];
 const CONTINUE_STATEMENT: &str = ";__pindbContinueJob(__pindbJob);";
 
 /// A range of inserted bytes within one line of the new source.
@@ -83,7 +85,9 @@ enum Position {
     OutsideAsyncFunction,
     /// It is certain to reject the function's promise.
     Unguarded,
-    /// It may be caught, or the function is a generator.
+    /// It is certain to leave a generator.
+    UnguardedInGenerator,
+    /// It reaches a `catch` block, or a `finally` block with a jump.
     Guarded,
 }
 
@@ -122,6 +126,24 @@ impl Instrumenter {
             _ => visit_children(self),
         }
     }
+
+    /// Makes the statements in `span` report their exception. If it `precedes_await`, its job ends before it
+    /// leaves the function.
+    fn report_exceptions(
+        &mut self,
+        span: Span,
+        precedes_await: bool,
+        visit_children: impl FnOnce(&mut Self),
+    ) {
+        let suffix = match (self.position, precedes_await) {
+            (Position::Guarded, _) => CATCH_SUFFIX,
+            (Position::Unguarded, true) => BODY_SUFFIX,
+            (Position::UnguardedInGenerator, true) => GENERATOR_BODY_SUFFIX,
+            (Position::Unguarded, false) => PROPAGATION_SUFFIX,
+            _ => return visit_children(self),
+        };
+        self.wrap_span(span, ["try{", suffix], visit_children);
+    }
 }
 
 impl<'a> Visit<'a> for Instrumenter {
@@ -131,7 +153,7 @@ impl<'a> Visit<'a> for Instrumenter {
             return self.visit_in_position(Position::OutsideAsyncFunction, visit_children);
         };
         let (position, affixes) = match function.generator {
-            true => (Position::Guarded, [BODY_PREFIX_WITHOUT_PROMISE, GENERATOR_BODY_SUFFIX]),
+            true => (Position::UnguardedInGenerator, [BODY_PREFIX_WITHOUT_PROMISE, GENERATOR_BODY_SUFFIX]),
             false => (Position::Unguarded, [choose_body_prefix(&function.params), BODY_SUFFIX]),
         };
         self.visit_in_position(position, |visitor| {
@@ -171,7 +193,11 @@ impl<'a> Visit<'a> for Instrumenter {
             return visit_children(self);
         }
         self.wrap_span(expression.span, [AWAIT_PREFIX, ")"], |visitor| {
-            visitor.wrap_if_unguarded(expression.argument.span(), LINK_AFFIXES, visit_children)
+            let span = expression.argument.span();
+            match visitor.position {
+                Position::Guarded => visitor.wrap_span(span, GUARD_AFFIXES, visit_children),
+                _ => visitor.wrap_if_unguarded(span, LINK_AFFIXES, visit_children),
+            }
         });
     }
 
@@ -194,11 +220,9 @@ impl<'a> Visit<'a> for Instrumenter {
         let finalizer_flow = ControlFlow::analyze_code(|flow| {
             statement.finalizer.iter().for_each(|block| flow.visit_block_statement(block))
         });
-        // An `await` in the `finally` block ends the job before the exception leaves the function.
-        let suffix = if finalizer_flow.has_await { BODY_SUFFIX } else { PROPAGATION_SUFFIX };
         let visit_block = |visitor: &mut Self, block: &BlockStatement<'a>| {
             let visit_children = |visitor: &mut Self| visitor.visit_block_statement(block);
-            visitor.wrap_if_unguarded(block.span.shrink(1), ["try{", suffix], visit_children)
+            visitor.report_exceptions(block.span.shrink(1), finalizer_flow.has_await, visit_children)
         };
         let clause_position = if finalizer_flow.has_jump { Position::Guarded } else { self.position };
         let is_caught = statement.handler.as_ref().is_some_and(|clause| !is_rethrowing(clause));
@@ -221,9 +245,7 @@ impl<'a> Visit<'a> for Instrumenter {
         let span = statement.body.span();
         self.edits.extend([(span.start, "{"), (span.start, CONTINUE_STATEMENT)]);
         // The loop awaits the end of its iterator before an exception leaves it.
-        self.wrap_if_unguarded(span, ["try{", BODY_SUFFIX], |visitor| {
-            walk::walk_for_of_statement(visitor, statement)
-        });
+        self.report_exceptions(span, true, |visitor| walk::walk_for_of_statement(visitor, statement));
         self.edits.push((span.end, "}"));
     }
 

@@ -6,4 +6,5 @@ mod modules;
 mod nesting;
 mod support;
 mod transactions;
+mod uncaught_exceptions;
 mod values;

@@ -1,0 +1,154 @@
+//! Code that writes and then throws commits only if the exception is caught, whichever path the exception takes.
+
+use pindb_runtime::Outcome;
+use pindb_runtime::testing::TestHost;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// `fail` wakes `intrude`, so that another call runs while the exception propagates.
+const HELPERS: &str = "failed = Promise.withResolvers();
+    fail() { this.append('half'); this.failed.resolve(); throw new Error('failure'); }
+    async failNow() { this.fail(); }
+    async failSoon() { await null; this.fail(); }
+    async failLater() { await scheduler.wait(1); this.fail(); }
+    async intrude(writes) { await this.failed.promise; if (writes) this.append('other'); }";
+
+const THROWERS: [&str; 4] = ["fail", "failNow", "failSoon", "failLater"];
+
+/// Expressions whose promise is rejected with the exception of `attempt()`.
+const PATHS: [&str; 17] = [
+    "(async () => attempt())()",
+    "Promise.race([(async () => attempt())(), new Promise(() => {})])",
+    "Promise.race([(async () => { try { await attempt(); } finally { this.readLog(); } })()])",
+    "Promise.race([(async () => { try { await attempt(); } finally { await scheduler.wait(1); } })()])",
+    "Promise.all(new Set([(async () => attempt())()]))",
+    "new Promise((resolve) => resolve(attempt()))",
+    "new Promise((resolve, reject) => attempt().then(resolve, reject))",
+    "new Promise((resolve) => resolve(attempt())).finally(() => this.readLog())",
+    "new (class extends Promise {})((resolve) => resolve(attempt()))",
+    "Promise.try(attempt)",
+    "Array.fromAsync([1], attempt)",
+    "(async function* () { yield attempt(); })().next()",
+    "(async function* () { try { await attempt(); } finally { this.readLog(); } }).call(this).next()",
+    "Array.fromAsync((async function* () { yield 1; yield* (async function* () { await attempt(); })(); })())",
+    "(async (_ = Date.now()) => { await attempt(); })()",
+    "(async (value = attempt()) => value)()",
+    "Promise.resolve({ then: (resolve) => resolve(attempt()) })",
+];
+
+/// Starts a class for each thrower and path, with the method `run` made from `body`, in which `PATH` is the path.
+fn start_each_path(body: &str) -> impl Iterator<Item = (TestHost, String)> {
+    PATHS.iter().flat_map(move |path| {
+        THROWERS.iter().map(move |thrower| {
+            let body = format!("const attempt = () => this.{thrower}(); {}", body.replace("PATH", path));
+            (start_class(&format!("{HELPERS} async run() {{ {body} }}")), body)
+        })
+    })
+}
+
+async fn read_log_after_failover(host: &mut TestHost, name: &str) -> Value {
+    host.fail_over();
+    call_method(host, name, "readLog").await.unwrap()
+}
+
+#[tokio::test]
+async fn exception_that_fails_the_call_rolls_back_on_every_path() {
+    for (mut host, body) in start_each_path("await PATH;") {
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        assert_contains(&error.message, "failure");
+        assert_eq!(error.outcome, Outcome::NotApplied, "{body}");
+        assert_eq!(read_log_after_failover(&mut host, "a").await, json!([]), "{body}");
+
+        for writes in [false, true] {
+            let (intrusion, result) = tokio::join!(biased;
+                host.call_method("Test", "a", "intrude", json!([writes])),
+                call_method(&host, "a", "run"),
+            );
+            assert_contains(&result.unwrap_err().message, "failure");
+            let expected_log = if writes && intrusion.is_ok() { json!(["other"]) } else { json!([]) };
+            assert_eq!(read_log_after_failover(&mut host, "a").await, expected_log, "{body}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn exception_that_nothing_waits_for_rolls_back_and_a_successful_call_keeps_its_writes() {
+    for statement in ["PATH;", "await Promise.race([null, scheduler.wait(1).then(() => PATH)]);"] {
+        let body = format!(
+            "this.append(1); {statement} await this.failed.promise; this.append(2); await scheduler.wait(1);"
+        );
+        for (mut host, body) in start_each_path(&body) {
+            let result = call_method(&host, "a", "run").await;
+            let log = read_log_after_failover(&mut host, "a").await;
+            match result.map_err(|error| error.outcome) {
+                Ok(_) => assert_eq!(log, json!([1, 2]), "{body}"),
+                Err(Outcome::NotApplied) => assert_eq!(log, json!([]), "{body}"),
+                Err(Outcome::Unknown) => assert!(log == json!([1]) || log == json!([]), "{log}: {body}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn caught_exception_commits_on_every_path() {
+    for body in
+        ["try { await PATH; } catch {}", "await PATH.catch(() => {});", "await Promise.allSettled([PATH]);"]
+    {
+        for (mut host, body) in start_each_path(body) {
+            let (intrusion, result) = tokio::join!(biased;
+                host.call_method("Test", "a", "intrude", json!([true])),
+                call_method(&host, "a", "run"),
+            );
+            assert!(intrusion.is_ok() && result.is_ok(), "{result:?}: {body}");
+            assert_eq!(read_log_after_failover(&mut host, "a").await, json!(["half", "other"]), "{body}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares() {
+    for method in [
+        "run() { this.append(1); this.failNow(); return 1; }",
+        "async run() { const result = this.failNow(); await scheduler.wait(1); await result; }",
+        "async run() { await this.ctx.storage.transaction(async () => { this.failNow(); }); }",
+    ] {
+        let mut host = start_class(&format!("{HELPERS} {method}"));
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        assert_contains(&error.message, "nothing caught this exception");
+        assert_eq!(error.outcome, Outcome::NotApplied, "{method}");
+        assert_eq!(read_log_after_failover(&mut host, "a").await, json!([]), "{method}");
+    }
+}
+
+#[tokio::test]
+async fn uncaught_exception_that_leaves_no_writes_fails_no_call() {
+    for helper in [
+        "this.readLog(); throw new Error('failure');",
+        "this.sql.exec('INSERT INTO log VALUES (abs(-9223372036854775808))');",
+        "this.ctx.storage.transactionSync(() => this.fail());",
+        "await this.ctx.storage.transaction(() => this.failSoon());",
+    ] {
+        let mut host = start_class(&format!(
+            "{HELPERS} async #help() {{ {helper} }} run() {{ this.append(1); this.#help(); this.append(2); }}"
+        ));
+        call_method(&host, "a", "run").await.unwrap();
+        assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, 2]), "{helper}");
+    }
+}
+
+#[tokio::test]
+async fn loser_of_a_race_that_throws_is_rolled_back_alone() {
+    let mut host = start_class(&format!(
+        "{HELPERS} hasEnded = false;
+         async run() {{
+           this.append(1);
+           const loser = this.failLater().finally(() => this.hasEnded = true);
+           try {{ await Promise.race([loser, Promise.reject()]); }} catch {{}}
+           while (!this.hasEnded) await scheduler.wait(1);
+           this.append(2);
+         }}"
+    ));
+    call_method(&host, "a", "run").await.unwrap();
+    assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, 2]));
+}
