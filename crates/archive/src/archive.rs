@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
 use crate::error::{ArchiveError, Result};
-use crate::store::hedging::{LatencyEstimate, RetryBudget};
+use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
@@ -55,6 +55,7 @@ pub(crate) struct SharedState {
     background_client: StoreClient,
     pub put_latency: LatencyEstimate,
     pub retry_budget: RetryBudget,
+    pub hedge_credit: HedgeCredit,
     pub request_permits: Semaphore,
     pub manifests: ManifestCache,
     pub logs: LogRegistry,
@@ -101,6 +102,7 @@ impl Archive {
             background_client: StoreClient::new(background_store, tasks.to_background_scope()),
             put_latency: LatencyEstimate::default(),
             retry_budget: RetryBudget::default(),
+            hedge_credit: HedgeCredit::default(),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -14,6 +15,10 @@ const MAX_EARLY_READS: usize = 2;
 const MAX_TOKENS: u64 = 256;
 const MAX_RETRIES: u32 = 5;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// In duplicates.
+const BASE_HEDGE_CREDIT: f64 = 4.0;
+const HEDGE_CREDIT_PER_TIMELY_RESPONSE: f64 = 0.5;
+const HEDGE_CREDIT_DECAY_TIME: Duration = Duration::from_secs(2);
 
 /// A running estimate of the median latency. It rises under overload, which makes duplicates rarer.
 pub(crate) struct LatencyEstimate {
@@ -66,6 +71,32 @@ impl RetryBudget {
     }
 }
 
+/// Allows duplicates only while other requests are answered in time. If all are slow, the object store is
+/// saturated, as it is when every node restores after a site's loss, and duplicates would double its load.
+#[derive(Default)]
+pub(crate) struct HedgeCredit(Mutex<CreditState>);
+
+#[derive(Default)]
+struct CreditState {
+    /// The credit above `BASE_HEDGE_CREDIT`, or below it if negative. It decays to zero.
+    balance: f64,
+    update_time: Duration,
+}
+
+impl HedgeCredit {
+    /// Adds `amount`, unless the credit would become negative.
+    fn try_add(&self, amount: f64, now: Duration) -> bool {
+        let mut state = self.0.lock();
+        let elapsed = now.saturating_sub(std::mem::replace(&mut state.update_time, now));
+        state.balance /= 1.0 + elapsed.div_duration_f64(HEDGE_CREDIT_DECAY_TIME);
+        let is_covered = BASE_HEDGE_CREDIT + state.balance + amount >= 0.0;
+        if is_covered {
+            state.balance += amount;
+        }
+        is_covered
+    }
+}
+
 /// Fails `request` after 10 s, plus 2 s for each MiB of `transfer_bytes`.
 pub(crate) async fn apply_timeout<T>(
     transfer_bytes: u64,
@@ -79,6 +110,12 @@ pub(crate) async fn apply_timeout<T>(
 }
 
 impl Archive {
+    fn try_pay_for_duplicate(&self) -> bool {
+        // Half of the budget is kept for retries, without which a request fails.
+        self.shared.hedge_credit.try_add(-1.0, self.get_monotonic_time())
+            && self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2)
+    }
+
     /// Starts another `attempt` after each `delay` without a response, and returns the first response.
     pub(crate) async fn hedge_request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
@@ -87,12 +124,18 @@ impl Archive {
     ) -> F::Output {
         let budget = &self.shared.retry_budget;
         let mut attempts = FuturesUnordered::from_iter([attempt()]);
+        let mut is_timely = true;
         loop {
             if let Ok(Some(response)) = tokio::time::timeout(delay, attempts.next()).await {
+                if is_timely && response.is_ok() {
+                    self.shared
+                        .hedge_credit
+                        .try_add(HEDGE_CREDIT_PER_TIMELY_RESPONSE, self.get_monotonic_time());
+                }
                 return response.inspect(|_| budget.record_success());
             }
-            // Half of the budget is kept for retries, without which a request fails.
-            if attempts.len() < MAX_CONCURRENT_ATTEMPTS && budget.try_withdraw(MAX_TOKENS / 2) {
+            is_timely = false;
+            if attempts.len() < MAX_CONCURRENT_ATTEMPTS && self.try_pay_for_duplicate() {
                 metrics::counter!("pindb_object_store_hedged_requests_total").increment(1);
                 attempts.push(attempt());
             }
@@ -104,7 +147,7 @@ impl Archive {
     pub(crate) async fn wait_for_applied_put<F: Future<Output = bool>>(&self, check: impl Fn() -> F) {
         for _ in 0..MAX_EARLY_READS {
             tokio::time::sleep(self.shared.put_latency.get_hedge_delay(1)).await;
-            if self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2) && check().await {
+            if self.try_pay_for_duplicate() && check().await {
                 return;
             }
         }
