@@ -87,6 +87,11 @@ impl PartitionArchive {
         }
     }
 
+    /// Entities whose first commit is not archived yet are not counted.
+    pub fn count_entities(&self) -> usize {
+        self.reader.state.read().entities.len()
+    }
+
     /// Ends the background work. Restores that are running or start later still finish.
     pub fn stop(&self) {
         self.maintenance.cancel();

@@ -21,6 +21,8 @@ use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
 use crate::ownership::warm_up::WarmManifests;
+use crate::placement::capacity::Reservations;
+use crate::placement::partition_sizes::ReportedSizes;
 use crate::placement::rebalance::run_rebalancer;
 use crate::retry::retry_until_success;
 use crate::routing::RecentLookups;
@@ -49,6 +51,8 @@ pub struct Cluster {
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
+    pub(crate) reported_sizes: ReportedSizes,
+    pub(crate) reservations: Reservations,
     pub(crate) recent_lookups: RecentLookups,
     pub(crate) is_shutting_down: AtomicBool,
 }
@@ -65,6 +69,8 @@ impl Cluster {
             owned_log: RwLock::default(),
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
+            reported_sizes: ReportedSizes::default(),
+            reservations: Reservations::default(),
             recent_lookups: RecentLookups::default(),
             is_shutting_down: AtomicBool::new(false),
         });
@@ -117,7 +123,7 @@ impl Cluster {
             tasks.spawn(recover_own_log(self.clone(), log_id));
         }
         if let Some(host) = host {
-            tasks.spawn(run_host(self.clone(), host, registration.log_ids));
+            tasks.spawn(run_host(self.clone(), host, registration));
         }
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));

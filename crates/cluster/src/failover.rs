@@ -11,20 +11,24 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::{CommitLog, LogId, LogManifest, NodeId, PartitionId, SiteId};
 use pindb_replication::{RelayEvent, RelayService, recover_log_if_silent};
+use tokio::sync::OnceCell;
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::Cluster;
+use crate::directory::Directory;
 use crate::fact::{Fact, FailoverEvent};
+use crate::membership::Membership;
 use crate::messages::{
-    Claim, NotAccepting, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
+    Claim, NotAccepting, Notify, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
 };
-use crate::node_record::NodeRecord;
-use crate::placement::successors::{Assignment, assign_successors};
+use crate::placement::successors::SuccessorPlan;
 
 /// A plan whose log was not closed within this time was a false suspicion.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
-/// A site is avoided once this many of its hosts have failed to accept, and none has accepted.
-const SITE_FAILURE_COUNT: usize = 3;
+/// A relay waits this long for the suspicions of the relays before it, one of which would plan the failover.
+const PLANNER_DELAY: Duration = Duration::from_millis(150);
+/// New routes that arrive within this time are passed on together.
+const ROUTE_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A host that answers late still acts on the request, so each reassignment adds load. The timeout doubles with
 /// each, and after this many attempts the partition is left to the sweep.
@@ -35,57 +39,18 @@ const MAX_SWEEP_BACKOFF_FACTOR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct FailoverState {
-    plans: Mutex<BTreeMap<LogId, Arc<Mutex<Plan>>>>,
+    plans: Mutex<BTreeMap<LogId, Arc<Plan>>>,
     recoveries: Mutex<BTreeMap<LogId, SharedRecovery>>,
 }
 
 type SharedRecovery = Shared<BoxFuture<'static, Option<Arc<LogManifest>>>>;
 
 /// What the warm-up learned about the successors of one log, for the claims that follow.
-#[derive(Default)]
 struct Plan {
     start_time: Duration,
-    suspecting_relays: BTreeSet<NodeId>,
-    successors: BTreeMap<PartitionId, NodeId>,
-    failed_hosts: BTreeMap<NodeId, SiteId>,
-    responsive_sites: BTreeSet<SiteId>,
-}
-
-impl Plan {
-    fn is_site_failed(&self, site: &SiteId) -> bool {
-        self.failed_hosts.values().filter(|&failed| failed == site).nth(SITE_FAILURE_COUNT - 1).is_some()
-            && !self.responsive_sites.contains(site)
-    }
-
-    /// Keeps each partition's successor unless that has failed.
-    fn assign(
-        &mut self,
-        cluster: &Cluster,
-        writer: &NodeId,
-        log_id: LogId,
-        partitions: &[PartitionId],
-    ) -> Assignment {
-        self.successors.retain(|_, successor| !self.failed_hosts.contains_key(successor));
-        let unassigned: Vec<PartitionId> =
-            partitions.iter().copied().filter(|partition| !self.successors.contains_key(partition)).collect();
-        let directory = cluster.membership.read_directory();
-        let is_candidate = |host: &NodeRecord| {
-            host.log_id != Some(log_id) && !self.failed_hosts.contains_key(host.node_id())
-        };
-        let is_reachable = |host: &NodeRecord| is_candidate(host) && !self.is_site_failed(&host.site);
-        let mut additions = assign_successors(&directory, writer, &unassigned, is_reachable);
-        if additions.is_empty() && !unassigned.is_empty() {
-            additions = assign_successors(&directory, writer, &unassigned, is_candidate);
-        }
-        for (node_id, partitions) in additions {
-            self.successors.extend(partitions.into_iter().map(|partition| (partition, node_id.clone())));
-        }
-        let mut assignment = Assignment::new();
-        for (&partition, successor) in partitions.iter().filter_map(|id| self.successors.get_key_value(id)) {
-            assignment.entry(successor.clone()).or_default().push(partition);
-        }
-        assignment
-    }
+    suspecting_relays: Mutex<BTreeSet<NodeId>>,
+    successors: tokio::sync::Mutex<SuccessorPlan>,
+    warm_up: OnceCell<()>,
 }
 
 pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayService) {
@@ -105,7 +70,7 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
                 add_suspicion(&cluster, build_suspect(), membership.node_id().clone());
             }
             Ok(Ok(RelayEvent::TailUploaded { predicted_manifest })) => {
-                announce_tail(&cluster, Arc::new(predicted_manifest))
+                membership.context.tasks.spawn(announce_tail(cluster.clone(), Arc::new(predicted_manifest)));
             }
             Ok(Ok(RelayEvent::LogClosed { manifest })) => {
                 membership.context.tasks.spawn(fail_over(cluster.clone(), Arc::new(manifest)));
@@ -118,25 +83,42 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
     membership.update_own_record(|record| record.is_relay = false);
 }
 
-/// Warms up successors once two relays suspect a log. A single relay is more likely to be cut off itself.
+/// Warms up successors once two relays suspect a log. A single relay is more likely to be cut off itself. Plans
+/// depend on momentary load, so only the first live relay makes one. That relay will also close the log.
 pub(crate) fn add_suspicion(cluster: &Arc<Cluster>, Suspect { writer, log_id }: Suspect, relay: NodeId) {
-    let plan = get_plan(cluster, log_id);
-    let suspecting_relays = &mut plan.lock().suspecting_relays;
-    if suspecting_relays.insert(relay) && suspecting_relays.len() == 2 {
-        let task_cluster = cluster.clone();
-        cluster.membership.context.tasks.spawn(async move {
-            send_to_successors(&task_cluster, &writer, log_id, |partitions| WarmUp { partitions }).await;
-        });
+    let plan = get_plan(cluster, &writer, log_id);
+    let mut suspecting_relays = plan.suspecting_relays.lock();
+    if !suspecting_relays.insert(relay) || suspecting_relays.len() != 2 {
+        return;
     }
+    let (tasks, cluster, plan) = (&cluster.membership.context.tasks, cluster.clone(), plan.clone());
+    tasks.spawn(async move {
+        let relays = cluster.get_relays_of(&writer).into_iter();
+        let earlier_relays: BTreeSet<_> =
+            relays.take_while(|relay| relay != cluster.membership.node_id()).collect();
+        if !earlier_relays.is_empty() {
+            tokio::time::sleep(PLANNER_DELAY).await;
+        }
+        if plan.suspecting_relays.lock().is_disjoint(&earlier_relays) {
+            warm_up_successors(&cluster, &plan, log_id).await;
+        }
+    });
 }
 
-fn announce_tail(cluster: &Cluster, predicted_log: Arc<LogManifest>) {
-    let (writer, log_id) = (&predicted_log.writer.node_id, predicted_log.log_id);
-    let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
-    let assignment = get_plan(cluster, log_id).lock().assign(cluster, writer, log_id, &partitions);
+async fn warm_up_successors(cluster: &Cluster, plan: &Plan, log_id: LogId) {
+    let warm_up = || send_to_successors(cluster, plan, log_id, |partitions| WarmUp { partitions });
+    plan.warm_up.get_or_init(warm_up).await;
+}
+
+async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
+    let (membership, log_id) = (&cluster.membership, predicted_log.log_id);
+    let plan = get_plan(&cluster, &predicted_log.writer.node_id, log_id);
+    warm_up_successors(&cluster, &plan, log_id).await;
+    let partitions = membership.read_directory().routes().list_partitions(log_id);
+    let assignment = plan.successors.lock().await.assign_partitions(membership, &partitions).await;
     for (successor, partitions) in assignment {
         let request = WarmUpTail { partitions, predicted_log: predicted_log.clone() };
-        send_message(&cluster.membership.context, &successor, request);
+        send_message(&membership.context, &successor, request);
     }
 }
 
@@ -144,21 +126,57 @@ fn announce_tail(cluster: &Cluster, predicted_log: Arc<LogManifest>) {
 pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let (node_id, log_id) = (&log.writer.node_id, log.log_id);
     cluster.membership.publish_facts(vec![Fact::LogClosed { node_id: node_id.clone(), log_id }]);
-    let partition_count = cluster.membership.read_directory().count_routes(log_id);
-    if partition_count > 0 {
-        tracing::info!(host = %node_id, %log_id, partition_count, "failing over the partitions of a closed log");
-        metrics::counter!("pindb_cluster_failovers_total").increment(1);
-        let report = report_failover(cluster.clone(), node_id.clone(), log_id, partition_count);
-        cluster.membership.context.tasks.spawn(report);
+    let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
+    if partitions.is_empty() {
+        return;
     }
+    let partition_count = partitions.len();
+    tracing::info!(host = %node_id, %log_id, partition_count, "failing over the partitions of a closed log");
+    metrics::counter!("pindb_cluster_failovers_total").increment(1);
+    let plan = get_plan(&cluster, node_id, log_id);
+    let report = report_failover(cluster.clone(), log.clone(), partitions, plan.start_time);
+    cluster.membership.context.tasks.spawn(report);
     let build_claim = |partitions| Claim { partitions, previous_log: Some(log.clone()), release: None };
-    send_to_successors(&cluster, node_id, log_id, build_claim).await;
+    send_to_successors(&cluster, &plan, log_id, build_claim).await;
 }
 
-async fn report_failover(cluster: Arc<Cluster>, host: NodeId, log_id: LogId, partition_count: usize) {
+/// Returns when each of `partitions` has left `log`. Its new route goes to this node's coordinator, since the
+/// successor's may have failed, and to the log's other relays, which nodes without a coordinator ask.
+async fn spread_new_routes(membership: &Membership, log: &LogManifest, mut partitions: Vec<PartitionId>) {
+    loop {
+        let take_new_facts = |directory: &Directory| {
+            let has_moved = |partition: &mut PartitionId| !is_routed_to_log(directory, partition, log.log_id);
+            let moved: Vec<PartitionId> = partitions.extract_if(.., has_moved).collect();
+            let facts =
+                moved.iter().flat_map(|moved| directory.describe_route(moved.group, moved.first_hash));
+            (!moved.is_empty()).then(|| facts.collect::<Vec<Fact>>())
+        };
+        let facts = membership.wait_for_directory(take_new_facts).await;
+        for relay in log.ensemble.members.iter().filter(|relay| relay.node_id != *membership.node_id()) {
+            send_message(&membership.context, &relay.node_id, Notify { facts: facts.clone() });
+        }
+        membership.publish_facts(facts.into_iter().filter(|fact| matches!(fact, Fact::Route(_))).collect());
+        if partitions.is_empty() {
+            return;
+        }
+        tokio::time::sleep(ROUTE_BATCH_INTERVAL).await;
+    }
+}
+
+fn is_routed_to_log(directory: &Directory, partition: &PartitionId, log_id: LogId) -> bool {
+    let entry = directory.routes().find_entry(partition.group, partition.first_hash);
+    entry.is_some_and(|entry| entry.log_id() == Some(log_id))
+}
+
+async fn report_failover(
+    cluster: Arc<Cluster>,
+    log: Arc<LogManifest>,
+    partitions: Vec<PartitionId>,
+    start_time: Duration,
+) {
     let membership = &cluster.membership;
-    let start_time = get_plan(&cluster, log_id).lock().start_time;
-    membership.wait_for_directory(|directory| (directory.count_routes(log_id) == 0).then_some(())).await;
+    let (host, log_id, partition_count) = (log.writer.node_id.clone(), log.log_id, partitions.len());
+    spread_new_routes(membership, &log, partitions).await;
     let duration = membership.get_time() - start_time;
     tracing::info!(%host, %log_id, ?duration, "every partition of the closed log has a new owner");
     metrics::histogram!("pindb_cluster_failover_seconds").record(duration);
@@ -172,33 +190,37 @@ async fn report_failover(cluster: Arc<Cluster>, host: NodeId, log_id: LogId, par
     membership.publish_facts(vec![Fact::Failover(Arc::new(event))]);
 }
 
-fn get_plan(cluster: &Cluster, log_id: LogId) -> Arc<Mutex<Plan>> {
+fn get_plan(cluster: &Cluster, writer: &NodeId, log_id: LogId) -> Arc<Plan> {
     let (mut plans, now) = (cluster.failover.plans.lock(), cluster.membership.get_time());
-    plans.retain(|_, plan| now < plan.lock().start_time + PLAN_LIFETIME);
-    let create_plan = || Arc::new(Mutex::new(Plan { start_time: now, ..Plan::default() }));
+    plans.retain(|_, plan| now < plan.start_time + PLAN_LIFETIME);
+    let create_plan = || {
+        let successors = SuccessorPlan::new(writer.clone(), log_id, cluster.reported_sizes.get_sizes(log_id));
+        Arc::new(Plan {
+            start_time: now,
+            suspecting_relays: Mutex::default(),
+            successors: successors.into(),
+            warm_up: OnceCell::new(),
+        })
+    };
     plans.entry(log_id).or_insert_with(create_plan).clone()
 }
 
 /// Sends one request to each successor, and reassigns the partitions of those that do not accept.
 async fn send_to_successors<R: RequestBody<Reply = Result<(), NotAccepting>>>(
     cluster: &Cluster,
-    writer: &NodeId,
+    plan: &Plan,
     log_id: LogId,
     build_request: impl Fn(Vec<PartitionId>) -> R,
 ) {
     let membership = &cluster.membership;
-    let plan = get_plan(cluster, log_id);
     let mut pending = membership.read_directory().routes().list_partitions(log_id);
     let mut requests = FuturesUnordered::new();
     let mut failure_counts: BTreeMap<PartitionId, u32> = BTreeMap::new();
     while !pending.is_empty() || !requests.is_empty() {
-        pending.retain(|partition| {
-            let entry =
-                membership.read_directory().routes().find_entry(partition.group, partition.first_hash);
-            entry.is_some_and(|entry| entry.log_id() == Some(log_id))
-        });
+        pending.retain(|partition| is_routed_to_log(&membership.read_directory(), partition, log_id));
         if !pending.is_empty() {
-            let assignment = plan.lock().assign(cluster, writer, log_id, &std::mem::take(&mut pending));
+            let partitions = std::mem::take(&mut pending);
+            let assignment = plan.successors.lock().await.assign_partitions(membership, &partitions).await;
             for (node_id, partitions) in assignment {
                 let failure_count =
                     partitions.iter().filter_map(|partition| failure_counts.get(partition)).max();
@@ -213,11 +235,8 @@ async fn send_to_successors<R: RequestBody<Reply = Result<(), NotAccepting>>>(
         // Failures that arrive together are reassigned together, so that their partitions are spread.
         let mut next_result = requests.next().await;
         while let Some((node_id, partitions, is_accepted)) = next_result {
-            let site = membership.read_directory().get_node(&node_id).map(|entry| entry.record.site.clone());
-            if is_accepted {
-                plan.lock().responsive_sites.extend(site);
-            } else {
-                plan.lock().failed_hosts.insert(node_id, site.unwrap_or_default());
+            if !is_accepted {
+                plan.successors.lock().await.exclude_host(node_id);
                 pending.extend(partitions.into_iter().filter(|&partition| {
                     let failure_count = failure_counts.entry(partition).or_default();
                     *failure_count += 1;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::SiteView;
 use crate::fact::Fact;
 use crate::node_record::NodeRecord;
+use crate::placement::partition_sizes::PartitionSizes;
 use crate::status::HostLoad;
 
 pub(crate) const MESSAGE_VERSION: u8 = 1;
@@ -61,6 +62,9 @@ define_requests! {
     GetLoad on Control -> HostLoad;
     Suspect on Control -> ();
     WarmUpTail on Control -> ();
+    ReportSizes on Log -> ();
+    GetSpareCores on Control -> Result<f64, NotAccepting>;
+    ReserveCores on Control -> Vec<bool>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -207,6 +211,23 @@ pub(crate) struct SetDrained {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetLoad;
 
+/// Goes from a host to its relays, on the lane that already has a connection.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportSizes {
+    pub log_id: LogId,
+    pub sizes: PartitionSizes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetSpareCores;
+
+/// Asks the receiver of optional moves for the CPU time that each partition needs. The reply says which it grants.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveCores {
+    pub demanded_cores: Vec<f64>,
+    pub donor_idle_cores: f64,
+}
+
 pub(crate) async fn send_request<R: RequestBody>(
     context: &NodeContext,
     recipient: &NodeId,
@@ -225,4 +246,10 @@ pub(crate) async fn send_request<R: RequestBody>(
 pub(crate) fn send_message<R: RequestBody>(context: &NodeContext, recipient: &NodeId, body: R) {
     let payload = encode_versioned(MESSAGE_VERSION, &body.into());
     context.network.send(recipient, Service::Cluster, R::LANE, payload);
+}
+
+/// Like `send_message`, on the connection over which `recipient` has sent a request, which saves a handshake.
+pub(crate) fn send_message_back<R: RequestBody>(context: &NodeContext, recipient: &NodeId, body: R) {
+    let payload = encode_versioned(MESSAGE_VERSION, &body.into());
+    context.network.send_back(recipient, Service::Cluster, R::LANE, payload);
 }

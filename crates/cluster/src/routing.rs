@@ -18,6 +18,9 @@ use crate::routing_table::RouteEntry;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 /// Every this many lookups in a row, the manifest is read. A normal failover ends before the first.
 const MANIFEST_LOOKUP_PERIOD: u64 = 6;
+/// A node that hears its coordinator asks no relay in earlier lookups. The route is about to arrive, and after a
+/// site's loss every node would connect to the relays of all its hosts.
+const FIRST_RELAY_LOOKUP: u64 = 5;
 
 /// The number of partitions that a node looks up at a time, and its shortest interval between manifest reads.
 /// Without these limits, an outage of many hosts would multiply into requests from every node for every partition.
@@ -135,15 +138,19 @@ impl Cluster {
             let writer =
                 entry.log_id().and_then(|log_id| cluster.membership.read_directory().find_writer(log_id));
             if let Some(writer) = writer {
-                cluster.ask_host_and_relay(&writer, entry.partition.group, hash).await;
+                let membership = &cluster.membership;
+                let has_coordinator =
+                    membership.get_silence() < membership.config.get_heartbeat_interval() * 5 / 4;
+                let asks_relay = attempt >= FIRST_RELAY_LOOKUP || !has_coordinator;
+                cluster.ask_for_route(&writer, asks_relay, entry.partition.group, hash).await;
             }
         });
     }
 
     /// A host knows where it moved a partition, and its relays know who took over after its failure.
-    async fn ask_host_and_relay(&self, host: &NodeId, group: PlacementGroup, hash: u64) {
+    async fn ask_for_route(&self, host: &NodeId, asks_relay: bool, group: PlacementGroup, hash: u64) {
         let membership = &self.membership;
-        let relays = self.get_relays_of(host);
+        let relays = if asks_relay { self.get_relays_of(host) } else { Vec::new() };
         let relay =
             relays.get(membership.context.environment.generate_random() as usize % relays.len().max(1));
         let requests = [host].into_iter().chain(relay).map(|node_id| async move {
@@ -166,7 +173,7 @@ impl Cluster {
         let find_entry = || membership.read_directory().routes().find_entry(partition.group, hash);
         let stale_entry = find_entry();
         if let Ownership::Owned { node_id, .. } = &manifest.ownership {
-            self.ask_host_and_relay(node_id, partition.group, hash).await;
+            self.ask_for_route(node_id, true, partition.group, hash).await;
         }
         if find_entry() != stale_entry {
             return;

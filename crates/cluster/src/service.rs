@@ -11,6 +11,7 @@ use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody}
 use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
 use crate::ownership::warm_up::{prepare_move, start_tail_warm_up, start_warm_up};
+use crate::placement::capacity::{get_spare_cores, reserve_cores};
 use crate::placement::rebalance::donate_partitions;
 
 pub(crate) fn register_service(cluster: &Arc<Cluster>) {
@@ -111,6 +112,16 @@ fn handle_request(
         Request::Suspect(request) => {
             add_suspicion(&cluster, request, sender.node_id);
             send_reply::<messages::Suspect>(responder, ());
+        }
+        Request::ReportSizes(report) => {
+            cluster.reported_sizes.insert_report(report, membership.get_time());
+            send_reply::<messages::ReportSizes>(responder, ());
+        }
+        Request::GetSpareCores(_) => {
+            send_reply::<messages::GetSpareCores>(responder, get_spare_cores(&cluster))
+        }
+        Request::ReserveCores(request) => {
+            send_reply::<messages::ReserveCores>(responder, reserve_cores(&cluster, &request));
         }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }

@@ -7,10 +7,13 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::{
-    CommitLog, EntityKey, EntityMetadata, Epoch, LogEnded, LogId, LogRecord, OwnedPartition, PartitionHost,
-    PartitionId, PartitionLoad, PlacementGroup, Sequence,
+    CommitLog, CpuUsage, EntityKey, EntityMetadata, Epoch, LogEnded, LogId, LogRecord, OwnedPartition,
+    PartitionHost, PartitionId, PartitionLoad, PlacementGroup, Sequence,
 };
 use tokio::sync::RwLock;
+
+const CORE_COUNT: f64 = 2.0;
+const CALL_CORE_SECONDS: f64 = 500e-6;
 
 pub(crate) struct EntityState {
     pub key: EntityKey,
@@ -156,5 +159,11 @@ impl PartitionHost for SimulatedHost {
             PartitionLoad { partition, calls_per_second, hot_entities }
         };
         self.partitions.lock().keys().map(build_load).collect()
+    }
+
+    fn get_cpu_usage(&self) -> CpuUsage {
+        let calls_per_second: f64 = self.get_partition_loads().iter().map(|load| load.calls_per_second).sum();
+        let busy_cores = CORE_COUNT.min(calls_per_second * CALL_CORE_SECONDS);
+        CpuUsage { busy_cores, idle_cores: CORE_COUNT - busy_cores }
     }
 }

@@ -198,6 +198,50 @@ fn entities_leave_a_failed_site_and_return() {
     });
 }
 
+/// Divides `calls_per_second` among the host's entities that have a home site, and returns them.
+fn load_home_entities(fleet: &Fleet, index: usize, calls_per_second: f64) -> Vec<EntityKey> {
+    let mut keys = list_owned_keys(fleet, index);
+    keys.retain(|key| key.home_site().is_some());
+    keys.iter().for_each(|key| fleet.set_call_rate(key, calls_per_second / keys.len() as f64));
+    keys
+}
+
+#[test]
+fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
+    run_scenario(16, 8, async |fleet| {
+        // Of its two cores, the surviving host has 0.4 idle.
+        let keys = load_home_entities(fleet, 3, 3_200.0);
+        let survivor_keys = load_home_entities(fleet, 11, 3_200.0);
+        sleep(Duration::from_secs(2)).await;
+        fleet.crash_node(3);
+        assert_within(fleet, 2, "the failover", |fleet| {
+            keys.iter().all(|key| fleet.get_owner(key).is_some())
+        })
+        .await;
+        for _ in 0..40 {
+            let home_count = keys.iter().filter(|key| fleet.get_owner(key) == Some(11)).count();
+            assert!(home_count <= keys.len() / 4, "{home_count} of {} entities are at home", keys.len());
+            sleep(Duration::from_secs(1)).await;
+        }
+        survivor_keys.iter().for_each(|key| fleet.set_call_rate(key, 0.0));
+        keys.iter().for_each(|key| fleet.set_call_rate(key, 2_000.0 / keys.len() as f64));
+        assert_within(fleet, 15, "the return", is_every_entity_at_home).await;
+    });
+}
+
+#[test]
+fn failed_site_is_spread_evenly_and_spares_a_busy_host() {
+    run_scenario(48, 8, async |fleet| {
+        load_home_entities(fleet, 0, 3_800.0);
+        sleep(Duration::from_secs(2)).await;
+        (3..48).step_by(8).for_each(|index| fleet.crash_node(index));
+        assert_within(fleet, 2, "the failover", is_converged).await;
+        let counts = list_partition_counts(fleet);
+        // The mean is 36.7.
+        assert!(counts[0] == 32 && counts.iter().all(|&count| count <= 40), "{counts:?}");
+    });
+}
+
 #[test]
 fn restart_of_all_nodes_keeps_every_write() {
     run_scenario(9, 9, async |fleet| {

@@ -92,6 +92,13 @@ pub struct PartitionLoad {
     pub hot_entities: Vec<(EntityKey, f64)>,
 }
 
+/// The recent use of the cores on which a host may run, by any process.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CpuUsage {
+    pub busy_cores: f64,
+    pub idle_cores: f64,
+}
+
 /// Serves the entities of the partitions that a node owns.
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
@@ -104,4 +111,9 @@ pub trait PartitionHost: Send + Sync + 'static {
     fn discard_partitions(&self, log_id: LogId);
 
     fn get_partition_loads(&self) -> Vec<PartitionLoad>;
+
+    /// All zero if the host does not measure it.
+    fn get_cpu_usage(&self) -> CpuUsage {
+        CpuUsage::default()
+    }
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use pindb_protocol::EntityKey;
+use pindb_transport::CpuMeter;
 
 use crate::Runtime;
 use crate::partition::Partition;
@@ -16,6 +17,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without cache pressure, each partition's table is scanned once in this many rounds.
 const ROUNDS_PER_SCAN: usize = 8;
 const HOT_ENTITIES_PER_PARTITION: usize = 10;
+const CPU_SAMPLE_WEIGHT: f64 = 0.4;
 
 pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
     let mut last_time = Instant::now();
@@ -24,6 +26,20 @@ pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
         let Some(runtime) = runtime.upgrade() else { return };
         let elapsed = std::mem::replace(&mut last_time, Instant::now()).elapsed();
         runtime.host.tasks.clone().run_blocking(move || run_round(&runtime, round, elapsed)).await;
+    }
+}
+
+/// Returns if the kernel does not provide the statistics.
+pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
+    let (mut meter, mut weight) = (CpuMeter::start()?, 1.0);
+    loop {
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        let runtime = runtime.upgrade()?;
+        let Some(usage) = meter.measure_usage() else { continue };
+        let mut average = runtime.cpu_usage.write();
+        average.busy_cores += weight * (usage.busy_cores - average.busy_cores);
+        average.idle_cores += weight * (usage.idle_cores - average.idle_cores);
+        weight = CPU_SAMPLE_WEIGHT;
     }
 }
 

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use pindb_protocol::{EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad};
+use pindb_protocol::{
+    CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
+};
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
 
@@ -31,6 +33,8 @@ pub struct Runtime {
     pub(crate) host: Arc<Host>,
     /// No two of them overlap.
     partitions: RwLock<BTreeMap<PartitionId, Arc<Partition>>>,
+    /// A moving average.
+    pub(crate) cpu_usage: RwLock<CpuUsage>,
 }
 
 impl Runtime {
@@ -70,8 +74,9 @@ impl Runtime {
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });
-        let runtime = Arc::new(Self { host, partitions: RwLock::default() });
+        let runtime = Arc::new(Self { host, partitions: RwLock::default(), cpu_usage: RwLock::default() });
         runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
+        runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));
         Ok(runtime)
     }
 
@@ -188,6 +193,10 @@ impl PartitionHost for Runtime {
 
     fn get_partition_loads(&self) -> Vec<PartitionLoad> {
         self.list_open_partitions().iter().map(|partition| partition.load.lock().clone()).collect()
+    }
+
+    fn get_cpu_usage(&self) -> CpuUsage {
+        *self.cpu_usage.read()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod background_runtime;
 mod certificates;
+mod cpu_meter;
 mod delay_queue;
 mod environment;
 mod frame;
@@ -19,6 +20,7 @@ mod time_slice;
 mod timer;
 
 pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
+pub use cpu_meter::CpuMeter;
 pub use environment::{Environment, SystemEnvironment};
 pub use handshake::TlsMode;
 pub use memory_network::{MemoryNetwork, Transmission};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pindb_archive::{Archive, ArchiveError, UpdateError};
-use pindb_protocol::{BootId, LogId, NodeId, SiteId};
+use pindb_protocol::{BootId, LogId, NodeId, PartitionId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -15,6 +15,9 @@ pub(crate) struct Registration {
     pub site: SiteId,
     /// The node's logs that may still be open.
     pub log_ids: Vec<LogId>,
+    /// A hint for a restart of a large cluster: the partitions that the node served recently.
+    #[serde(default)]
+    pub partitions: Vec<PartitionId>,
     /// Whether an operator drained the node.
     pub is_drained: bool,
     /// Whether an operator removed the node permanently.
@@ -38,6 +41,7 @@ pub(crate) async fn register_node(
         boot_id,
         site: site.clone(),
         log_ids: Vec::new(),
+        partitions: Vec::new(),
         is_drained: false,
         is_removed: false,
     };

@@ -16,7 +16,7 @@ use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
 use crate::failover::close_if_silent;
 use crate::groups::read_group;
-use crate::messages::{Claim, Notify, Release, send_message};
+use crate::messages::{Claim, Notify, Release, send_message, send_message_back};
 use crate::retry::retry_until_success;
 use crate::routing_table;
 
@@ -158,15 +158,9 @@ impl ClaimBatch {
         let membership = &self.cluster.membership;
         let route = build_route_fact(&self.cluster, partition, epoch, Some(self.owned.log_id()));
         membership.publish_facts(route.clone().into_iter().collect());
-        // Nodes that cannot reach the previous owner ask its relays, which works without a coordinator.
-        let relays = self
-            .get_closed_log()
-            .into_iter()
-            .flat_map(|log| &log.ensemble.members)
-            .map(|member| &member.node_id);
-        let facts: Vec<Fact> = membership.get_own_record().map(Fact::Node).into_iter().chain(route).collect();
-        for node_id in relays.filter(|&relay| Some(relay) != self.requester.as_ref()).chain(&self.requester) {
-            send_message(&membership.context, node_id, Notify { facts: facts.clone() });
+        if let Some(requester) = &self.requester {
+            let facts = membership.get_own_record().map(Fact::Node).into_iter().chain(route).collect();
+            send_message_back(&membership.context, requester, Notify { facts });
         }
     }
 

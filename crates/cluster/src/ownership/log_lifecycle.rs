@@ -10,18 +10,20 @@ use super::owned_log::OwnedLog;
 use super::sweep::sweep_partitions;
 use crate::Cluster;
 use crate::failover::fail_over;
-use crate::membership::registration::update_registration;
+use crate::membership::registration::{Registration, update_registration};
 use crate::placement::host_policy::run_host_policy;
+use crate::placement::partition_sizes::report_partition_sizes;
 use crate::placement::relay_selection::DirectorySelector;
 use crate::retry::retry_until_success;
 
-/// `previous_logs` are those that earlier processes of this node left registered.
+/// `registration` has the logs and partitions of this node's earlier processes.
 pub(crate) async fn run_host(
     cluster: Arc<Cluster>,
     host: Arc<dyn PartitionHost>,
-    mut previous_logs: Vec<LogId>,
+    registration: Registration,
 ) {
     let membership = &cluster.membership;
+    let mut previous_registration = Some(registration);
     wait_for_relays(&cluster).await;
     while !cluster.is_shutting_down() {
         let log = retry_until_success(membership, "open a log", || open_log(&cluster)).await;
@@ -29,12 +31,9 @@ pub(crate) async fn run_host(
         let log_id = owned.log_id();
         tracing::info!(%log_id, "opened a log");
         *cluster.owned_log.write() = Some(owned.clone());
-        owned.tasks.spawn(sweep_partitions(
-            cluster.clone(),
-            owned.clone(),
-            std::mem::take(&mut previous_logs),
-        ));
+        owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone(), previous_registration.take()));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {
             biased;

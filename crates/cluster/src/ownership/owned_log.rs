@@ -92,6 +92,18 @@ impl OwnedLog {
         self.partitions.lock().values().filter_map(|state| Some(state.as_served()?.partition)).collect()
     }
 
+    pub fn list_partitions_claimed_before(&self, time: Duration) -> Vec<PartitionId> {
+        let partitions = self.partitions.lock();
+        let served = partitions.values().filter_map(PartitionState::as_served);
+        served.filter(|served| served.claim_time <= time).map(|served| served.partition).collect()
+    }
+
+    pub fn count_entities(&self, partition: PartitionId) -> usize {
+        let source =
+            self.partitions.lock().get(&partition).and_then(|state| Some(state.as_served()?.source.clone()));
+        source.map_or(0, |source| source.count_entities())
+    }
+
     pub fn get_last_claim_time(&self) -> Duration {
         let partitions = self.partitions.lock();
         partitions.values().filter_map(|state| Some(state.as_served()?.claim_time)).max().unwrap_or_default()

@@ -7,20 +7,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{Epoch, LogId, PartitionId};
+use pindb_protocol::{Epoch, PartitionId};
 use pindb_transport::NodeContext;
 
 use super::claim::start_claims;
 use super::owned_log::OwnedLog;
-use super::reclaim::reclaim_partitions;
+use super::reclaim::{reclaim_partitions, register_partitions};
 use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
+use crate::membership::registration::Registration;
 use crate::messages::Claim;
 use crate::node_record::NodeRecord;
 use crate::routing_table::{Ownership, RouteEntry};
 
 /// The time that a failover or a move in progress is given to claim a partition itself.
 const GRACE_PERIOD: Duration = Duration::from_millis(1_500);
+/// The grace period is longer by up to this much while other partitions keep gaining owners. After a site's loss
+/// the claims are only waiting for the object store, and competing claims would delay them further.
+const MAX_GRACE_EXTENSION: Duration = Duration::from_secs(3);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
@@ -31,13 +35,21 @@ pub(super) const MAX_CLUSTER_CLAIMS: usize = 2_048;
 pub(super) const CLUSTER_CLAIM_INTERVAL: Duration = Duration::from_micros(333);
 const MAX_HOST_CLAIMS: usize = 64;
 
-pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, previous_logs: Vec<LogId>) {
+pub(crate) async fn sweep_partitions(
+    cluster: Arc<Cluster>,
+    owned: Arc<OwnedLog>,
+    previous: Option<Registration>,
+) {
     let membership = &cluster.membership;
     wait_for_hosts(&cluster).await;
-    reclaim_partitions(&cluster, &owned, &previous_logs).await;
+    if let Some(registration) = previous {
+        reclaim_partitions(&cluster, &owned, registration).await;
+    }
+    owned.tasks.spawn(register_partitions(cluster.clone(), owned.clone()));
     // The time of each partition's next attempt, and the delay after that.
     let mut due_times: BTreeMap<(PartitionId, Epoch), (Duration, Duration)> = BTreeMap::new();
     let (mut previous_count, mut progress_time) = (0, membership.get_time());
+    let mut was_fully_served = false;
     loop {
         let now = membership.get_time();
         let entries = {
@@ -59,6 +71,12 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
         let capacity =
             claim_limit.saturating_sub(owned.count_claims_since(now.saturating_sub(ROTATION_INTERVAL)));
         let mut partitions = Vec::new();
+        let is_failover_progressing = now < progress_time + GRACE_PERIOD / 2
+            && previous_count > MAX_HOST_CLAIMS
+            && membership.read_directory().is_mostly_served();
+        let extension =
+            if is_failover_progressing && was_fully_served { MAX_GRACE_EXTENSION } else { Duration::ZERO };
+        was_fully_served |= previous_count == 0;
         let schedule_entry = |entry: RouteEntry| {
             let key = (entry.partition, entry.epoch);
             let delay = if entry.ownership == Ownership::Unknown { Duration::ZERO } else { GRACE_PERIOD };
@@ -67,7 +85,10 @@ pub(crate) async fn sweep_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>
         for ((mut due_time, mut delay), key) in
             entries.into_iter().map(schedule_entry).collect::<BTreeSet<_>>()
         {
-            if due_time <= now && partitions.len() < capacity && cluster.get_accepting_log().is_some() {
+            if due_time + extension <= now
+                && partitions.len() < capacity
+                && cluster.get_accepting_log().is_some()
+            {
                 partitions.push(key.0);
                 (due_time, delay) = (now + delay, MAX_RETRY_INTERVAL.min(2 * delay));
             }

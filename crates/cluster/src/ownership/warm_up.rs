@@ -27,6 +27,8 @@ const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct WarmManifests {
     /// With the time of the request. `None` means that the manifest is still being read.
     manifests: BTreeMap<PartitionId, (Duration, Option<PartitionManifest>)>,
+    /// The predicted logs that arrived while their partition's manifest was being read.
+    early_tails: BTreeMap<PartitionId, Arc<LogManifest>>,
     /// The time at which the whole burst is available again.
     refill_time: Duration,
 }
@@ -34,6 +36,7 @@ pub(crate) struct WarmManifests {
 impl WarmManifests {
     fn remove_expired(&mut self, now: Duration) {
         self.manifests.retain(|_, (time, _)| now < *time + MANIFEST_LIFETIME);
+        self.early_tails.retain(|partition, _| self.manifests.contains_key(partition));
     }
 
     fn insert_manifest(&mut self, manifest: PartitionManifest, now: Duration) {
@@ -80,8 +83,10 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
         let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
         matches!(reply, Ok(Some(record)) if record.log_id == Some(*log_id))
     };
+    let early_tail = cluster.warm_manifests.lock().early_tails.remove(&partition);
+    let known_logs = Vec::from_iter(early_tail.map(Arc::unwrap_or_clone));
     let warm_up = async {
-        if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &[]).await {
+        if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await {
             tokio::time::sleep_until(data_read_time).await;
             read_data.await;
         }
@@ -95,11 +100,17 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
 
 /// Continues the warm-ups that `start_warm_up` has admitted.
 pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, predicted_log }: WarmUpTail) {
-    let warm = cluster.warm_manifests.lock();
-    for manifest in partitions.iter().filter_map(|partition| warm.manifests.get(partition)?.1.clone()) {
-        let read =
-            read_partition(cluster.archive.clone(), manifest, vec![LogManifest::clone(&predicted_log)]);
-        cluster.membership.context.tasks.spawn(read);
+    let mut warm = cluster.warm_manifests.lock();
+    for partition in partitions {
+        match warm.manifests.get(&partition) {
+            Some((_, Some(manifest))) => {
+                let known_logs = vec![LogManifest::clone(&predicted_log)];
+                let read = read_partition(cluster.archive.clone(), manifest.clone(), known_logs);
+                cluster.membership.context.tasks.spawn(read);
+            }
+            Some((_, None)) => drop(warm.early_tails.insert(partition, predicted_log.clone())),
+            None => {}
+        }
     }
 }
 

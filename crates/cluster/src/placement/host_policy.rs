@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
 
-use super::successors::{Assignment, assign_successors};
+use super::capacity::reserve_capacity;
+use super::partition_sizes::measure_partitions;
+use super::successors::{Assignment, SuccessorPlan};
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::compute_hash;
@@ -35,6 +37,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     let config = &membership.config;
     // The last time at which this host had fewer than two hot entities.
     let mut separated_time = membership.get_time();
+    let mut refused_round_count = 0;
     loop {
         let now = membership.get_time();
         let record = membership.get_own_record().expect("a host is registered before it opens a log");
@@ -53,16 +56,25 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
         if is_active {
             let stable_time = now.saturating_sub(config.get_rebalance_delay());
             let partitions = owned.list_served_partitions();
-            let actions = Policy {
-                directory: &membership.read_directory(),
-                host: &record,
-                stable_time,
-                group_partitions_per_host: config.group_partitions_per_host,
-                hot_entities: if separated_time < stable_time { &hot_entities } else { &[] },
-            }
-            .plan_actions(&partitions);
+            let (actions, returns) = {
+                // A partition that was just claimed is still being restored.
+                let settled_partitions = owned.list_partitions_claimed_before(stable_time);
+                let policy = Policy {
+                    directory: &membership.read_directory(),
+                    host: &record,
+                    stable_time,
+                    group_partitions_per_host: config.group_partitions_per_host,
+                    hot_entities: if separated_time < stable_time { &hot_entities } else { &[] },
+                };
+                (
+                    policy.plan_actions(&partitions),
+                    policy.plan_returns(&settled_partitions, refused_round_count),
+                )
+            };
             has_split = actions.values().any(|action| matches!(action, Action::Split(_)));
-            execute_actions(&cluster, &owned, actions).await;
+            let granted_returns = reserve_capacity(&cluster, &owned, returns.clone()).await;
+            refused_round_count = if granted_returns == returns { 0 } else { refused_round_count + 1 };
+            execute_actions(&cluster, &owned, actions, granted_returns).await;
         } else if !cluster.is_shutting_down() {
             hand_off_partitions(&cluster, &owned).await;
         }
@@ -85,17 +97,19 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
 /// Moves every partition away, for as long as some host accepts them.
 pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<OwnedLog>) {
     let membership = &cluster.membership;
-    let mut excluded = vec![membership.node_id().clone()];
+    let mut plan =
+        SuccessorPlan::new(membership.node_id().clone(), owned.log_id(), measure_partitions(owned));
     while !owned.tasks.is_cancelled() {
         let has_locked_partitions = owned.count_locked_partitions() > 0;
         let partitions = owned.list_served_partitions();
-        let is_eligible = |host: &NodeRecord| !excluded.contains(host.node_id());
-        let assignment =
-            assign_successors(&membership.read_directory(), membership.node_id(), &partitions, is_eligible);
+        let assignment = plan.assign_partitions(membership, &partitions).await;
         if assignment.is_empty() && !has_locked_partitions {
             return;
         }
-        excluded.extend(move_partitions(cluster, owned, assignment).await);
+        move_partitions(cluster, owned, assignment)
+            .await
+            .into_iter()
+            .for_each(|host| plan.exclude_host(host));
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
@@ -118,9 +132,11 @@ fn list_hot_entities(owned: &OwnedLog, min_calls_per_second: f64) -> Vec<HotEnti
 async fn execute_actions(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
-    actions: BTreeMap<PartitionId, Action>,
+    mut actions: BTreeMap<PartitionId, Action>,
+    returns: Assignment,
 ) {
-    let (mut assignment, mut splits) = (Assignment::new(), Vec::new());
+    actions.retain(|partition, _| !returns.values().flatten().any(|returning| returning == partition));
+    let (mut assignment, mut splits) = (returns, Vec::new());
     for (partition, action) in actions {
         match action {
             Action::Move(successor) => assignment.entry(successor).or_default().push(partition),
@@ -144,10 +160,7 @@ impl Policy<'_> {
     fn plan_actions(&self, partitions: &[PartitionId]) -> BTreeMap<PartitionId, Action> {
         let plan_action = |partition: &PartitionId| match self.directory.pins().find_pin(partition) {
             Some(_) => self.apply_pin(partition),
-            None => self
-                .return_home(partition)
-                .or_else(|| self.separate_hot_entity(partition))
-                .or_else(|| self.split_wide_partition(partition)),
+            None => self.separate_hot_entity(partition).or_else(|| self.split_wide_partition(partition)),
         };
         let actions = partitions.iter().filter_map(|partition| Some((*partition, plan_action(partition)?)));
         actions.take(MAX_ACTIONS_PER_ROUND).collect()
@@ -184,8 +197,21 @@ impl Policy<'_> {
             .contains(&partition.group)
     }
 
-    fn return_home(&self, partition: &PartitionId) -> Option<Action> {
-        if self.is_at_home(partition) {
+    /// The moves of partitions to their home site, whose hosts may refuse them.
+    fn plan_returns(&self, partitions: &[PartitionId], rotation: usize) -> Assignment {
+        let returns = partitions.iter().filter_map(|id| Some((*id, self.choose_home_host(id, rotation)?)));
+        let mut returns: Vec<(PartitionId, NodeId)> = returns.collect();
+        let first_index = rotation % returns.len().max(1);
+        returns.rotate_left(first_index);
+        let mut assignment = Assignment::new();
+        for (partition, successor) in returns.into_iter().take(MAX_ACTIONS_PER_ROUND) {
+            assignment.entry(successor).or_default().push(partition);
+        }
+        assignment
+    }
+
+    fn choose_home_host(&self, partition: &PartitionId, rotation: usize) -> Option<NodeId> {
+        if self.is_at_home(partition) || self.directory.pins().find_pin(partition).is_some() {
             return None;
         }
         let hosts = self.list_stable_hosts(partition.group);
@@ -194,7 +220,7 @@ impl Policy<'_> {
             return None;
         }
         let index = self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
-        Some(Action::Move(hosts[index % hosts.len()].node_id().clone()))
+        Some(hosts[(index + rotation) % hosts.len()].node_id().clone())
     }
 
     /// Moves the least hot entity that is not pinned to a host without one, after a split if it has a hot neighbour.
@@ -203,7 +229,10 @@ impl Policy<'_> {
         let entity =
             self.hot_entities.iter().rfind(is_movable).filter(|entity| entity.partition == *partition)?;
         let hash = entity.key.partition_hash();
-        let hosts = self.list_stable_hosts(partition.group).into_iter();
+        // A partition is away from home because its site lacks capacity.
+        let own_group = PlacementGroup::for_site(self.host.site.as_str());
+        let group = if self.is_at_home(partition) { partition.group } else { own_group };
+        let hosts = self.list_stable_hosts(group).into_iter();
         let successor = hosts
             .filter(|host| !host.has_hot_entity && host.node_id() != self.host.node_id())
             .min_by_key(|host| compute_hash((hash, host.node_id())))?;

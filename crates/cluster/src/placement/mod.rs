@@ -1,6 +1,9 @@
 //! Decides where partitions and relays belong.
 
+mod candidates;
+pub(crate) mod capacity;
 pub(crate) mod host_policy;
+pub(crate) mod partition_sizes;
 pub(crate) mod rebalance;
 pub(crate) mod relay_selection;
 pub(crate) mod successors;

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use pindb_protocol::{LogId, NodeId, PlacementGroup, SiteId};
 use rustc_hash::FxHashMap;
 
+use super::capacity::reserve_capacity;
 use super::successors::Assignment;
 use crate::Cluster;
 use crate::directory::Directory;
@@ -132,5 +133,5 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
             assignment.entry(receiver).or_default().push(partition);
         }
     }
-    move_partitions(cluster, &owned, assignment).await;
+    move_partitions(cluster, &owned, reserve_capacity(cluster, &owned, assignment).await).await;
 }
