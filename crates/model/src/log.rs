@@ -6,6 +6,11 @@
 //! Whatever a relay has stored, granted or replied stays known for ever, and a receiver may act on any part of that
 //! at any later time. This covers all loss, delay, duplication and reordering of messages, any number of recoveries,
 //! and their crashes, without a state for any of them. Time is counted in heartbeat rounds.
+//!
+//! Likewise, any batches that a relay has ever stored may have been uploaded as a *prepared* segment, before any seal
+//! and while the writer has its lease. Only a close records such a segment, and only within its end index (R10).
+
+mod properties;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,6 +53,11 @@ pub enum LogFlaw {
     CloseAnyEnsemble,
     SkipLeaseWait,
     TrimBeforeRecording,
+    /// Adds a prepared segment to the manifest of the open log.
+    RecordPreparedSegment,
+    /// Ends the log with a prepared segment, although the seal found a longer tail.
+    CloseAtPreparedSegment,
+    TrimPreparedSegment,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -123,6 +133,8 @@ pub enum LogAction {
     Trim,
     Close {
         ensemble_index: usize,
+        /// The last batch of the recovery's prepared segment, or 0 if it has none.
+        prepared_index: u8,
         end_index: u8,
     },
 }
@@ -303,11 +315,15 @@ impl Model for LogModel {
             || self.has_flaw(LogFlaw::RecordBeforeCatchUp);
         let is_proposed = list_members(&self.roles, 1)
             .all(|(node, process)| process == 0 || state.nodes[node].processes[1].is_running);
-        let trim_limit = if self.has_flaw(LogFlaw::TrimBeforeRecording) {
-            state.commit_index
-        } else {
-            manifest.archived_index
+        let processes = state.nodes.iter().flat_map(|node| node.processes);
+        let prepared_limit = processes.map(|process| process.durable_index).max().unwrap_or(0);
+        let trim_limit = match self.flaw {
+            Some(LogFlaw::TrimBeforeRecording) => state.commit_index,
+            Some(LogFlaw::TrimPreparedSegment) => prepared_limit,
+            _ => manifest.archived_index,
         };
+        let record_limit =
+            if self.has_flaw(LogFlaw::RecordPreparedSegment) { prepared_limit } else { state.commit_index };
         let writer_actions = [
             (
                 LogAction::Commit,
@@ -327,15 +343,18 @@ impl Model for LogModel {
                 LogAction::LearnEnsemblePut,
                 state.phase == ChangePhase::Recording && manifest.ensemble_index == 1,
             ),
-            (LogAction::RecordSegment, manifest.archived_index < state.commit_index),
+            (LogAction::RecordSegment, manifest.archived_index < record_limit),
             (LogAction::Trim, state.trimmed_index < trim_limit && !manifest.is_closed),
         ];
         actions.extend(
             writer_actions.into_iter().filter_map(|(action, is_enabled)| is_enabled.then_some(action)),
         );
         for ensemble_index in (0..=manifest.ensemble_index.into()).filter(|_| !manifest.is_closed) {
-            let end_indexes = self.list_end_indexes(state, ensemble_index).into_iter();
-            actions.extend(end_indexes.map(|end_index| LogAction::Close { ensemble_index, end_index }));
+            for end_index in self.list_end_indexes(state, ensemble_index) {
+                let create_close =
+                    |prepared_index| LogAction::Close { ensemble_index, prepared_index, end_index };
+                actions.extend((0..=prepared_limit).map(create_close));
+            }
         }
     }
 
@@ -383,13 +402,23 @@ impl Model for LogModel {
                 state.manifest = self.apply_change(state.manifest, LogChange::AddSegments(segments))?;
             }
             LogAction::Trim => state.trimmed_index += 1,
-            LogAction::Close { ensemble_index, end_index } => {
+            LogAction::Close { ensemble_index, prepared_index, mut end_index } => {
+                let mut segments = vec![create_segment(archived_index, end_index)];
+                if archived_index < prepared_index && prepared_index <= end_index {
+                    if self.has_flaw(LogFlaw::CloseAtPreparedSegment) {
+                        end_index = prepared_index;
+                    }
+                    segments = vec![
+                        create_segment(archived_index, prepared_index),
+                        create_segment(prepared_index, end_index),
+                    ];
+                }
                 let is_unconditional = self.has_flaw(LogFlaw::CloseAnyEnsemble);
                 let ensemble_index =
                     if is_unconditional { state.manifest.ensemble_index.into() } else { ensemble_index };
                 let change = LogChange::Close {
                     generation: self.get_ensemble(ensemble_index).generation,
-                    segments: vec![create_segment(archived_index, end_index)],
+                    segments,
                     end_index: BatchIndex(end_index.into()),
                 };
                 state.manifest = self.apply_change(state.manifest, change)?;
@@ -403,40 +432,6 @@ impl Model for LogModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always("a closed log holds every commit", |_, state| {
-                !state.manifest.is_closed || state.commit_index <= state.manifest.archived_index
-            }),
-            // A round that is sent after the close has not expired, so this covers quorum reads too.
-            Property::<Self>::always("the writer of a closed log has no lease", |model, state| {
-                !state.manifest.is_closed
-                    || model.get_quorum_value(state, |process| process.granted_round) <= state.expired_round
-            }),
-            Property::<Self>::always(
-                "a member of the recorded ensemble can supply every commit",
-                |model, state| {
-                    let holds_commits = |(node_index, _): (usize, usize)| {
-                        let latest =
-                            state.nodes[node_index].processes.iter().rfind(|process| process.is_running);
-                        latest.is_some_and(|process| process.durable_index >= state.commit_index)
-                    };
-                    state.trimmed_index <= state.manifest.archived_index
-                        && list_members(&model.roles, state.manifest.ensemble_index.into()).any(holds_commits)
-                },
-            ),
-            Property::<Self>::sometimes(
-                "everything is committed, and the second ensemble is closed",
-                |model, state| {
-                    state.manifest.is_closed
-                        && state.phase == ChangePhase::Recorded
-                        && state.commit_index == model.batch_count
-                },
-            ),
-            Property::<Self>::sometimes("the close overtakes the ensemble's put", |_, state| {
-                state.manifest.is_closed
-                    && state.phase == ChangePhase::Recording
-                    && state.manifest.ensemble_index == 0
-            }),
-        ]
+        properties::list_properties()
     }
 }

@@ -122,3 +122,16 @@ fn three_damaged_disks_can_lose_a_commit() {
     model.max_damaged_count = 3;
     assert!(has_counterexample(run_checker(model)));
 }
+
+#[test]
+fn relying_on_a_prepared_segment_too_early_has_a_counterexample() {
+    for (flaw, expected_property) in [
+        (LogFlaw::RecordPreparedSegment, "the segments of an open log hold only commits"),
+        (LogFlaw::CloseAtPreparedSegment, "a closed log holds every commit"),
+        (LogFlaw::TrimPreparedSegment, "a member of the recorded ensemble can supply every commit"),
+    ] {
+        let mut model = LogModel::new(REPLACE_ONE_OF_FOUR, 2, 0, 0);
+        model.flaw = Some(flaw);
+        assert!(run_checker(model).discovery(expected_property).is_some(), "{flaw:?}");
+    }
+}
