@@ -20,6 +20,7 @@ mod writer_liveness;
 pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries};
 pub use floor_probe::{ProbeError, probe_floor};
 pub use host_log::{HostLog, RelaySelector};
+pub use log_monitor::monitor_request;
 pub use operator_decisions::{OperatorDecisions, accept_loss, read_operator_decisions, remove_node};
 pub use pindb_protocol::LogWriterConfig as LogConfig;
 pub use recovery::{RecoveryError, recover_log, recover_log_if_silent};

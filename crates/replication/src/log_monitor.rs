@@ -46,7 +46,7 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
 
 /// Awaits an object store `request` of `log`. If it stalls and reads fail too, the writer tells its relays,
 /// which recover the log if they can reach the object store.
-pub(crate) async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output = T>) -> T {
+pub async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output = T>) -> T {
     let response = tokio::select! {
         biased;
         response = request => response,

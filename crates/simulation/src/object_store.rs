@@ -26,6 +26,8 @@ pub struct StoreFaults {
     pub blocked_nodes: BTreeSet<usize>,
     /// The nodes that receive no response, also to requests that are already in flight.
     pub unanswered_nodes: BTreeSet<usize>,
+    /// The nodes whose ranged reads never end.
+    pub nodes_with_hung_range_reads: BTreeSet<usize>,
     /// Each direction of a request is delayed by up to this much.
     pub jitter_ms: u64,
     /// Requests that fail without an effect.
@@ -109,6 +111,11 @@ impl ObjectStore for StoreConnection {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.simulator.record_step(self.node_index, Step::Get(path.as_ref()), path.as_ref().as_bytes());
+        if options.range.is_some()
+            && self.faults.lock().nodes_with_hung_range_reads.contains(&self.node_index)
+        {
+            return std::future::pending().await;
+        }
         let path = path.clone();
         self.send_request(move |connection| {
             let (path, options) = (path.clone(), options.clone());

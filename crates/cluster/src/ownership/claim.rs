@@ -11,6 +11,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
+use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use super::warm_up::read_partition;
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
@@ -137,11 +138,12 @@ impl ClaimBatch {
         let start_time = membership.get_time();
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
         let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
-        let Some(manifest) = claim.await else { return owned.unlock_partition(partition) };
+        let Some(manifest) = monitor_claim(owned, claim).await else {
+            return owned.unlock_partition(partition);
+        };
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
-        let open = || cluster.archive.open_partition(&manifest, &known_logs);
-        let source = retry_until_success(membership, "open a claimed partition", open).await;
+        let Some(source) = open_or_hand_over(cluster, owned, &manifest, &known_logs).await else { return };
         if !self.is_log_still_open().await {
             return source.stop();
         }

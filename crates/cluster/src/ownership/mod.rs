@@ -5,5 +5,6 @@ pub(crate) mod log_lifecycle;
 pub(crate) mod owned_log;
 pub(crate) mod reclaim;
 pub(crate) mod release;
+mod stalled_claim;
 pub(crate) mod sweep;
 pub(crate) mod warm_up;

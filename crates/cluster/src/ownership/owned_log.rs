@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,12 +40,21 @@ pub(crate) struct OwnedLog {
     pub tasks: TaskScope,
     /// Held while partitions are donated, so that each donation sees the host's current share.
     pub donation_lock: tokio::sync::Mutex<()>,
+    /// How often opening claimed partitions has timed out. Opens that ran together count once.
+    pub open_timeout_count: AtomicU32,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
 impl OwnedLog {
     pub fn new(log: Arc<HostLog>, host: Arc<dyn PartitionHost>, tasks: TaskScope) -> Self {
-        Self { log, host, tasks, donation_lock: tokio::sync::Mutex::default(), partitions: Mutex::default() }
+        Self {
+            log,
+            host,
+            tasks,
+            donation_lock: tokio::sync::Mutex::default(),
+            open_timeout_count: AtomicU32::new(0),
+            partitions: Mutex::default(),
+        }
     }
 
     pub fn log_id(&self) -> LogId {

@@ -86,7 +86,7 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
     join_all(tasks).await;
 }
 
-async fn hand_over(
+pub(super) async fn hand_over(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
     partition: PartitionId,

@@ -8,4 +8,5 @@ mod known_bugs;
 mod mutations;
 mod relay_faults;
 mod seeds;
+mod stalled_claims;
 mod support;
