@@ -10,10 +10,10 @@ const MAX_LENGTH = 2 ** 26;
 for (const name of METHOD_NAMES.split(" ")) {
   const nativeMethod = Reflect.get(Array.prototype, name) as (...parameters: unknown[]) => unknown;
   const guardedMethod = function (this: unknown[], ...parameters: unknown[]): unknown {
-    if (this?.length > MAX_LENGTH)
-      throw new RangeError(
-        `${name}() accepts at most ${MAX_LENGTH} elements, but the length is ${this.length}`,
-      );
+    let length = this?.length;
+    if (name === "concat") for (const value of parameters) if (Array.isArray(value)) length += value.length;
+    if (length > MAX_LENGTH)
+      throw new RangeError(`${name}() accepts at most ${MAX_LENGTH} elements, but the length is ${length}`);
     return nativeMethod.apply(this, parameters);
   };
   Object.defineProperties(guardedMethod, { name: { value: name }, length: { value: nativeMethod.length } });

@@ -60,6 +60,7 @@ async fn array_method_that_never_polls_refuses_a_huge_length() {
     for body in [
         "Array(2 ** 32 - 1).join('');",
         "Array(2 ** 32 - 1).sort();",
+        "[].concat(Array(2 ** 32 - 1));",
         "[].reverse.call({ length: 2 ** 53 });",
     ] {
         check_runaway(body, HostConfig::default(), ErrorCode::ApplicationError, "at most 67108864 elements")

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 /// The CPU time that a slice has used, and its worker's id.
 pub(super) type Priority = (Duration, u64);
 
+/// A holder that has not offered its permit for this long is in code that cannot be interrupted, and loses it.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(50);
+
 struct PermitState {
-    available_count: usize,
+    permit_count: usize,
+    /// Each holder's worker id, and when it received its permit. The oldest is first.
+    holders: Vec<(u64, Instant)>,
     waiters: BTreeMap<Priority, Arc<Condvar>>,
 }
 
@@ -19,37 +24,38 @@ struct PermitState {
 pub(super) struct BackgroundPermits(Mutex<PermitState>);
 
 impl PermitState {
-    fn release(&mut self) {
-        match self.waiters.pop_first() {
-            Some((_, wakeup)) => _ = wakeup.notify_one(),
-            None => self.available_count += 1,
+    /// Takes back the permit of `worker_id` and the overdue ones, and passes the free permits to waiters.
+    fn reassign_permits(&mut self, worker_id: u64) {
+        let now = Instant::now();
+        self.holders.retain(|&(holder_id, time)| holder_id != worker_id && now < time + MAX_HOLD_DURATION);
+        while self.holders.len() < self.permit_count
+            && let Some(((_, waiter_id), wakeup)) = self.waiters.pop_first()
+        {
+            self.holders.push((waiter_id, now));
+            wakeup.notify_one();
         }
     }
 }
 
 impl BackgroundPermits {
     pub fn new(permit_count: usize) -> Self {
-        Self(Mutex::new(PermitState { available_count: permit_count, waiters: BTreeMap::new() }))
+        Self(Mutex::new(PermitState { permit_count, holders: Vec::new(), waiters: BTreeMap::new() }))
     }
 
     /// Blocks until the caller holds a permit. A caller that holds one first offers it to the waiters.
-    pub fn acquire(&self, priority: Priority, holds_permit: bool) {
+    pub fn acquire(&self, priority @ (_, worker_id): Priority) {
         let mut state = self.0.lock();
-        if !holds_permit && state.available_count > 0 {
-            state.available_count -= 1;
-            return;
-        }
         let wakeup = Arc::new(Condvar::new());
         state.waiters.insert(priority, wakeup.clone());
-        if holds_permit {
-            state.release();
-        }
         while state.waiters.contains_key(&priority) {
-            wakeup.wait(&mut state);
+            state.reassign_permits(worker_id);
+            if state.waiters.contains_key(&priority) {
+                wakeup.wait_for(&mut state, MAX_HOLD_DURATION);
+            }
         }
     }
 
-    pub fn release(&self) {
-        self.0.lock().release();
+    pub fn release(&self, worker_id: u64) {
+        self.0.lock().reassign_permits(worker_id);
     }
 }

@@ -40,7 +40,7 @@ struct CurrentWorker {
 impl CurrentWorker {
     fn release_permit(&mut self) {
         if self.permit_cpu_time.take().is_some() {
-            self.pool.background.release();
+            self.pool.background.release(self.id);
         }
     }
 }
@@ -92,7 +92,7 @@ pub(crate) fn yield_if_long() -> Option<Duration> {
             if worker.permit_cpu_time.is_none() {
                 worker.pool.leave_foreground(worker.id);
             }
-            worker.pool.background.acquire((cpu_time, worker.id), worker.permit_cpu_time.is_some());
+            worker.pool.background.acquire((cpu_time, worker.id));
             worker.permit_cpu_time = Some(cpu_time);
         }
         // The kernel lets a running thread finish its time slice, which would add milliseconds to each wake-up.

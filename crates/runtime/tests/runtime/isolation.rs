@@ -1,4 +1,10 @@
 use std::sync::{Arc, Barrier};
+use std::time::Duration;
+
+use pindb_protocol::PartitionHost;
+use pindb_runtime::Interrupt;
+use pindb_runtime::testing::TEST_PARTITION;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::fixtures::*;
 
@@ -68,4 +74,30 @@ async fn idle_instances_are_evicted() {
         host.call_method("Counter", &index.to_string(), "add", json!([1])).await.unwrap();
     }
     assert_eq!(call_counter(&host, "countCalls", json!([])).await.unwrap(), 0);
+}
+
+/// Uses enough CPU time to need a background permit.
+fn run_long_computation(interrupt: &Interrupt) {
+    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let end_time = get_cpu_time() + Duration::from_millis(10);
+    while !interrupt.should_stop() && get_cpu_time() < end_time {}
+}
+
+#[tokio::test]
+async fn a_turn_that_cannot_be_interrupted_holds_up_no_other_long_turn_and_no_hand_off() {
+    let barrier = Arc::new(Barrier::new(2));
+    let entity_barrier = barrier.clone();
+    let class = create_counter_class().with_method("compute", move |_, turn, (blocks,): (bool,)| {
+        run_long_computation(turn.get_interrupt());
+        Ok(blocks.then(|| [(); 2].map(|()| entity_barrier.wait().is_leader())))
+    });
+    let config = HostConfig { worker_threads: 1, partition_drain_timeout_ms: 1, ..Default::default() };
+    let host = TestHost::start_with_config(create_application(class), config);
+    let blocked = spawn_request(&host, create_call("compute", json!([true])));
+    tokio::task::yield_now().await;
+    barrier.wait();
+    host.call_method("Counter", "b", "compute", json!([false])).await.unwrap();
+    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+    barrier.wait();
+    assert_refused(blocked.await.unwrap(), ErrorCode::NotOwner);
 }
