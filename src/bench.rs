@@ -53,10 +53,8 @@ fn merge_reports(first_path: &Path, other_paths: &[PathBuf]) -> anyhow::Result<R
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    // The first touch of a huge page can stall a generator thread for 20 ms, which would count as latency.
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "cannot disable transparent huge pages");
-    }
+    // A stall of a generator thread would count as latency.
+    pindb_node::disable_huge_pages();
     let report = if let Some((first_path, other_paths)) = arguments.merge.split_first() {
         merge_reports(first_path, other_paths)?
     } else if arguments.temporary_cluster.local {

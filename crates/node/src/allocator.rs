@@ -36,6 +36,14 @@ const MIN_GROWTH_MIB: u64 = 32;
 const IDLE_CPU_FRACTION: f64 = 0.05;
 const IDLE_WINDOW: Duration = Duration::from_secs(2);
 
+/// Applies to the whole process. In a virtual machine, the first touch of a transparent huge page can stall a thread
+/// for 10 to 20 ms (journal/call-cost.md).
+pub fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// Keeps the resident size near the sum of the node's budgets, unless live memory exceeds that.
 pub(crate) fn start_purge_thread(config: &NodeConfig) -> std::io::Result<()> {
     let target_mib = config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB;

@@ -25,7 +25,7 @@ mod secrets;
 mod shared_manifest;
 mod tokens;
 
-pub use allocator::Allocator;
+pub use allocator::{Allocator, disable_huge_pages};
 pub use api::ClusterActivity;
 pub use application_logs::create_application_log_layer;
 pub use config::{HttpConfig, NodeConfig, ProcessConfig, SecurityConfig, SimulationConfig};

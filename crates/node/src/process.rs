@@ -25,10 +25,7 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     let _lock = identity::lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
     crate::allocator::start_purge_thread(&config)?;
-    // In a virtual machine, the first touch of a huge page can stall a thread for 10 ms (journal/call-cost.md).
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "cannot disable transparent huge pages");
-    }
+    crate::disable_huge_pages();
     let thread_count = match config.node.io_threads {
         0 => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_IO_THREADS),
         thread_count => thread_count,

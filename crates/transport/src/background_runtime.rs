@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io;
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
 use crate::TaskScope;
 use crate::time_slice::set_bulk_scheduling;
@@ -22,15 +22,8 @@ pub(crate) fn has_low_priority() -> bool {
 
 /// Starts a runtime whose threads, its blocking threads included, have a low CPU priority.
 pub(crate) fn start_background_runtime(tasks: &TaskScope) -> io::Result<Handle> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT))
-        .thread_name("background")
-        .on_thread_start(lower_thread_priority)
-        .enable_all()
-        .build()?;
-    let (handle, tasks) = (runtime.handle().clone(), tasks.clone());
-    std::thread::Builder::new().spawn(move || runtime.block_on(tasks.wait_until_cancelled()))?;
-    Ok(handle)
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
+    tasks.start_thread_pool("background", thread_count, lower_thread_priority)
 }
 
 fn lower_thread_priority() {

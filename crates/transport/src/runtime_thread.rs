@@ -1,8 +1,8 @@
-//! Threads for latency-sensitive work.
+//! Tokio runtimes with threads of their own, which end with a scope.
 
 use std::io;
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::TaskScope;
 
@@ -25,6 +25,29 @@ pub fn start_runtime_thread_with(
         .thread_name("blocking")
         .enable_all()
         .build()?;
+    run_until_cancelled(runtime, name, tasks)
+}
+
+impl TaskScope {
+    /// Starts a runtime of `thread_count` threads that runs until this scope is cancelled. Each of its threads, the
+    /// blocking ones included, first calls `prepare_thread`.
+    pub fn start_thread_pool(
+        &self,
+        name: &str,
+        thread_count: usize,
+        prepare_thread: fn(),
+    ) -> io::Result<Handle> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .on_thread_start(prepare_thread)
+            .enable_all()
+            .build()?;
+        run_until_cancelled(runtime, name, self)
+    }
+}
+
+fn run_until_cancelled(runtime: Runtime, name: &str, tasks: &TaskScope) -> io::Result<Handle> {
     let (handle, tasks) = (runtime.handle().clone(), tasks.clone());
     std::thread::Builder::new().name(name.into()).spawn(move || {
         runtime.block_on(tasks.wait_until_cancelled());
