@@ -21,6 +21,11 @@ pub enum ArchiveError {
 }
 
 impl ArchiveError {
+    /// Whether an object is corrupt or missing, so that no node can succeed until it is repaired.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt(_) | Self::NotFound(_))
+    }
+
     /// `subject` names the damaged object or entity.
     pub(crate) fn from_damage(subject: impl Display, problem: impl Display) -> Self {
         Self::Corrupt(format!("{subject}: {problem}"))

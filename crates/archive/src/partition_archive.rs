@@ -19,6 +19,7 @@ use crate::maintenance::maintain_partition;
 
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
+use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 
 /// For this long after a partition is opened, most of its entities are expected to be restored.
@@ -117,8 +118,9 @@ impl PartitionSource for PartitionArchive {
         let (reader, keys) = (self.reader.clone(), [key.clone()]);
         let archive = &self.reader.archive;
         let mode = if self.is_in_bulk_restore() { ReadMode::Requested } else { ReadMode::Direct };
-        let restore =
-            archive.spawn_operation(async move { reader.restore_entities(&keys, mode).await?.remove(0) });
+        let restore = archive.spawn_operation(limit_restore_time(async move {
+            reader.restore_entities(&keys, mode).await?.remove(0)
+        }));
         Box::pin(restore.err_into())
     }
 

@@ -1,19 +1,21 @@
 //! Checkpoints: a new layer with the merged deltas of the commits that a restore would otherwise replay (R10).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange};
-use pindb_protocol::{EntityKey, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
 
 use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merge_chunk};
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
-use crate::restore::pieces::PieceQuery;
+use crate::restore::pieces::{IntactPieces, PieceQuery, collect_addresses};
 use crate::restore::reader::PartitionReader;
 use crate::restore::replay::Replay;
-use crate::restore::run::LogRun;
+use crate::restore::run::{BlockAddress, LogRun};
 use crate::restore::view::View;
 
 /// One checkpoint takes no more uncompressed input than this, unless a single commit needs more.
@@ -100,23 +102,41 @@ struct EntityChanges {
     chunks: BTreeMap<u32, Vec<Bytes>>,
 }
 
+/// The entities that need a damaged block.
+type DamagedEntities = Arc<Mutex<BTreeMap<EntityKey, ArchiveError>>>;
+
 struct CommitMerger {
     layer_sequences: BTreeMap<EntityKey, Sequence>,
+    deletions: BTreeMap<EntityKey, EntityMetadata>,
+    /// Blocks after the checkpoint's input, which are read only to find the deletion of a damaged entity.
+    later_blocks: BTreeSet<BlockAddress>,
+    damaged_entities: DamagedEntities,
     current: Option<EntityChanges>,
 }
 
 impl PieceTransform for CommitMerger {
-    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()> {
+    fn write_pieces(
+        &mut self,
+        query: &PieceQuery,
+        pieces: IntactPieces,
+        writer: &mut RunWriter,
+    ) -> Result<()> {
         let key = &query.key;
         if self.current.as_ref().is_some_and(|entity| entity.key != *key) {
-            self.finish(writer)?;
+            self.finish_entity(writer)?;
         }
         let entity = self.current.get_or_insert_with(|| {
             let base_sequence = self.layer_sequences[key];
             let (replay, chunks) = (Replay::new(key, base_sequence), [(0, Vec::new())].into());
             EntityChanges { key: key.clone(), base_sequence, replay, chunks }
         });
-        entity.replay.add_pieces(pieces)?;
+        if !self.later_blocks.contains(&query.blocks[0]) {
+            entity.replay.add_intact_pieces(pieces)?;
+        } else if entity.replay.damage.is_some() {
+            entity
+                .replay
+                .add_pieces(pieces.pieces.into_iter().find(|piece| piece.metadata.page_count == 0))?;
+        }
         for (chunk_index, deltas) in entity.replay.take_chunk_deltas()? {
             entity.chunks.entry(chunk_index).or_default().push(deltas);
         }
@@ -124,10 +144,24 @@ impl PieceTransform for CommitMerger {
     }
 
     fn finish(&mut self, writer: &mut RunWriter) -> Result<()> {
+        self.finish_entity(writer)?;
+        self.damaged_entities.lock().values().next().cloned().map_or(Ok(()), Err)
+    }
+}
+
+impl CommitMerger {
+    fn finish_entity(&mut self, writer: &mut RunWriter) -> Result<()> {
         let Some(EntityChanges { key, base_sequence, replay, chunks }) = self.current.take() else {
             return Ok(());
         };
-        let metadata = replay.metadata;
+        let metadata = match (replay.damage, self.deletions.get(&key)) {
+            (None, _) => replay.metadata,
+            (Some(_), Some(&deletion)) => deletion,
+            (Some(damage), None) => {
+                self.damaged_entities.lock().insert(key, damage);
+                return Ok(());
+            }
+        };
         if metadata.sequence == base_sequence {
             return Ok(());
         }
@@ -157,19 +191,49 @@ fn split_query(PieceQuery { key, chunks, blocks }: PieceQuery) -> impl Iterator<
     })
 }
 
+/// A damaged block stops checkpoints until it is put back or its entities are deleted, so that the segments which
+/// a repair needs are kept.
 pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceResult {
+    let damaged_entities = DamagedEntities::default();
+    let result = attempt_checkpoint(reader, &[], damaged_entities.clone()).await;
+    let damaged_keys: Vec<_> = damaged_entities.lock().keys().cloned().collect();
+    if damaged_keys.is_empty() {
+        return result;
+    }
+    attempt_checkpoint(reader, &damaged_keys, DamagedEntities::default()).await
+}
+
+async fn attempt_checkpoint(
+    reader: &PartitionReader,
+    damaged_keys: &[EntityKey],
+    damaged_entities: DamagedEntities,
+) -> MaintenanceResult {
     let archive = &reader.archive;
-    let (id, runs, entities, replay_start) = {
+    let (id, runs, later_runs, entities, deletions, replay_start) = {
         let state = reader.state.read();
         let Some((run_count, replay_start)) = plan_checkpoint(&state.view) else { return Ok(()) };
-        let runs: Vec<_> =
-            state.view.log_runs[..run_count].iter().map(|log_run| log_run.run.clone()).collect();
+        let mut runs: Vec<_> = state.view.log_runs.iter().map(|log_run| log_run.run.clone()).collect();
+        let later_runs = runs.split_off(run_count);
         let entities = find_entities(&state, &runs);
+        let deletions = state.find_deletions(entities.iter().map(|entity| &entity.0));
         let id = state.view.manifest.body.create_layer_id(LayerKind::Checkpoint, archive.generate_random());
-        (id, runs, entities, replay_start)
+        (id, runs, later_runs, entities, deletions, replay_start)
     };
-    let merger = CommitMerger { layer_sequences: entities.iter().cloned().collect(), current: None };
-    let queries = entities.into_iter().flat_map(|(key, _)| split_query(PieceQuery::new(&key, 0..=0, &runs)));
+    let mut later_queries: BTreeMap<_, _> =
+        damaged_keys.iter().map(|key| (key.clone(), PieceQuery::new(key, 0..=0, &later_runs))).collect();
+    let merger = CommitMerger {
+        layer_sequences: entities.iter().cloned().collect(),
+        deletions,
+        later_blocks: collect_addresses(later_queries.values()),
+        damaged_entities,
+        current: None,
+    };
+    let queries = entities
+        .into_iter()
+        .flat_map(|(key, _)| {
+            [PieceQuery::new(&key, 0..=0, &runs)].into_iter().chain(later_queries.remove(&key))
+        })
+        .flat_map(split_query);
     let layer = archive.write_layer(id, Box::new(queries), merger).await?;
     reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
 }

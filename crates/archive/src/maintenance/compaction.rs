@@ -10,10 +10,11 @@ use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merg
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::format::run::RunWriter;
-use crate::restore::pieces::PieceQuery;
+use crate::restore::pieces::{IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::replay::{Replay, check_totals};
 use crate::restore::run::Run;
+use crate::restore::view::View;
 
 const MIN_MERGED_LAYERS: usize = 4;
 /// With more layers than this, checkpoints are followed by compactions of up to `MAX_INLINE_BYTES`.
@@ -45,7 +46,9 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     let is_input = |id| reader.compaction_inputs.lock().values().any(|inputs| inputs.contains(id));
     let last_input = state.view.manifest.body.checkpoint.layers.iter().rposition(|layer| is_input(&layer.id));
     let mut first_index = last_input.map_or(0, |index| index + 1);
+    let suspect_index = find_last_suspect_layer(reader, &state.view);
     if kind == LayerKind::Checkpoint {
+        first_index = first_index.max(suspect_index.map_or(0, |index| index + 1));
         if sizes.len() <= MAX_LAYERS {
             return None;
         }
@@ -66,10 +69,16 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
         && newer.iter().any(|layer| layer.summary.has_deletions);
     let has_garbage = sizes.iter().any(|&size| size > live_bytes / 2 * 3)
         || sizes.iter().sum::<u64>() > (3 * live_bytes).max(MAX_SMALL_MERGE_BYTES);
-    if has_garbage || has_old_deletions {
+    if has_garbage || has_old_deletions || suspect_index.is_some() {
         return Some(0);
     }
     find_outweighed_layer(&state.view.layers)
+}
+
+/// Only a full compaction can replace a damaged layer. Until one does, checkpoints merge the newer layers.
+fn find_last_suspect_layer(reader: &PartitionReader, view: &View) -> Option<usize> {
+    let id = (*reader.last_suspect_layer.lock())?;
+    view.manifest.body.checkpoint.layers.iter().position(|layer| layer.id == id)
 }
 
 fn find_outweighed_layer(layers: &[Run]) -> Option<usize> {
@@ -115,14 +124,33 @@ struct MergedEntity {
     checksum: u64,
 }
 
-#[derive(Default)]
 struct LayerMerger {
+    /// Whether the inputs include the oldest layer, so that `finish` checks every entity as a whole.
+    is_full: bool,
+    deletions: BTreeMap<EntityKey, EntityMetadata>,
     current: Option<MergedEntity>,
 }
 
 impl PieceTransform for LayerMerger {
-    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()> {
-        let key = &query.key;
+    fn write_pieces(
+        &mut self,
+        query: &PieceQuery,
+        pieces: IntactPieces,
+        writer: &mut RunWriter,
+    ) -> Result<()> {
+        let (key, IntactPieces { damage, mut pieces }) = (&query.key, pieces);
+        if let Some(damage) = damage {
+            let lacks_metadata =
+                query.chunks.contains(&0) && pieces.iter().all(|piece| piece.get_chunk_index() != Some(0));
+            match (self.is_full, lacks_metadata, self.deletions.get(key)) {
+                (true, false, _) => {}
+                (true, true, Some(&metadata)) => {
+                    let kind = PieceKind::Chunk { chunk_index: 0, base_sequence: Sequence(0) };
+                    pieces.push(Piece { key: key.clone(), metadata, kind, data: Default::default() });
+                }
+                _ => return Err(damage),
+            }
+        }
         let mut chunks: BTreeMap<u32, Vec<Piece>> = BTreeMap::new();
         for piece in pieces {
             chunks.entry(piece.get_chunk_index().unwrap_or(0)).or_default().push(piece);
@@ -135,7 +163,7 @@ impl PieceTransform for LayerMerger {
                 let metadata = replay.metadata;
                 self.current = Some(MergedEntity {
                     key: key.clone(),
-                    base_sequence,
+                    base_sequence: if self.is_full { Sequence(0) } else { base_sequence },
                     metadata,
                     page_count: 0,
                     checksum: 0,
@@ -170,24 +198,32 @@ impl PieceTransform for LayerMerger {
 
 pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) -> MaintenanceResult {
     let archive = &reader.archive;
-    let (view, first_index, replaced, entities) = {
+    let (view, first_index, replaced, entities, deletions) = {
         // An upgradable lock excludes the other compaction until the inputs are registered.
         let state = reader.state.upgradable_read();
         let Some(first_index) = select_layers(reader, &state, kind) else { return Ok(()) };
         let inputs = &state.view.manifest.body.checkpoint.layers[first_index..];
         let replaced: Vec<_> = inputs.iter().map(|layer| layer.id).collect();
         reader.compaction_inputs.lock().insert(kind, replaced.clone());
-        (state.view.clone(), first_index, replaced, find_entities(&state, &state.view.layers[first_index..]))
+        let entities = find_entities(&state, &state.view.layers[first_index..]);
+        let mut deletions = state.find_deletions(entities.iter().map(|entity| &entity.0));
+        deletions.retain(|key, deletion| deletion.sequence == state.get_entity(key).layer_sequence);
+        (state.view.clone(), first_index, replaced, entities, deletions)
     };
+    let merger = LayerMerger { is_full: first_index == 0, deletions, current: None };
     let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
-    let result =
-        match archive.to_background().write_layer(id, Box::new(queries), LayerMerger::default()).await {
-            Ok(layer) => {
-                reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+    let result = match archive.to_background().write_layer(id, Box::new(queries), merger).await {
+        Ok(layer) => {
+            reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
+        }
+        Err(error) => {
+            if error.is_damage() && find_last_suspect_layer(reader, &view) < Some(first_index) {
+                *reader.last_suspect_layer.lock() = replaced.last().copied();
             }
-            Err(error) => Err(error.into()),
-        };
+            Err(error.into())
+        }
+    };
     reader.compaction_inputs.lock().remove(&kind);
     result
 }

@@ -11,10 +11,12 @@ use pindb_protocol::{EntityKey, Sequence};
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
-use crate::format::block::{CHUNK_PAGES, Piece};
-use crate::format::paths::format_layer_path;
+use crate::format::block::CHUNK_PAGES;
+use crate::format::paths::{
+    format_layer_directory, format_layer_path, format_partition_path, parse_layer_path,
+};
 use crate::format::run::{RunWriter, get_sort_key};
-use crate::restore::pieces::{BlockSet, PieceQuery};
+use crate::restore::pieces::{BlockSet, IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::run::{Run, compute_fingerprint};
 use crate::restore::view::LogSource;
@@ -28,7 +30,12 @@ pub(crate) type MaintenanceResult = Result<(), UpdateError<PartitionRejection>>;
 
 /// Computes a layer's pieces from the results of queries, which it receives in order.
 pub(crate) trait PieceTransform: Send + 'static {
-    fn write_pieces(&mut self, query: &PieceQuery, pieces: Vec<Piece>, writer: &mut RunWriter) -> Result<()>;
+    fn write_pieces(
+        &mut self,
+        query: &PieceQuery,
+        pieces: IntactPieces,
+        writer: &mut RunWriter,
+    ) -> Result<()>;
 
     /// Called after the last query.
     fn finish(&mut self, writer: &mut RunWriter) -> Result<()>;
@@ -92,6 +99,24 @@ impl Archive {
     pub(crate) async fn write_layer(
         &self,
         id: LayerId,
+        queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
+        transform: impl PieceTransform,
+    ) -> Result<Option<LayerReference>> {
+        let result = self.upload_parts(id, queries, transform).await;
+        // No put will record `id`. Garbage collection cannot know that until a later attempt succeeds.
+        if matches!(result, Err(ArchiveError::Corrupt(_))) {
+            for path in self.list_paths(&format_layer_directory(id.partition)).await? {
+                if parse_layer_path(&path) == Some(id) {
+                    self.delete_object(&path).await?;
+                }
+            }
+        }
+        result
+    }
+
+    async fn upload_parts(
+        &self,
+        id: LayerId,
         mut queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
         mut transform: impl PieceTransform,
     ) -> Result<Option<LayerReference>> {
@@ -110,7 +135,7 @@ impl Archive {
                 }
                 let transform_pieces = move || {
                     for query in step_queries {
-                        transform.write_pieces(&query, blocks.take_pieces(&query)?, &mut writer)?;
+                        transform.write_pieces(&query, blocks.take_intact_pieces(&query), &mut writer)?;
                     }
                     if is_finished {
                         transform.finish(&mut writer)?;
@@ -147,7 +172,13 @@ impl Archive {
 impl PartitionReader {
     /// Applies `change` to the partition manifest, and advances the view to the result.
     pub async fn record_change(&self, change: PartitionChange) -> MaintenanceResult {
-        let manifest = self.archive.change_versioned_partition(self.partition, &change).await?;
+        let result = self.archive.change_versioned_partition(self.partition, &change).await;
+        if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage()) {
+            self.archive
+                .save_manifest_copy(&format_partition_path(self.partition), &self.get_view().manifest)
+                .await?;
+        }
+        let manifest = result?;
         Ok(self.read_with_reload(|| self.update_view(Some(manifest.clone()), LogSource::Known(&[]))).await?)
     }
 }

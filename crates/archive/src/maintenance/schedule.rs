@@ -1,6 +1,7 @@
 //! The loops that start maintenance of an owned partition and of a log that this process writes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::partition_manifest::{LayerKind, PartitionRejection};
@@ -24,6 +25,8 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Only checkpoints of this size run concurrently, so that many small ones do not start together after a restart.
 const LARGE_CHECKPOINT_BYTES: u64 = 8 << 20;
 const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
+/// A job that found damage also waits for this multiple of its duration, since it will probably fail again.
+const DAMAGED_JOB_DELAY_FACTOR: u32 = 10;
 
 /// Runs until the partition's epoch ends.
 pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<KnownLog>) {
@@ -54,8 +57,10 @@ async fn track_backlog(reader: &PartitionReader) {
     let mut _backlog_handle = None;
     loop {
         let changed = reader.changed.notified();
-        _backlog_handle =
-            has_checkpoint_backlog(reader).then(|| reader.archive.shared.checkpoint_backlog.clone());
+        // Delaying the host's uploads would not help a checkpoint that cannot succeed.
+        let is_behind =
+            !reader.is_checkpoint_blocked.load(Ordering::Relaxed) && has_checkpoint_backlog(reader);
+        _backlog_handle = is_behind.then(|| reader.archive.shared.checkpoint_backlog.clone());
         changed.await;
     }
 }
@@ -70,6 +75,7 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
             let is_large = compute_replay_bytes(&reader.get_view()) >= LARGE_CHECKPOINT_BYTES;
             let permit_count = if is_large { 1 } else { CONCURRENT_CHECKPOINTS };
             let guard = archive.shared.checkpoint_permits.acquire_many(permit_count).await;
+            let start_time = archive.get_monotonic_time();
             let mut result = Box::pin(write_checkpoint(reader)).await;
             // The writer of an inherited log may have merged its segments since the view was loaded.
             if matches!(result, Err(UpdateError::Archive(ArchiveError::NotFound(_))))
@@ -77,11 +83,15 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
             {
                 result = Box::pin(write_checkpoint(reader)).await;
             }
+            if reader.is_checkpoint_blocked.swap(is_damage(&result), Ordering::Relaxed) != is_damage(&result)
+            {
+                reader.changed.notify_waiters();
+            }
             if result.is_ok() {
                 result = Box::pin(compact_layers(reader, LayerKind::Checkpoint)).await;
             }
             drop(guard);
-            if !handle_result(reader, "checkpoint", result).await {
+            if !handle_result(reader, "checkpoint", start_time, result).await {
                 return;
             }
             scale = archive.generate_jitter();
@@ -95,9 +105,10 @@ async fn run_compactions(reader: &Arc<PartitionReader>) {
         let changed = reader.changed.notified();
         if select_layers(reader, &reader.state.read(), LayerKind::Compaction).is_some() {
             let guard = reader.archive.shared.compaction_lock.lock().await;
+            let start_time = reader.archive.get_monotonic_time();
             let result = Box::pin(compact_layers(reader, LayerKind::Compaction)).await;
             drop(guard);
-            if !handle_result(reader, "compaction", result).await {
+            if !handle_result(reader, "compaction", start_time, result).await {
                 return;
             }
         }
@@ -112,16 +123,27 @@ async fn run_garbage_collections(reader: &PartitionReader) {
     loop {
         sleep(interval.mul_f64(archive.generate_jitter())).await;
         let guard = archive.shared.garbage_collection_lock.lock().await;
+        let start_time = archive.get_monotonic_time();
         let result = Box::pin(collect_garbage(reader)).await;
         drop(guard);
-        if !handle_result(reader, "garbage_collection", result).await {
+        if !handle_result(reader, "garbage_collection", start_time, result).await {
             return;
         }
     }
 }
 
+fn is_damage(result: &MaintenanceResult) -> bool {
+    matches!(result, Err(UpdateError::Archive(error)) if error.is_damage())
+}
+
 /// Returns whether maintenance of the partition continues.
-async fn handle_result(reader: &PartitionReader, job: &'static str, result: MaintenanceResult) -> bool {
+async fn handle_result(
+    reader: &PartitionReader,
+    job: &'static str,
+    start_time: Duration,
+    result: MaintenanceResult,
+) -> bool {
+    let delay_factor = if is_damage(&result) { DAMAGED_JOB_DELAY_FACTOR } else { 0 };
     match result {
         Ok(()) => metrics::counter!("pindb_archive_jobs_total", "kind" => job).increment(1),
         Err(UpdateError::Rejected(PartitionRejection::EpochMismatch { .. } | PartitionRejection::Split)) => {
@@ -129,7 +151,8 @@ async fn handle_result(reader: &PartitionReader, job: &'static str, result: Main
         }
         Err(error) => {
             report_failure(job, reader.partition, error);
-            sleep(FAILED_JOB_DELAY).await;
+            let duration = reader.archive.get_monotonic_time().saturating_sub(start_time);
+            sleep(FAILED_JOB_DELAY + delay_factor * duration).await;
             // The job's manifest change may have been applied.
             if let Err(error) = Box::pin(reader.reload_view()).await {
                 report_failure(job, reader.partition, error);

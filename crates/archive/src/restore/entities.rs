@@ -86,7 +86,9 @@ impl PartitionReader {
         mode: ReadMode,
     ) -> Result<RestoredEntity> {
         let mut replay = Replay::new(&query.key, Sequence(0));
-        replay.add_pieces(blocks.take_pieces(&query)?)?;
+        let pieces = blocks.take_intact_pieces(&query);
+        let damage = pieces.damage.clone();
+        replay.add_intact_pieces(pieces)?;
         replay.check_metadata(&metadata)?;
         let key = query.key;
         metrics::counter!("pindb_archive_restored_entities_total").increment(1);
@@ -94,7 +96,9 @@ impl PartitionReader {
             return Ok(RestoredEntity {
                 key,
                 metadata,
-                pages: RestoredPages::Complete(replay.build_image()?),
+                pages: RestoredPages::Complete(
+                    replay.build_image().map_err(|error| damage.unwrap_or(error))?,
+                ),
             });
         }
         if mode != ReadMode::Direct {

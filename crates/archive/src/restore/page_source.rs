@@ -8,13 +8,14 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pindb_protocol::page_delta::compute_page_checksum;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PageSource, RestoreError};
 
-use super::pieces::{PieceQuery, collect_addresses};
+use super::pieces::{IntactPieces, PieceQuery, collect_addresses};
 use super::reader::PartitionReader;
 use super::replay::{ChunkDeltas, build_pages, check_totals};
 use super::run::Run;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::CHUNK_PAGES;
+use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 
 const CONCURRENT_CHUNK_READS: usize = 32;
@@ -73,12 +74,18 @@ impl ArchivedPages {
         let first_page = chunk_index * CHUNK_PAGES;
         let range = first_page..first_page.saturating_add(CHUNK_PAGES).min(self.page_count);
         let decode_chunk = move || {
-            let pieces = blocks.take_pieces(&query)?;
+            let IntactPieces { damage, pieces } = blocks.take_intact_pieces(&query);
             let pages = build_pages(
                 &query.key,
                 pieces.iter().map(|piece| &piece.data).chain(&overlay),
                 range.clone(),
-            )?;
+            );
+            if let Some(damage) = damage
+                && !pages.as_ref().is_ok_and(|pages| pages.checksums.iter().all(Option::is_some))
+            {
+                return Err(damage);
+            }
+            let pages = pages?;
             let present_pages = range
                 .zip(pages.content.chunks(PAGE_BYTES))
                 .zip(pages.checksums)
@@ -96,7 +103,7 @@ impl ArchivedPages {
 impl PageSource for ArchivedPages {
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
         let source = self.clone();
-        let read = self.archive.spawn_operation(async move {
+        let read = self.archive.spawn_operation(limit_restore_time(async move {
             let read_chunk = || source.read_chunk(page_index / CHUNK_PAGES);
             let pages = match &source.basis {
                 Basis::Current(reader) => reader.read_with_reload(read_chunk).await?,
@@ -106,7 +113,7 @@ impl PageSource for ArchivedPages {
                 return Err(ArchiveError::from_damage(&source.key, format!("page {page_index} is missing")));
             }
             Ok(pages)
-        });
+        }));
         Box::pin(read.err_into())
     }
 }

@@ -39,6 +39,14 @@ impl PieceQuery {
     }
 }
 
+/// The pieces of a query that follow its last damaged block, oldest first. Earlier ones are left out, because they
+/// would pass for the current version of a page that the damaged block changed.
+#[derive(Default)]
+pub(crate) struct IntactPieces {
+    pub damage: Option<ArchiveError>,
+    pub pieces: Vec<Piece>,
+}
+
 /// Fetched blocks. Each is decoded at its first use.
 pub(crate) struct BlockSet {
     /// A frame that spans extents has several slices.
@@ -49,15 +57,29 @@ pub(crate) struct BlockSet {
 impl BlockSet {
     /// Removes and returns the query's pieces, oldest first. This is CPU-bound.
     pub fn take_pieces(&mut self, query: &PieceQuery) -> Result<Vec<Piece>> {
+        let IntactPieces { damage, pieces } = self.take_intact_pieces(query);
+        damage.map_or(Ok(pieces), Err)
+    }
+
+    /// Like `take_pieces`, for a caller that can tell whether later pieces make a damaged block unnecessary.
+    pub fn take_intact_pieces(&mut self, query: &PieceQuery) -> IntactPieces {
         let is_selected = |piece: &mut Piece| {
             piece.key == query.key
                 && piece.get_chunk_index().is_none_or(|index| query.chunks.contains(&index))
         };
-        let mut selected = Vec::new();
+        let mut selected = IntactPieces::default();
         for address in &query.blocks {
-            selected.extend(self.decode_block(address)?.extract_if(.., is_selected));
+            match self.decode_block(address) {
+                Ok(pieces) => selected.pieces.extend(pieces.extract_if(.., is_selected)),
+                Err(mut error) => {
+                    if let ArchiveError::Corrupt(problem) = error {
+                        error = ArchiveError::from_damage(&query.key, problem);
+                    }
+                    selected = IntactPieces { damage: Some(error), pieces: Vec::new() };
+                }
+            }
         }
-        Ok(selected)
+        selected
     }
 
     /// # Panics

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::partition_manifest::{LayerId, LayerKind, Ownership, PartitionManifest};
@@ -22,6 +23,10 @@ pub(crate) struct PartitionReader {
     pub changed: tokio::sync::Notify,
     /// The inputs of the running compactions, by the kind of layer that each writes.
     pub compaction_inputs: Mutex<BTreeMap<LayerKind, Vec<LayerId>>>,
+    /// The newest input of a compaction that found damage.
+    pub last_suspect_layer: Mutex<Option<LayerId>>,
+    /// Whether the latest checkpoint failed because of damage.
+    pub is_checkpoint_blocked: AtomicBool,
     update_lock: tokio::sync::Mutex<()>,
 }
 
@@ -46,6 +51,18 @@ impl ReaderState {
     pub fn get_entity(&self, key: &EntityKey) -> ArchivedEntity {
         self.entities.get(key).copied().unwrap_or_default()
     }
+
+    /// The deletions among the last commits of `keys`. An index proves these even if their blocks are damaged.
+    pub fn find_deletions<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a EntityKey>,
+    ) -> BTreeMap<EntityKey, EntityMetadata> {
+        let commits = keys.map(|key| (key, self.get_entity(key).metadata));
+        commits
+            .filter(|(_, metadata)| metadata.page_count == 0)
+            .map(|(key, metadata)| (key.clone(), metadata))
+            .collect()
+    }
 }
 
 impl PartitionReader {
@@ -68,6 +85,8 @@ impl PartitionReader {
             state: RwLock::new(ReaderState { view, entities: BTreeMap::new(), overlays: BTreeMap::new() }),
             changed: tokio::sync::Notify::new(),
             compaction_inputs: Mutex::default(),
+            last_suspect_layer: Mutex::default(),
+            is_checkpoint_blocked: AtomicBool::new(false),
             update_lock: tokio::sync::Mutex::new(()),
         };
         let manifest = Versioned { version: 0, body: manifest.clone() };

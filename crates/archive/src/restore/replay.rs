@@ -9,6 +9,7 @@ use pindb_protocol::page_delta::{
 };
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
+use super::pieces::IntactPieces;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{CHUNK_PAGES, Piece, PieceKind};
 
@@ -24,6 +25,8 @@ pub(crate) struct Replay {
     log_deltas: Vec<Bytes>,
     /// The fragments so far of the commit after `metadata`.
     incomplete_commit: Vec<u8>,
+    /// Set while the pieces so far depend on a damaged block.
+    pub damage: Option<ArchiveError>,
 }
 
 impl Replay {
@@ -40,6 +43,7 @@ impl Replay {
             layer_deltas: Vec::new(),
             log_deltas: Vec::new(),
             incomplete_commit: Vec::new(),
+            damage: None,
         }
     }
 
@@ -48,7 +52,33 @@ impl Replay {
         pieces.into_iter().try_for_each(|piece| self.add_piece(piece))
     }
 
-    fn add_piece(&mut self, Piece { metadata, kind, data, .. }: Piece) -> Result<()> {
+    pub fn add_intact_pieces(&mut self, IntactPieces { damage, pieces }: IntactPieces) -> Result<()> {
+        self.damage = damage.or(self.damage.take());
+        self.add_pieces(pieces)
+    }
+
+    /// Makes `piece` the next one, if the replay can go on there without the damaged block.
+    fn resume_after_damage(&mut self, piece: &Piece) {
+        let EntityMetadata { sequence, page_count, .. } = piece.metadata;
+        self.metadata.sequence = match piece.kind {
+            // A page that this layer and the later ones do not define fails its checksum, or is missing.
+            PieceKind::Chunk { chunk_index: 0, base_sequence } => base_sequence,
+            // The block held only commits that the replay already has.
+            PieceKind::Fragment { .. } if sequence <= self.metadata.sequence => self.metadata.sequence,
+            PieceKind::Fragment { offset: 0, is_last: true } if page_count == 0 => Sequence(sequence.0 - 1),
+            _ => return,
+        };
+        self.damage = None;
+    }
+
+    fn add_piece(&mut self, piece: Piece) -> Result<()> {
+        if self.damage.is_some() {
+            self.resume_after_damage(&piece);
+        }
+        if self.damage.is_some() {
+            return Ok(());
+        }
+        let Piece { metadata, kind, data, .. } = piece;
         let current = self.metadata.sequence;
         match kind {
             PieceKind::Chunk { chunk_index, base_sequence } => {
@@ -88,6 +118,7 @@ impl Replay {
 
     /// Checks that the replay has reached the commit that an index names.
     pub fn check_metadata(&self, expected: &EntityMetadata) -> Result<()> {
+        self.damage.clone().map_or(Ok(()), Err)?;
         if self.metadata != *expected {
             return Err(
                 self.report_damage(format!("the replay ends at {:?}, expected {expected:?}", self.metadata))

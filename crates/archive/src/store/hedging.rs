@@ -19,6 +19,7 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const BASE_HEDGE_CREDIT: f64 = 4.0;
 const HEDGE_CREDIT_PER_TIMELY_RESPONSE: f64 = 0.5;
 const HEDGE_CREDIT_DECAY_TIME: Duration = Duration::from_secs(2);
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A running estimate of the median latency. It rises under overload, which makes duplicates rarer.
 pub(crate) struct LatencyEstimate {
@@ -107,6 +108,13 @@ pub(crate) async fn apply_timeout<T>(
         Ok(response) => Ok(response?),
         Err(_) => Err(ArchiveError::Unavailable(format!("no response within {timeout:?}"))),
     }
+}
+
+/// Bounds the waits between a restore's requests too. An entity starts no other restore while one is running.
+pub(crate) async fn limit_restore_time<T>(restore: impl Future<Output = Result<T>>) -> Result<T> {
+    let report_timeout =
+        |_| ArchiveError::Unavailable(format!("a restore did not end within {RESTORE_TIMEOUT:?}"));
+    tokio::time::timeout(RESTORE_TIMEOUT, restore).await.map_err(report_timeout)?
 }
 
 impl Archive {

@@ -61,8 +61,15 @@ impl Archive {
         log_id: LogId,
         change: LogChange,
     ) -> Result<LogManifest, UpdateError<LogRejection>> {
-        let manifest =
-            self.update_versioned(&format_log_path(log_id), |manifest| change.apply(manifest)).await?;
+        let path = format_log_path(log_id);
+        let result = self.update_versioned(&path, |manifest| change.apply(manifest)).await;
+        if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage())
+            && let Some(log) = self.get_known_log(log_id).filter(|log| log.is_local())
+        {
+            let latest = log.latest.lock().clone();
+            self.save_manifest_copy(&path, &latest).await?;
+        }
+        let manifest = result?;
         self.register_log_manifest(&manifest);
         Ok(manifest.body)
     }

@@ -21,6 +21,7 @@ use crate::error::{ArchiveError, Result, UpdateError};
 
 const FORMAT_VERSION: u32 = 1;
 const NONCE_COUNT: usize = 32;
+const COPY_DIRECTORY: &str = "manifest-copies";
 const MAX_CACHED_MANIFESTS: usize = 256;
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -178,6 +179,36 @@ impl Archive {
                 PutOutcome::Superseded(current) => known = Some(current),
             }
         }
+    }
+
+    /// Stores the owner's copy of a manifest that has become unreadable, for an operator to put in its place.
+    ///
+    /// The copy's version exceeds any that a node has seen, and it has no nonces. A put that is still being retried
+    /// therefore ends with an unknown outcome, and is never taken for applied.
+    pub(crate) async fn save_manifest_copy(
+        &self,
+        path: &str,
+        known: &Versioned<impl Serialize>,
+    ) -> Result<()> {
+        let body = serialize_body(&known.body)?;
+        let envelope = Envelope {
+            format_version: FORMAT_VERSION,
+            version: known.version + NONCE_COUNT as u64,
+            nonces: Vec::new(),
+            checksum: crc32c::crc32c(body.get().as_bytes()),
+            body,
+        };
+        let copy_path = format!("{COPY_DIRECTORY}/{path}/{:012}", known.version);
+        if self.list_paths(&format!("{COPY_DIRECTORY}/{path}")).await?.last() < Some(&copy_path) {
+            self.put_object(&copy_path, serde_json::to_vec(&envelope).expect("an envelope is valid JSON"))
+                .await?;
+            tracing::error!(
+                path,
+                copy_path,
+                "a manifest is damaged or missing; saved this node's copy of it"
+            );
+        }
+        Ok(())
     }
 
     async fn put_manifest(

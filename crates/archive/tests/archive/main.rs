@@ -8,5 +8,6 @@ mod maintenance;
 mod manifests;
 mod model;
 mod randomized;
+mod repair;
 mod restore;
 mod s3;
