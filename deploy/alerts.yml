@@ -116,6 +116,14 @@ groups:
           summary: "More than 5% of object store requests fail."
           runbook: docs/runbooks.md#pindbobjectstoreerrors
 
+      - alert: PindbArchiveMaintenanceFailing
+        expr: increase(pindb_archive_job_failures_total[15m]) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.kind }} jobs of {{ $labels.instance }} keep failing."
+          runbook: docs/runbooks.md#pindbarchivemaintenancefailing
+
       - alert: PindbFailoversFrequent
         expr: increase(pindb_cluster_lost_logs_total[30m]) > 2
         labels: { severity: ticket }

@@ -15,12 +15,14 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
+| | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
+| | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |

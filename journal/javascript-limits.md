@@ -20,8 +20,12 @@ many iterations. [The independent review](independent-review.md) fixed that.
 
 We believed that `Array(2 ** 32 - 1).includes(1)` could not be interrupted. QuickJS's source polls there, and a test confirms it.
 Twelve other array methods do not poll. Patching the engine would mean carrying a copy of it, and a signal cannot safely leave C
-code, so those methods refuse a length above 2^26, which within the default heap only a sparse array can have. Sparse arrays as
-arguments, and a quadratic `indexOf` on strings, remain. The scheduler replaces such a worker, so only its own entity waits.
+code, so those methods refuse a length above 2^26, which within the default heap only a sparse array can have. Sparse arrays nested
+in `flat`, and a quadratic `indexOf` on strings, remain.
+
+We believed that only such a call's own entity waits, because the scheduler replaces its worker. But a turn that was already long
+kept its background permit, of which a host with one or two workers has one, so every other turn of over a millisecond waited too.
+A holder now loses its permit after 50 ms without a check.
 
 ## Nesting
 

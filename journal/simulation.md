@@ -62,4 +62,8 @@ batch and one restart. One worst case covers them all: the disk is empty, nobody
 running. That has 139,488 states. Batches and leases multiply (18 million states for one of each), so the larger bounds
 check them separately.
 
+Uploads before the seal have no state either: any prefix that a relay has ever stored may be in the bucket, and a close may use
+any of them. Three flaws record such a segment in the open log, end the log with it, or trim it. The first breaks no property that the
+model had, since a recorded batch survives; it needed a new one, that an open log's segments hold only commits.
+
 The models found no flaw in the rules. They do show the limit of P1: three damaged disks lose a commit.
