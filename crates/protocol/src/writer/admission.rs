@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::member::Member;
+use super::pacing::QueuedCommit;
 use super::{LogWriter, State};
 use crate::{AppendRefusal, LogEnded, LogRecord, Mutation};
 
@@ -52,9 +53,19 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        self.count_commit(now, &record.key, commit_bytes);
-        self.update_linger_end(now, queue_time);
-        self.queue.push_record(record, token);
+        let commit = QueuedCommit {
+            byte_count: commit_bytes,
+            unconfirmed_bytes: self.queue.get_unconfirmed_bytes(&record.key),
+            queue_time,
+            is_first: self.queue.get_queued_bytes() == 0,
+        };
+        self.pacer.count_commit(now, commit);
+        self.queue.push_record(
+            record,
+            token,
+            self.tail.get_last_index().next(),
+            self.get_batch_budget().total,
+        );
         Ok(compute_throttle_delay(entity_bytes, share_bytes))
     }
 

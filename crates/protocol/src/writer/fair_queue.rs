@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use crate::{BatchBuilder, BatchIndex, EntityKey, LogRecord};
+use crate::{Batch, BatchBuilder, BatchIndex, EntityKey, LogRecord};
 
 /// An upper bound on the size of an entry's header without its key.
 const ENTRY_HEADER_BYTES: usize = 128;
@@ -55,6 +55,10 @@ pub(super) struct FairQueue<T> {
     /// The accounts whose first record is a bulk record that has not joined `large_round` yet.
     waiting_bulk_accounts: VecDeque<usize>,
     started_bulk_count: usize,
+    /// The next batch, with the records that were certain to be in it when they arrived.
+    builder: BatchBuilder,
+    encoded_bytes: u64,
+    /// Includes `encoded_bytes`.
     queued_bytes: u64,
     unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
     confirmed_charges: VecDeque<Charge>,
@@ -74,6 +78,8 @@ impl<T> FairQueue<T> {
             large_round: VecDeque::new(),
             waiting_bulk_accounts: VecDeque::new(),
             started_bulk_count: 0,
+            builder: BatchBuilder::default(),
+            encoded_bytes: 0,
             queued_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
             confirmed_charges: VecDeque::new(),
@@ -98,7 +104,8 @@ impl<T> FairQueue<T> {
         self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unarchived_bytes)
     }
 
-    pub fn push_record(&mut self, record: LogRecord, token: T) {
+    /// The next batch has `batch_index`, and a budget of at least `budget_bytes`.
+    pub fn push_record(&mut self, record: LogRecord, token: T, batch_index: BatchIndex, budget_bytes: u64) {
         let bytes = self.compute_record_bytes(&record);
         let account_index = self.open_account(&record.key);
         let account = &mut self.accounts[account_index];
@@ -106,6 +113,19 @@ impl<T> FairQueue<T> {
         account.unarchived_bytes += bytes;
         self.queued_bytes += bytes;
         let was_idle = account.records.is_empty();
+        // Encoding at once copies and frees the record on the core that has it cached, and keeps `fill_batch` short.
+        // The rest of the budget is for round robin: a quantum of the entity that filled the batch, and then others.
+        if was_idle
+            && self.small_round.is_empty()
+            && record.deltas.len() <= self.fragment_bytes
+            && self.encoded_bytes + bytes + 2 * self.fragment_bytes as u64 <= budget_bytes
+        {
+            self.builder.push_record(&record);
+            self.encoded_bytes += bytes;
+            return self
+                .unconfirmed_charges
+                .push_back((Charge { batch_index, account_index, bytes }, Some(token)));
+        }
         if was_idle {
             account.records = self.spare_queues.pop().unwrap_or_default();
         }
@@ -164,19 +184,18 @@ impl<T> FairQueue<T> {
         !self.large_round.is_empty()
     }
 
-    /// Whether `fill_batch` would add an entry.
-    pub fn can_fill_batch(&self, budget: ByteCounts) -> bool {
-        budget.total > 0 && (!self.small_round.is_empty() || budget.fragments > 0 && self.has_fragments())
+    pub fn has_small_records(&self) -> bool {
+        self.encoded_bytes > 0 || !self.small_round.is_empty()
     }
 
-    /// Adds entries until `budget` is reached or passed, and returns their size.
-    pub fn fill_batch(
-        &mut self,
-        builder: &mut BatchBuilder,
-        batch_index: BatchIndex,
-        budget: ByteCounts,
-    ) -> ByteCounts {
-        let mut added = ByteCounts::default();
+    /// Whether `fill_batch` would add an entry.
+    pub fn can_fill_batch(&self, budget: ByteCounts) -> bool {
+        budget.total > 0 && (self.has_small_records() || budget.fragments > 0 && self.has_fragments())
+    }
+
+    /// Adds entries until `budget` is reached or passed, and returns the batch and its size.
+    pub fn fill_batch(&mut self, batch_index: BatchIndex, budget: ByteCounts) -> (Batch, ByteCounts) {
+        let mut added = ByteCounts { total: std::mem::take(&mut self.encoded_bytes), fragments: 0 };
         while added.total < budget.total
             && let Some(account_index) = self.small_round.pop_front()
         {
@@ -185,7 +204,7 @@ impl<T> FairQueue<T> {
                 && record.deltas.len() <= self.fragment_bytes
                 && compute_entry_bytes(&record.key, record.deltas.len()) <= deficit_bytes
             {
-                let bytes = self.add_entry(builder, batch_index, account_index);
+                let bytes = self.add_entry(batch_index, account_index);
                 deficit_bytes -= bytes;
                 added.total += bytes;
             }
@@ -196,20 +215,15 @@ impl<T> FairQueue<T> {
         while added.fragments < budget.fragments
             && let Some(account_index) = self.large_round.pop_front()
         {
-            added.fragments += self.add_entry(builder, batch_index, account_index);
+            added.fragments += self.add_entry(batch_index, account_index);
             self.schedule_account(account_index);
         }
         added.total += added.fragments;
         self.queued_bytes -= added.total;
-        added
+        (self.builder.finish_batch(batch_index), added)
     }
 
-    fn add_entry(
-        &mut self,
-        builder: &mut BatchBuilder,
-        batch_index: BatchIndex,
-        account_index: usize,
-    ) -> u64 {
+    fn add_entry(&mut self, batch_index: BatchIndex, account_index: usize) -> u64 {
         let account = &mut self.accounts[account_index];
         let (record, _) = account.records.front().expect("a scheduled account has a record");
         let range = account.sent_bytes..record.deltas.len().min(account.sent_bytes + self.fragment_bytes);
@@ -217,7 +231,7 @@ impl<T> FairQueue<T> {
         let bytes = compute_entry_bytes(&record.key, range.len());
         account.sent_bytes = if is_last { 0 } else { range.end };
         self.started_bulk_count -= usize::from(is_last && record.deltas.len() >= MIN_BULK_RECORD_BYTES);
-        builder.push_fragment(record, range);
+        self.builder.push_fragment(record, range);
         let token = account.records.pop_front_if(|_| is_last).map(|(_, token)| token);
         self.unconfirmed_charges.push_back((Charge { batch_index, account_index, bytes }, token));
         bytes

@@ -13,6 +13,7 @@ const MIN_WINDOW_BYTES: u64 = 256 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 768 << 10;
 /// The bound on the fragments of one batch, which one more fragment may pass.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
+const MIN_BATCHES_PER_WINDOW: u64 = 3;
 /// The mean queueing delay that fragments may cause, with and without small commits beside them.
 const SHARED_TARGET_DELAY: Duration = Duration::from_millis(1);
 const EXCLUSIVE_TARGET_DELAY: Duration = Duration::from_millis(5);
@@ -73,6 +74,18 @@ impl FragmentWindow {
         let latency_us = self.base_latency.unwrap_or(Duration::MAX).as_micros().max(1);
         let bytes = u128::from(self.window_bytes) * elapsed_us / latency_us;
         bytes.saturating_sub(self.excess_bytes.into()).clamp(1, max_bytes.into()) as u64
+    }
+
+    /// When a batch without small commits is due. On a log that has none to delay, fragments go in few large batches.
+    pub fn get_batch_time(&self, queued_bytes: u64) -> Duration {
+        match self.base_latency {
+            Some(latency) if self.last_batch_time >= self.sharing_end_time => {
+                let batch_bytes =
+                    queued_bytes.min(MAX_BATCH_BYTES).min(self.window_bytes / MIN_BATCHES_PER_WINDOW);
+                self.last_batch_time + latency.mul_f64(batch_bytes as f64 / self.window_bytes as f64)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     pub fn count_small_commit(&mut self, now: Duration) {

@@ -67,7 +67,7 @@ impl<T> LogWriter<T> {
                 for index in self.commit_index.0..last_index.0 {
                     self.tail.push_batch(
                         now,
-                        self.builder.finish_batch(crate::BatchIndex(index + 1)),
+                        crate::BatchBuilder::default().finish_batch(crate::BatchIndex(index + 1)),
                         Default::default(),
                     );
                 }

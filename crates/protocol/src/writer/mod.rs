@@ -23,8 +23,8 @@ use self::membership::Membership;
 use self::pacing::Pacer;
 use self::tail::Tail;
 use crate::{
-    Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
-    LogManifest, Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+    Batch, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId, LogManifest,
+    Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -93,14 +93,8 @@ pub struct LogWriter<T> {
     instance: NodeInstance,
     state: State,
     queue: FairQueue<T>,
-    builder: BatchBuilder,
     tail: Tail,
     pacer: Pacer,
-    /// Until this time every queued record may wait for its batch to fill.
-    linger_end: Duration,
-    /// Counts only light commits, so that one saturated entity does not lengthen the other entities' interval.
-    light_pacer: Pacer,
-    has_queued_light_commit: bool,
     fragment_window: FragmentWindow,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
@@ -131,15 +125,11 @@ impl<T> LogWriter<T> {
             instance: manifest.writer.clone(),
             state: State::Open,
             queue: FairQueue::new((config.fragment_kib << 10) as usize),
-            builder: BatchBuilder::default(),
             tail: Tail::default(),
             commit_index: BatchIndex(0),
             membership: Membership::new(manifest.ensemble.clone(), &config),
             archiver: Archiver::default(),
-            pacer: Pacer::default(),
-            linger_end: Duration::ZERO,
-            light_pacer: Pacer::default(),
-            has_queued_light_commit: false,
+            pacer: Pacer::new(&config),
             fragment_window: FragmentWindow::new(&config),
             round: HeartbeatRound::default(),
             quorum_waiters: VecDeque::new(),

@@ -3,56 +3,23 @@
 use std::time::Duration;
 
 use super::fair_queue::ByteCounts;
-use super::{LogWriter, LogWriterConfig, WriterAction};
-use crate::{Batch, BatchIndex, EntityKey, NodeId, RelayMessage};
+use super::{LogWriter, WriterAction};
+use crate::{Batch, BatchIndex, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
-const MIN_BULK_INTERVAL_US: u64 = 500;
-/// A record may linger for its request's queue time divided by this, which bounds the relative cost in latency.
-const LINGER_DIVISOR: u32 = 8;
-/// A commit is light if its entity has at most this many unconfirmed bytes with it.
-const MAX_LIGHT_BYTES: u64 = 16 << 10;
 
 impl<T> LogWriter<T> {
-    /// Precedes the queueing of a record. One record that did not wait ends the lingering of all others.
-    pub(super) fn update_linger_end(&mut self, now: Duration, queue_time: Duration) {
-        let linger =
-            (queue_time / LINGER_DIVISOR).min(Duration::from_micros(self.config.max_batch_linger_us));
-        let is_useful = linger > Duration::from_micros(self.get_bulk_interval_us());
-        let linger_end = if is_useful { now + linger } else { Duration::ZERO };
-        if self.queue.get_queued_bytes() == 0 || linger_end < self.linger_end {
-            self.linger_end = linger_end;
-        }
-    }
-
-    pub(super) fn count_commit(&mut self, now: Duration, key: &EntityKey, commit_bytes: u64) {
-        let is_light = self.queue.get_unconfirmed_bytes(key) + commit_bytes <= MAX_LIGHT_BYTES;
-        // A large commit takes little CPU time for its size, so it does not make the host count as busy.
-        let counted_bytes = commit_bytes.min(self.config.fragment_kib << 10);
-        self.pacer.count_commit(now, counted_bytes);
-        self.light_pacer.count_commit(now, if is_light { counted_bytes } else { 0 });
-        self.has_queued_light_commit |= is_light;
-    }
-
-    /// Full batches at the shortest interval would fill the window, and small commits would wait for it.
-    fn get_bulk_interval_us(&self) -> u64 {
-        self.config.batch_interval_us.max(MIN_BULK_INTERVAL_US)
-    }
-
-    fn get_paced_interval_us(&self) -> u64 {
-        if !self.has_queued_light_commit {
-            return self.pacer.get_interval_us(&self.config);
-        }
-        let max_batch_interval_us = self.light_pacer.get_interval_us(&self.config);
-        self.pacer.get_interval_us(&LogWriterConfig { max_batch_interval_us, ..self.config })
+    /// Lengthens the time between batches that are not full, for a host that lacks CPU time.
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.pacer.set_min_interval(interval);
     }
 
     fn count_in_flight_bytes(&self) -> ByteCounts {
         self.tail.count_bytes(self.commit_index, self.tail.get_last_index())
     }
 
-    fn get_batch_budget(&self) -> ByteCounts {
+    pub(super) fn get_batch_budget(&self) -> ByteCounts {
         let in_flight = self.count_in_flight_bytes();
         let window_bytes = (self.config.max_in_flight_kib << 10).saturating_sub(in_flight.total);
         ByteCounts {
@@ -63,28 +30,16 @@ impl<T> LogWriter<T> {
 
     /// When the next batch is due, or `None` if it waits for a record or an acknowledgement.
     pub fn get_batch_time(&self) -> Option<Duration> {
-        self.get_paced_time().map(|time| if self.has_full_batch() { time } else { time.max(self.linger_end) })
-    }
-
-    fn has_full_batch(&self) -> bool {
-        self.queue.get_queued_bytes() >= self.config.max_batch_kib << 10
-    }
-
-    fn get_paced_time(&self) -> Option<Duration> {
-        if self.queue.get_queued_bytes() == 0 || !self.queue.can_fill_batch(self.get_batch_budget()) {
+        if !self.queue.can_fill_batch(self.get_batch_budget()) {
             return None;
         }
-        let last_index = self.tail.get_last_index();
-        let base_us = self.config.batch_interval_us;
-        let is_full = self.has_full_batch();
-        let paced_us = if is_full { self.get_bulk_interval_us() } else { self.get_paced_interval_us() };
-        // With a short round trip even a busy log is often idle, so it still waits for what its load adds.
-        let interval_us = if self.commit_index < last_index { paced_us } else { paced_us - base_us };
-        Some(
-            self.tail
-                .get_creation_time(last_index)
-                .map_or(Duration::ZERO, |time| time + Duration::from_micros(interval_us)),
-        )
+        let (queued_bytes, is_idle) =
+            (self.queue.get_queued_bytes(), self.commit_index >= self.tail.get_last_index());
+        let time = self.pacer.get_batch_time(queued_bytes, is_idle);
+        if self.queue.has_small_records() {
+            return Some(time);
+        }
+        Some(time.max(self.fragment_window.get_batch_time(queued_bytes)))
     }
 
     pub(super) fn get_catch_up_time(&self) -> Option<Duration> {
@@ -104,8 +59,8 @@ impl<T> LogWriter<T> {
         let index = previous_index.next();
         let mut budget = self.get_batch_budget();
         budget.fragments = budget.fragments.min(self.fragment_window.get_paced_bytes(now));
-        let size = self.queue.fill_batch(&mut self.builder, index, budget);
-        self.has_queued_light_commit = false;
+        let (batch, size) = self.queue.fill_batch(index, budget);
+        self.pacer.count_batch(now);
         if size.total > size.fragments {
             self.fragment_window.count_small_commit(now);
         }
@@ -116,7 +71,6 @@ impl<T> LogWriter<T> {
             in_flight_bytes,
             self.queue.has_fragments(),
         );
-        let batch = self.builder.finish_batch(index);
         self.tail.push_batch(now, batch.clone(), size);
 
         let mut recipients = Vec::with_capacity(self.membership.members.len());
