@@ -1,5 +1,7 @@
 //! Batches and their entries. A payload is a version byte, then each entry's header and data.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -42,20 +44,31 @@ impl Batch {
             }
             None => Err(DecodeError::Malformed("the batch payload is empty".into())),
         };
+        let mut previous_key = None;
         std::iter::from_fn(move || match std::mem::replace(&mut remainder, Ok(&[])) {
             Ok([]) => None,
-            Ok(encoded) => Some(self.decode_entry(encoded).map(|(entry, rest)| {
-                remainder = Ok(rest);
+            Ok(encoded) => Some(self.decode_entry(encoded, previous_key.take()).map(|(entry, rest)| {
+                (remainder, previous_key) = (Ok(rest), Some(entry.key.clone()));
                 entry
             })),
             Err(error) => Some(Err(error)),
         })
     }
 
-    fn decode_entry<'a>(&self, encoded: &'a [u8]) -> Result<(Entry, &'a [u8]), DecodeError> {
-        let ((key, partition, epoch, metadata, offset, is_last, data), rest) =
-            postcard::take_from_bytes::<(_, _, _, _, _, _, &[u8])>(encoded)
-                .map_err(|error| DecodeError::Malformed(format!("entry of batch {}: {error}", self.index)))?;
+    fn decode_entry<'a>(
+        &self,
+        encoded: &'a [u8],
+        previous_key: Option<EntityKey>,
+    ) -> Result<(Entry, &'a [u8]), DecodeError> {
+        let create_error =
+            |error: &dyn Display| DecodeError::Malformed(format!("entry of batch {}: {error}", self.index));
+        let ((class, name, partition, epoch, metadata, offset, is_last, data), rest) =
+            postcard::take_from_bytes::<(&str, &str, _, _, _, _, _, &[u8])>(encoded)
+                .map_err(|error| create_error(&error))?;
+        let key = match previous_key {
+            Some(key) if key.name() == name && key.class() == class => key,
+            _ => EntityKey::new(class, name).map_err(|error| create_error(&error))?,
+        };
         let data = self.payload.slice_ref(data);
         Ok((Entry { key, partition, epoch, metadata, offset, is_last, data }, rest))
     }

@@ -23,9 +23,27 @@ pub trait WireMessage: Serialize + DeserializeOwned {
     fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         decode_versioned(WIRE_FORMAT_VERSION, encoded)
     }
+
+    /// Like `decode`, but the message may refer to `encoded` instead of copying from it.
+    fn decode_shared(encoded: &Bytes) -> Result<Self, DecodeError> {
+        Self::decode(encoded)
+    }
 }
 
-impl WireMessage for RelayMessage {}
+impl WireMessage for RelayMessage {
+    fn decode_shared(encoded: &Bytes) -> Result<Self, DecodeError> {
+        const APPEND_VARIANT_INDEX: u8 = 0;
+        if encoded.get(1) != Some(&APPEND_VARIANT_INDEX) {
+            return Self::decode(encoded);
+        }
+        let (_, log_id, boot_ids, archived_index, batches): (u8, _, _, _, Vec<(_, &[u8])>) =
+            decode_versioned(WIRE_FORMAT_VERSION, encoded)?;
+        let batches =
+            batches.into_iter().map(|(index, payload)| Batch { index, payload: encoded.slice_ref(payload) });
+        Ok(Self::Append { log_id, boot_ids, archived_index, batches: batches.collect() })
+    }
+}
+
 impl WireMessage for WriterMessage {}
 impl WireMessage for RecoveryRequest {}
 impl WireMessage for RecoveryReply {}

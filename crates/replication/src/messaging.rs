@@ -17,7 +17,7 @@ pub(crate) fn register_service<R: Send + Sync + 'static, M: WireMessage + 'stati
     let (receiver, tasks) = (Arc::downgrade(receiver), context.tasks.clone());
     let handler = move |sender: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
         let Some(receiver) = receiver.upgrade().filter(|_| !tasks.is_cancelled()) else { return };
-        match M::decode(&payload) {
+        match M::decode_shared(&payload) {
             Ok(message) => handle(receiver, sender, message, responder),
             Err(error) => tracing::warn!(sender = %sender.node_id, ?service, %error, "dropped a message"),
         }

@@ -31,7 +31,11 @@ fn check_message<M: WireMessage + PartialEq + Debug>(message: M, edits: &[Edit])
     let encoded = message.encode();
     assert_eq!(M::decode(&encoded), Ok(message));
     assert!(M::decode(&encoded[..edits[0].0.index(encoded.len())]).is_err());
-    if let Ok(decoded) = M::decode(&apply_edits(&encoded, edits)) {
+    let edited = bytes::Bytes::from(apply_edits(&encoded, edits));
+    for input in [&encoded, &edited] {
+        assert_eq!(M::decode_shared(input).ok(), M::decode(input).ok());
+    }
+    if let Ok(decoded) = M::decode(&edited) {
         assert_eq!(M::decode(&decoded.encode()), Ok(decoded));
     }
 }
