@@ -29,6 +29,8 @@ const operations = new Map<number, CompletionHandler>();
 
 export function startSession(entityClass: EntityClass, name: string): void {
   if (operations.size > 0) [...operations.keys()].forEach(cancelOperation);
+  // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
+  if (currentSession !== undefined) currentSession.instance = undefined;
   currentSession = { entityClass, name, instance: undefined, webSockets: undefined };
 }
 

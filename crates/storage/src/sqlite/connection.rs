@@ -74,6 +74,8 @@ pub(crate) struct EntityConnection {
     is_reusable: Cell<bool>,
     /// The database version to which SQLite's cached pages belong.
     cached_version: Cell<Option<DatabaseVersion>>,
+    /// Whether the latest transaction began with its database's pages cached.
+    pub(super) has_reused_pages: Cell<bool>,
     has_run_schema_statement: Cell<bool>,
     /// Never cleared, because a connection whose settings changed is not reused.
     needs_foreign_key_check: Cell<bool>,
@@ -113,6 +115,7 @@ impl EntityConnection {
             is_configured: Cell::new(false),
             is_reusable: Cell::new(false),
             cached_version: Cell::new(None),
+            has_reused_pages: Cell::new(false),
             has_run_schema_statement: Cell::new(false),
             needs_foreign_key_check: Cell::new(false),
         }))
@@ -136,7 +139,8 @@ impl EntityConnection {
         self.has_run_schema_statement.set(false);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
-        if self.cached_version.replace(Some(version)) != Some(version) {
+        self.has_reused_pages.set(self.cached_version.replace(Some(version)) == Some(version));
+        if !self.has_reused_pages.get() {
             self.drop_cached_pages();
         }
         if !self.is_configured.replace(true) {

@@ -24,8 +24,9 @@ thread_local! {
 }
 
 struct IdleConnection {
-    /// A copy, so that a search does not touch the memory of each connection.
+    // These two are copies, so that a search does not touch the memory of each connection.
     key: ReuseKey,
+    has_reused_pages: bool,
     connection: Rc<EntityConnection>,
 }
 
@@ -54,9 +55,15 @@ impl ConnectionPool {
         version: DatabaseVersion,
         last_shard_index: u8,
     ) -> Option<Rc<EntityConnection>> {
-        self.take_first(last_shard_index, |key| key == ReuseKey { schema_key, cached_version: Some(version) })
+        let exact_key = ReuseKey { schema_key, cached_version: Some(version) };
+        let can_serve = |idle: &IdleConnection| idle.key.can_serve(schema_key, version);
+        self.take_from_shard(last_shard_index, |shard| shard.iter().rposition(|idle| idle.key == exact_key))
             .or_else(|| {
-                self.take_first(THREAD_SHARD_INDEX.with(u8::clone), |key| key.can_serve(schema_key, version))
+                // The core still has the most recently used connection cached, but a busy database keeps its own.
+                self.take_from_shard(THREAD_SHARD_INDEX.with(u8::clone), |shard| {
+                    (shard.iter().rposition(|idle| !idle.has_reused_pages && can_serve(idle)))
+                        .or_else(|| shard.iter().position(can_serve))
+                })
             })
     }
 
@@ -65,7 +72,11 @@ impl ConnectionPool {
         let shard_index = THREAD_SHARD_INDEX.with(u8::clone);
         if let (Some(key), 1) = (connection.get_reuse_key(), Rc::strong_count(&connection)) {
             let mut shard = self.shards[usize::from(shard_index)].0.lock();
-            shard.push_back(IdleConnection { key, connection });
+            shard.push_back(IdleConnection {
+                key,
+                has_reused_pages: connection.has_reused_pages.get(),
+                connection,
+            });
             let evicted = if shard.len() > self.shard_capacity { shard.pop_front() } else { None };
             drop(shard);
             drop(evicted);
@@ -73,13 +84,13 @@ impl ConnectionPool {
         shard_index
     }
 
-    fn take_first(
+    fn take_from_shard(
         &self,
         shard_index: u8,
-        predicate: impl Fn(ReuseKey) -> bool,
+        find_index: impl Fn(&VecDeque<IdleConnection>) -> Option<usize>,
     ) -> Option<Rc<EntityConnection>> {
         let mut shard = self.shards[usize::from(shard_index)].0.lock();
-        let index = shard.iter().position(|idle| predicate(idle.key))?;
+        let index = find_index(&shard)?;
         shard.remove(index).map(|idle| idle.connection)
     }
 }
