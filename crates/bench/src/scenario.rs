@@ -36,6 +36,8 @@ pub enum Scenario {
     IndexBuild,
     /// Peak, beside an entity in an endless loop
     EndlessLoop,
+    /// Peak, beside a 1 GB entity that has just moved to the host and is read from the object store
+    PageIn,
     /// Peak, with 50 ms added to the messages and syncs of two of the host's relays
     SlowRelays,
     /// Peak, while one of the host's relays is killed
@@ -57,11 +59,11 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    /// Whether the scenario deploys classes or injects faults, which only a temporary cluster may get.
+    /// Whether the scenario deploys classes, pins entities or injects faults, which only a temporary cluster may get.
     pub fn needs_temporary_cluster(self) -> bool {
         use Scenario::*;
         self.needs_benchmark_classes()
-            || matches!(self, SlowRelays | RelayDeath | ShortPause | Handoff)
+            || matches!(self, PageIn | SlowRelays | RelayDeath | ShortPause | Handoff)
             || (self.has_failover() && self != ExternalFailover)
     }
 

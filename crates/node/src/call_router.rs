@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pindb_cluster::{Cluster, Route};
 use pindb_protocol::{EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
-use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Request, RequestOrigin, Response, Router, Runtime};
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -69,11 +69,11 @@ impl CallRouter {
         let receiver = router.clone();
         let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
             if let Some(responder) = responder {
-                let router = receiver.clone();
-                receiver
-                    .context
-                    .tasks
-                    .spawn(async move { responder(router.answer_forwarded_request(payload).await) });
+                let (router, ready_time) = (receiver.clone(), Instant::now());
+                receiver.context.tasks.spawn(async move {
+                    let origin = RequestOrigin { read_delay: ready_time.elapsed(), ..Default::default() };
+                    responder(origin.attach_to(router.answer_forwarded_request(payload)).await);
+                });
             }
         };
         router.context.network.register_handler(Service::Forwarding, Arc::new(handler));
@@ -179,7 +179,7 @@ impl CallRouter {
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
         let payload =
             encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
-        let _permit = self.limits.admit_request(&request.key, payload.len(), deadline).await?;
+        let _permit = self.limits.admit_request(&request.key)?;
         self.forwarded_count.increment(1);
         let exchange = async {
             let reply = self.send_payload(owner, payload.clone(), deadline).await;

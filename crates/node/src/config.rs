@@ -93,6 +93,9 @@ pub struct HttpConfig {
     pub max_body_mib: usize,
     /// The total size of the requests in progress, past which new ones get 429.
     pub max_buffered_mib: usize,
+    /// Past this rate of `overloaded` responses, the connections that get them are paused, and may be closed. 0 selects
+    /// 2,000 per core, and at most 25,000 per `node.io_threads`.
+    pub max_refusals_per_second: u32,
     /// The number of client connections, past which new ones are closed.
     pub max_connections: usize,
     /// The time in which a client must send its first request, and each request's body.
@@ -108,6 +111,7 @@ impl Default for HttpConfig {
         Self {
             max_body_mib: 16,
             max_buffered_mib: 256,
+            max_refusals_per_second: 0,
             max_connections: 50_000,
             read_timeout_ms: 20_000,
             idle_timeout_ms: 300_000,

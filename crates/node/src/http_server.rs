@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
@@ -12,10 +12,11 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderName, HeaderValue, Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use pindb_runtime::RefusalObserver;
+use pindb_runtime::ErrorCode;
 use pindb_transport::{ClusterAuthority, IssuedCertificate, start_runtime_thread};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -26,22 +27,32 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use self::backpressure::{Backpressure, MAX_PAUSE_DURATION};
 use self::movable_socket::MovableSocket;
 use self::overload_threads::OverloadThreads;
-use crate::SecurityConfig;
-use crate::api::{LoggedError, call_method, split_call_path};
+use self::refusals::RefusalObserver;
+use self::throttled_socket::ThrottledSocket;
+use crate::api::{LoggedError, call_method, parse_timeout_ms, split_call_path};
 use crate::draining_body::DrainingBody;
 use crate::http_threads::HttpThreads;
 use crate::node::Node;
+use crate::{NodeConfig, SecurityConfig};
 
+mod backpressure;
 mod movable_socket;
 mod overload_threads;
+mod refusals;
+mod throttled_socket;
+mod wake_timer;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A refusal costs about 25 µs. These are a twentieth of a core, and most of one HTTP thread.
+const REFUSALS_PER_CORE_SECOND: usize = 2_000;
+const REFUSALS_PER_THREAD_SECOND: usize = 25_000;
 
 pub(crate) struct HttpServer {
     router: Router,
@@ -50,6 +61,7 @@ pub(crate) struct HttpServer {
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
     overload_threads: OverloadThreads,
+    backpressure: Arc<Backpressure>,
     shutdown: CancellationToken,
 }
 
@@ -84,6 +96,16 @@ pub(crate) fn create_tls_acceptor(
     Ok(Arc::new(tls_config).into())
 }
 
+/// Returns refusals per second.
+fn compute_refusal_budget(config: &NodeConfig) -> u32 {
+    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    match config.http.max_refusals_per_second {
+        0 => (config.host.get_worker_count() * REFUSALS_PER_CORE_SECOND)
+            .min(thread_count * REFUSALS_PER_THREAD_SECOND) as u32,
+        budget => budget,
+    }
+}
+
 impl HttpServer {
     pub fn start(
         listener: TcpListener,
@@ -107,6 +129,8 @@ impl HttpServer {
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .initial_connection_window_size(8 << 20);
         let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
+        let backpressure = Backpressure::new(compute_refusal_budget(&node.config));
+        node.context.tasks.spawn(backpressure.clone().resume_connections());
         let server = Arc::new(Self {
             router,
             node,
@@ -114,6 +138,7 @@ impl HttpServer {
             builder,
             connections,
             overload_threads: OverloadThreads::new(),
+            backpressure,
             shutdown,
         });
         tokio::spawn(server.clone().accept_connections(listener));
@@ -148,12 +173,17 @@ impl HttpServer {
         }
         let runtime = threads.select_runtime()?;
         let (server, thread_reference) = (self.clone(), runtime.clone());
-        let (observer, has_moved) = (RefusalObserver::new(rand::random()), Arc::<AtomicBool>::default());
+        let (observer, has_moved) =
+            (RefusalObserver::new(self.backpressure.clone(), rand::random()), Arc::<AtomicBool>::default());
+        if self.backpressure.has_paused_connections() {
+            observer.report_overload();
+        }
         let connection = self
             .clone()
             .serve_socket(socket.into_std()?, observer.clone(), has_moved.clone())
             .map(drop)
             .boxed();
+        let connection = observer.wake_timer.time_wake_ups(connection).boxed();
         let serve = async move {
             server.overload_threads.run_connection(connection, observer, &has_moved).await;
             drop(thread_reference);
@@ -170,7 +200,7 @@ impl HttpServer {
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let socket = MovableSocket::new(socket, has_moved);
+        let socket = ThrottledSocket::new(MovableSocket::new(socket, has_moved), observer.clone());
         let read_timeout = Duration::from_millis(self.node.config.http.read_timeout_ms);
         match &self.tls_acceptor {
             None => self.serve_connection(socket, read_timeout, &observer).await,
@@ -182,17 +212,42 @@ impl HttpServer {
         Ok(())
     }
 
-    /// Calls bypass the router, which would box their futures and copy their path segments.
-    fn route_request(
-        &self,
-        request: Request<Body>,
-    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+    /// Calls bypass the router, which would copy their path segments. The future is boxed so that it is copied only
+    /// once, and freed before a refusal's delay.
+    fn route_request(&self, request: Request<Body>) -> BoxFuture<'static, Response> {
         if request.method() == Method::POST && split_call_path(request.uri().path()).is_some() {
-            call_method(State(self.node.clone()), request)
-                .map(|result| Ok(result.into_response()))
-                .left_future()
+            call_method(State(self.node.clone()), request).map(IntoResponse::into_response).boxed()
         } else {
-            self.router.clone().call(request).right_future()
+            self.router.clone().call(request).map(|Ok(response)| response).boxed()
+        }
+    }
+
+    /// `ready_time` is when the request could first have been read.
+    fn serve_request(
+        &self,
+        request: Request<hyper::body::Incoming>,
+        observer: Arc<RefusalObserver>,
+        ready_time: Instant,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        let (request_id, uri) = (get_request_id(&request), request.uri().clone());
+        let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
+        let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.config.http.default_timeout_ms));
+        let handler = self.route_request(DrainingBody::wrap_request(request).map(Body::new));
+        async move {
+            let read_delay = ready_time.elapsed();
+            if read_delay >= timeout.max(MAX_PAUSE_DURATION) {
+                observer.record_expired_request();
+            }
+            let mut response = observer.describe_origin(read_delay).attach_to(handler).await;
+            let error = response.extensions_mut().remove::<LoggedError>();
+            let error_code =
+                error.inspect(|error| error.write_log(&request_id, uri.path())).map(|error| error.0.code);
+            response.headers_mut().insert(REQUEST_ID, request_id);
+            if error_code == Some(ErrorCode::Overloaded) {
+                drop((uri, std::mem::take(response.extensions_mut())));
+                observer.delay_refusal((ready_time + timeout * 3 / 4).into()).await;
+            }
+            Ok(response)
         }
     }
 
@@ -202,25 +257,14 @@ impl HttpServer {
         read_timeout: Duration,
         observer: &Arc<RefusalObserver>,
     ) {
-        let has_request = AtomicBool::new(false);
         let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
-            has_request.store(true, Ordering::Relaxed);
-            let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-            observer
-                .clone()
-                .observe_requests(self.route_request(DrainingBody::wrap_request(request).map(Body::new)))
-                .map_ok(move |mut response| {
-                    if let Some(error) = response.extensions().get::<LoggedError>() {
-                        error.write_log(&request_id, uri.path());
-                    }
-                    response.headers_mut().insert(REQUEST_ID, request_id);
-                    response
-                })
+            observer.request_count.fetch_add(1, Ordering::Relaxed);
+            self.serve_request(request, observer.clone(), observer.wake_timer.get_current_poll().ready_time)
         });
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {
             tokio::time::sleep(read_timeout).await;
-            has_request.load(Ordering::Relaxed)
+            observer.request_count.load(Ordering::Relaxed) > 0
         };
         // A child token has its own lock, which every poll of this task takes.
         let shutdown = self.shutdown.child_token();

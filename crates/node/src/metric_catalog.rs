@@ -90,7 +90,7 @@ define_catalog! {
     Counter pindb_host_dropped_databases_total: "Archived databases that were dropped from the cache.";
     Counter pindb_host_failed_instances_total: "Instances that were dropped after an application error or an exceeded limit.";
     Counter pindb_host_quorum_reads_total: "Reads that were confirmed by the relays instead of the lease.";
-    Counter pindb_host_refused_requests_total: "Requests that were refused because a queue was full.";
+    Counter pindb_host_refused_requests_total: "Requests that were refused because a queue was full or too slow.";
     Counter pindb_host_replayed_requests_total: "Retries that were answered from their idempotency key.";
     Counter pindb_host_restore_failures_total: "Failed attempts to load an entity from the archive.";
     Counter pindb_host_restores_total: "Entities that this host loaded from the archive.";
@@ -99,6 +99,7 @@ define_catalog! {
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";
     Counter pindb_http_errors_total{code}: "Error responses, by error code.";
     Counter pindb_http_refused_connections_total: "Client connections that were closed at http.max_connections.";
+    Counter pindb_http_shed_connections_total: "Client connections that were closed past http.max_refusals_per_second.";
     Histogram pindb_request_duration_seconds: "The duration of the entity requests that this node received, forwarding included.";
 
     Gauge pindb_javascript_instances: "JavaScript instances in memory, bounded by javascript.max_instances.";

@@ -1,13 +1,13 @@
-//! Bounds on the requests that one entity and one host hold.
+//! Bounds on the requests that one entity and one host hold: their number, their size and their queue time.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::CallError;
-use crate::refusals::{create_overload_error, delay_refusal, report_busy_entity, report_refusal};
+use crate::overload::{Backlog, OverloadDetector};
 use crate::slot::Slot;
+use crate::{CallError, ErrorCode, RequestOrigin};
 
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
@@ -15,22 +15,30 @@ const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
 const BUSY_ENTITY_REQUEST_COUNT: u32 = 64;
 /// The calls that waited for a failover or a move arrive together, and are no sign of overload.
 const RESTORE_QUEUE_FACTOR: u32 = 4;
+/// A request may wait for its timeout divided by this. The rest is for its turn, the relays and the network.
+const QUEUE_TIME_DIVISOR: u32 = 4;
+/// Any host has shorter delays, so a tiny timeout must not make them look like an overload.
+const MIN_QUEUE_TIME_LIMIT: Duration = Duration::from_millis(10);
+/// A request with fewer turns before it is not refused on arrival, so one entity's overload does not reach the others.
+const LONG_WAIT_TURN_COUNT: usize = 64;
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
+const OVERLOAD_MESSAGE: &str = "the host gets more requests than it can start within host.max_queue_ms";
+
+pub fn create_overload_error(message: &str) -> CallError {
+    CallError::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(RETRY_AFTER_MS)
+}
 
 #[derive(Default)]
 pub(crate) struct HostLoad {
-    /// Includes `refused_count`.
     pub request_count: AtomicU32,
-    /// Refusals that wait for their delay. They have a bound of their own, and take no capacity from other entities.
-    refused_count: AtomicU32,
     byte_count: AtomicU64,
+    detector: OverloadDetector,
 }
 
 #[derive(Default)]
 pub(crate) struct EntityLoad {
     request_count: AtomicU32,
     queued_count: AtomicU32,
-    refused_count: AtomicU32,
     byte_count: AtomicU64,
 }
 
@@ -39,49 +47,110 @@ pub(crate) struct AdmissionPermit {
     slot: Arc<Slot>,
     byte_count: u64,
     is_queued: bool,
-    is_refused: bool,
+    read_delay: Duration,
+    queue_time_limit: Duration,
+    /// The host's other requests when this one arrived.
+    host_requests: u32,
 }
 
 impl AdmissionPermit {
-    pub async fn acquire(slot: &Arc<Slot>, byte_count: u64, timeout: Duration) -> Result<Self, CallError> {
+    pub fn acquire(slot: &Arc<Slot>, byte_count: u64, timeout: Duration) -> Result<Self, CallError> {
         let host = slot.get_host();
-        let host_refusals = host.load.refused_count.load(Relaxed);
-        let host_requests = host.load.request_count.fetch_add(1, Relaxed).saturating_sub(host_refusals);
+        let host_requests = host.load.request_count.fetch_add(1, Relaxed);
         let host_bytes = host.load.byte_count.fetch_add(byte_count, Relaxed);
         let entity_requests = slot.load.request_count.fetch_add(1, Relaxed);
         let entity_bytes = slot.load.byte_count.fetch_add(byte_count, Relaxed);
         let queued_count = slot.load.queued_count.fetch_add(1, Relaxed);
-        let mut permit = Self { slot: slot.clone(), byte_count, is_queued: true, is_refused: false };
+        let read_delay = RequestOrigin::get_read_delay();
+        let permit = Self {
+            slot: slot.clone(),
+            byte_count,
+            is_queued: true,
+            host_requests,
+            read_delay: read_delay.unwrap_or_default(),
+            queue_time_limit: (timeout / QUEUE_TIME_DIVISOR)
+                .max(MIN_QUEUE_TIME_LIMIT)
+                .min(Duration::from_millis(host.config.max_queue_ms)),
+        };
 
         let is_light = entity_requests < LIGHT_ENTITY_REQUEST_COUNT;
         let request_limit = host.config.max_requests / if is_light { 1 } else { 2 };
         let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
         let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
         let is_host_full = host_requests >= request_limit || host_bytes >= byte_limit;
-        let queue_limit = host.config.max_queued_requests_per_entity;
+        let queue_limit = RequestOrigin::reduce_queue_limit(host.config.max_queued_requests_per_entity);
         let has_queue_space = queued_count < queue_limit
             || queued_count / RESTORE_QUEUE_FACTOR < queue_limit
                 && slot.partition.owned.source.is_in_bulk_restore();
-        if !is_host_full && has_queue_space {
-            if entity_requests >= BUSY_ENTITY_REQUEST_COUNT {
-                report_busy_entity();
-            }
-            return Ok(permit);
+        if is_host_full || !has_queue_space {
+            host.load.detector.record_lost_request();
+            return Err(permit.create_refusal(if is_host_full {
+                "the host has too many unanswered requests"
+            } else {
+                "the entity has too many waiting requests"
+            }));
         }
-        host.metrics.refused_requests.increment(1);
-        report_refusal();
-        if host_bytes < byte_limit && host_refusals < host.config.max_requests / 2 {
-            permit.leave_queue();
-            permit.is_refused = true;
-            host.load.refused_count.fetch_add(1, Relaxed);
-            delay_refusal(slot.load.refused_count.fetch_add(1, Relaxed) + 1, timeout).await;
+        if permit.read_delay >= permit.queue_time_limit {
+            permit.refuse_if_overloaded(Instant::now(), u32::MAX)?;
         }
-        let message = if is_host_full {
-            "the host has too many unanswered requests"
-        } else {
-            "the entity has too many waiting requests"
-        };
-        Err(create_overload_error(message))
+        if read_delay.is_some()
+            && host_requests >= RequestOrigin::reduce_queue_limit(host.load.detector.get_request_limit())
+            && permit.has_long_wait(queued_count)
+            && host.load.detector.record_excess_request(Instant::now())
+        {
+            return Err(permit.create_refusal(OVERLOAD_MESSAGE));
+        }
+        if entity_requests >= BUSY_ENTITY_REQUEST_COUNT {
+            RequestOrigin::report_busy_entity();
+        }
+        Ok(permit)
+    }
+
+    /// Entities take turns, so each of the `queued_count` requests before this one may wait for all waiting tasks.
+    fn has_long_wait(&self, queued_count: u32) -> bool {
+        let (new_task_count, task_count) = self.slot.get_host().pool.count_waiting_tasks();
+        new_task_count + queued_count as usize * (task_count + 1) >= LONG_WAIT_TURN_COUNT
+    }
+
+    /// Refuses a request that has waited too long on an overloaded host. It entered its inbox at `arrival_time`.
+    pub fn check_queue_time(
+        &self,
+        arrival_time: Instant,
+        now: Instant,
+        is_abandoned: bool,
+    ) -> Result<(), CallError> {
+        if now - arrival_time + self.read_delay < self.queue_time_limit {
+            return Ok(());
+        }
+        // With few others in the queues, the request has waited for one long turn, and refusing it would gain nothing.
+        let host = self.slot.get_host();
+        if self.slot.load.queued_count.load(Relaxed) < LIGHT_ENTITY_REQUEST_COUNT
+            && host.pool.count_waiting_tasks().1 < LIGHT_ENTITY_REQUEST_COUNT as usize
+        {
+            return Ok(());
+        }
+        if is_abandoned {
+            host.load.detector.record_lost_request();
+        }
+        // By Little's law, this many requests would wait for half of the limit.
+        let ratio =
+            (self.queue_time_limit / 2).div_duration_f64((now - arrival_time).max(MIN_QUEUE_TIME_LIMIT));
+        self.refuse_if_overloaded(now, (f64::from(self.host_requests) * ratio) as u32)
+    }
+
+    fn refuse_if_overloaded(&self, now: Instant, safe_request_limit: u32) -> Result<(), CallError> {
+        let load = &self.slot.get_host().load;
+        let backlog =
+            Backlog { request_count: load.request_count.load(Relaxed), read_delay: self.read_delay };
+        if load.detector.record_late_request(now, backlog, safe_request_limit) {
+            return Err(self.create_refusal(OVERLOAD_MESSAGE));
+        }
+        Ok(())
+    }
+
+    fn create_refusal(&self, message: &str) -> CallError {
+        self.slot.get_host().metrics.refused_requests.increment(1);
+        create_overload_error(message)
     }
 
     pub fn leave_queue(&mut self) {
@@ -103,10 +172,6 @@ impl Drop for AdmissionPermit {
         self.leave_queue();
         let host_load = &self.slot.get_host().load;
         host_load.request_count.fetch_sub(1, Relaxed);
-        if self.is_refused {
-            host_load.refused_count.fetch_sub(1, Relaxed);
-            self.slot.load.refused_count.fetch_sub(1, Relaxed);
-        }
         host_load.byte_count.fetch_sub(self.byte_count, Relaxed);
         self.slot.load.request_count.fetch_sub(1, Relaxed);
         self.slot.load.byte_count.fetch_sub(self.byte_count, Relaxed);

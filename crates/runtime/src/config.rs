@@ -39,6 +39,8 @@ pub struct HostConfig {
     pub max_operations_per_entity: usize,
     /// Requests that wait to run on one entity.
     pub max_queued_requests_per_entity: u32,
+    /// In a lasting overload, a call that has waited this long for a thread, or a quarter of its timeout, gets 429.
+    pub max_queue_ms: u64,
     /// Requests that wait, run or await confirmation on this host.
     pub max_requests: u32,
     /// The size of those requests and their responses.
@@ -67,6 +69,15 @@ pub struct HostConfig {
     pub max_web_socket_backlog_kib: usize,
 }
 
+impl HostConfig {
+    pub fn get_worker_count(&self) -> usize {
+        match self.worker_threads {
+            0 => std::thread::available_parallelism().map_or(1, Into::into),
+            worker_count => worker_count,
+        }
+    }
+}
+
 impl Default for HostConfig {
     fn default() -> Self {
         Self {
@@ -86,6 +97,7 @@ impl Default for HostConfig {
             max_call_depth: 16,
             max_operations_per_entity: 10_000,
             max_queued_requests_per_entity: 2048,
+            max_queue_ms: 200,
             max_requests: 65_536,
             max_request_mib: 256,
             idempotency_lifetime_seconds: 86_400,

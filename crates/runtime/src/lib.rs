@@ -29,10 +29,11 @@ mod large_buffer;
 mod maintenance;
 mod migrations;
 mod native;
+mod overload;
 mod panic_guard;
 mod partition;
-mod refusals;
 mod request;
+mod request_origin;
 mod responder;
 mod runtime;
 mod scheduler;
@@ -47,6 +48,7 @@ mod web_socket;
 pub use administration::{
     DatabaseExport, EntityDescription, EntityListing, ImportOptions, ListQuery, SchemaObject,
 };
+pub use admission::create_overload_error;
 pub use application::{Application, ClassDefinition};
 pub use call_order::CallOrder;
 pub use config::HostConfig;
@@ -59,8 +61,8 @@ pub use json_string::write_json_string;
 pub use migrations::validate_migrations;
 pub use native::{NativeApplication, NativeClass};
 pub use pindb_storage::Session;
-pub use refusals::{RefusalObserver, create_overload_error, delay_refusal, report_refusal};
 pub use request::{Operation, Request, Response};
+pub use request_origin::RequestOrigin;
 pub use runtime::Runtime;
 pub use rusqlite;
 pub use sql::{

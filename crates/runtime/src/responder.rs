@@ -62,6 +62,10 @@ impl Responder {
         self.state.load(Ordering::Acquire) == ABANDONED
     }
 
+    pub fn check_queue_time(&self, now: Instant) -> Result<(), CallError> {
+        self.permit.check_queue_time(self.arrival_time, now, self.is_abandoned())
+    }
+
     /// Must succeed before the request has any effect.
     pub fn claim(&self) -> Result<(), CallError> {
         if decide(&self.state, CLAIMED) { Ok(()) } else { Err(CallError::deadline_exceeded()) }

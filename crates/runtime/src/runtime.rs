@@ -56,10 +56,7 @@ impl Runtime {
             max_database_bytes: config.max_database_mib << 20,
             ..Default::default()
         };
-        let worker_count = match config.worker_threads {
-            0 => std::thread::available_parallelism()?.get(),
-            worker_count => worker_count,
-        };
+        let worker_count = config.get_worker_count();
         let host = Arc::new(Host {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
             pool: WorkerPool::start(worker_count, config.max_threads, config.max_polling_threads)?,

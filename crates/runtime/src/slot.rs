@@ -80,7 +80,7 @@ impl Slot {
         let config = &self.get_host().config;
         let timeout =
             Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
-        let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout).await?;
+        let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout)?;
         let (responder, mut response) = Responder::new(permit, Instant::now() + timeout, read_policy);
         let drain_token = self.partition.unfinished_work.token();
         let starts_at_once = self.get_host().pool.has_polling_worker() && !self.inbox.lock().is_scheduled;
@@ -128,6 +128,21 @@ impl Slot {
         }
     }
 
+    /// Takes the next job from the inbox, and refuses the requests before it that have waited too long.
+    fn pop_job(&self, state: &EntityState, now: Instant) -> Option<Job> {
+        loop {
+            let job = self.inbox.lock().jobs.pop_front()?;
+            if let Job::Request(request) = &job
+                && state.starts_new_work(&job)
+                && let Err(error) = request.responder.check_queue_time(now)
+            {
+                job.refuse(&error);
+            } else {
+                return Some(job);
+            }
+        }
+    }
+
     /// Drops the state of an entity whose partition has closed.
     pub fn release_state(self: &Arc<Self>) {
         match self.state.try_lock() {
@@ -140,8 +155,7 @@ impl Slot {
 impl Task for Slot {
     fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
         let mut state = self.state.lock();
-        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.inbox.lock().jobs.pop_front())
-        {
+        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.pop_job(&state, start_time)) {
             // Aborting would let one request, retried at each successor, stop every host. Commits are guarded apart.
             if catch_unwind(AssertUnwindSafe(|| state.handle_job(&self, job))).is_err() {
                 state.exclusive_work = None;

@@ -126,8 +126,8 @@ impl EntityState {
         }
     }
 
-    /// Calls from other entities are part of work that has started, which a drain must let finish.
-    fn starts_new_work(&self, job: &Job) -> bool {
+    /// Calls from other entities are part of work that has started, which a drain or an overload must let finish.
+    pub fn starts_new_work(&self, job: &Job) -> bool {
         match job {
             Job::Request(request) => request.call_depth == 0 && !self.continues_transaction(job),
             Job::Action(..) | Job::WebSocket(_) | Job::Alarm(_) => true,

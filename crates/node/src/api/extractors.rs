@@ -118,14 +118,12 @@ impl EntityTarget {
             .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
         permissions.require_entity(&key)?;
 
-        let timeout_ms =
-            parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
         let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
         Ok(Self {
             key,
             permissions,
             forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
-            timeout_ms: timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)),
+            timeout_ms: parse_timeout_ms(headers)?,
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
@@ -156,6 +154,11 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
             PathParameters::from_request_parts(parts, node).await?;
         Self::new(caller, &class, &name, &parts.headers)
     }
+}
+
+pub(crate) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+    let timeout_ms = parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
+    Ok(timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)))
 }
 
 fn parse_header<T: FromStr>(headers: &HeaderMap, name: &'static str, expected: &str) -> ApiResult<Option<T>> {

@@ -12,6 +12,7 @@ pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::error::LoggedError;
 use self::error::{ApiError, ApiResult};
 use self::extractors::Caller;
+pub(crate) use self::extractors::parse_timeout_ms;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 

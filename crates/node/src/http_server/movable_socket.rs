@@ -24,6 +24,10 @@ impl MovableSocket {
         Self { socket: Some(socket), has_moved }
     }
 
+    pub fn count_unread_bytes(&mut self) -> io::Result<u64> {
+        Ok(rustix::io::ioctl_fionread(&*self.get_socket()?)?)
+    }
+
     fn get_socket(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if let Some(socket) = self.socket.take_if(|_| self.has_moved.load(Ordering::Relaxed)) {
             self.has_moved.store(false, Ordering::Relaxed);

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pindb_runtime::RefusalObserver;
 use pindb_transport::{TaskScope, start_runtime_thread_with};
 use tokio::runtime::Handle;
 
+use super::refusals::RefusalObserver;
 use crate::http_threads::HttpThreads;
 
 /// A connection returns to its usual thread after this long without a sign of overload.
@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 type Connection = BoxFuture<'static, ()>;
 
-pub(crate) struct OverloadThreads(Mutex<HttpThreads>);
+pub(super) struct OverloadThreads(Mutex<HttpThreads>);
 
 impl OverloadThreads {
     pub fn new() -> Self {
@@ -81,13 +81,15 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::http_server::backpressure::Backpressure;
 
     #[tokio::test]
     async fn a_connection_leaves_its_thread_after_a_refusal_and_returns() {
-        let (observer, usual_thread) = (RefusalObserver::new(0.0), std::thread::current().id());
+        let (observer, usual_thread) =
+            (RefusalObserver::new(Backpressure::new(4000), 0.0), std::thread::current().id());
         let (connection_observer, (sender, receiver)) = (observer.clone(), tokio::sync::oneshot::channel());
         let connection = async move {
-            connection_observer.observe_requests(async { pindb_runtime::report_refusal() }).await;
+            connection_observer.report_overload();
             for is_on_usual_thread in [true, false] {
                 while (std::thread::current().id() == usual_thread) == is_on_usual_thread {
                     tokio::time::sleep(Duration::from_millis(1)).await;

@@ -202,6 +202,13 @@ impl WorkerPool {
         self.polling_count.load(Ordering::Relaxed) > 0
     }
 
+    /// Counts the waiting tasks that go before a new one, and all waiting tasks.
+    pub fn count_waiting_tasks(&self) -> (usize, usize) {
+        let state = self.state.lock();
+        let new_count = state.new_tasks.len();
+        (new_count, new_count + state.continuing_tasks.len() + state.activation_tasks.len())
+    }
+
     /// Makes each thread exit as soon as it finds no task.
     pub fn stop(&self) {
         let mut state = self.state.lock();

@@ -1,0 +1,174 @@
+//! When a refusal for overload is sent.
+//!
+//! Clients that retry at once would turn instant refusals into a load that fills the HTTP threads. So each refusal
+//! waits in proportion to the node's other waiting refusals, which bounds their rate. By then the request's own
+//! memory has been freed.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_runtime::RequestOrigin;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
+
+use super::backpressure::{Backpressure, MAX_PAUSE_DURATION};
+use super::wake_timer::WakeTimer;
+
+const REFUSAL_INTERVAL: Duration = Duration::from_micros(500);
+/// A paused connection sends its refusals before it is closed.
+const MAX_REFUSAL_DELAY: Duration = MAX_PAUSE_DURATION.saturating_sub(Duration::from_millis(50));
+/// A connection with fewer waiting refusals is never paused.
+const MIN_REFUSALS_TO_PAUSE: u32 = 4;
+/// Further refusals are sent at once.
+const MAX_WAITING_REFUSALS: u32 = 65_536;
+/// A connection's long delays end at multiples of this, so that its refusals, and then their retries, share packets.
+const REFUSAL_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// With this read delay, the thread that reads requests is the bottleneck, and no entity's queue need ever fill.
+const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(4);
+
+fn count_references(counter: &Arc<()>) -> u32 {
+    Arc::strong_count(counter) as u32 - 1
+}
+
+/// Learns whether one connection's requests take part in an overload.
+pub(super) struct RefusalObserver {
+    pub backpressure: Arc<Backpressure>,
+    pub wake_timer: Arc<WakeTimer>,
+    pub request_count: AtomicU64,
+    /// Tells the socket to stop reading.
+    pub should_pause: AtomicBool,
+    overload: Arc<Notify>,
+    /// Each waiting refusal holds a reference to both.
+    waiting_refusals: Arc<()>,
+    exemption: Mutex<Weak<OwnedSemaphorePermit>>,
+    /// Random, so that the connections' batches of refusals are spread over time.
+    batch_origin: Instant,
+}
+
+impl RefusalObserver {
+    /// `phase` is a random number from 0 to 1.
+    pub fn new(backpressure: Arc<Backpressure>, phase: f64) -> Arc<Self> {
+        Arc::new(Self {
+            backpressure,
+            wake_timer: WakeTimer::new(),
+            request_count: 0.into(),
+            should_pause: false.into(),
+            overload: Arc::default(),
+            waiting_refusals: Arc::default(),
+            exemption: Mutex::default(),
+            batch_origin: Instant::now() + REFUSAL_BATCH_INTERVAL.mul_f64(phase),
+        })
+    }
+
+    pub fn describe_origin(&self, read_delay: Duration) -> RequestOrigin {
+        RequestOrigin {
+            read_delay,
+            waiting_refusal_count: count_references(&self.waiting_refusals),
+            busy_entity_signal: (read_delay >= OVERLOAD_READ_DELAY).then(|| self.overload.clone()),
+        }
+    }
+
+    pub fn report_overload(&self) {
+        self.overload.notify_one();
+    }
+
+    /// Returns once a request has been refused, though the refusal may still be delayed, or once the connection's
+    /// thread lags while it calls a busy entity.
+    pub async fn wait_for_overload(&self) {
+        self.overload.notified().await;
+    }
+
+    /// A request whose deadline passed in the socket costs as much as a refusal, and those behind it are as old.
+    pub fn record_expired_request(&self) {
+        if !self.backpressure.charge_refusal(Instant::now()) {
+            self.should_pause.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Waits until a refusal is due, which is by `latest_time`.
+    pub async fn delay_refusal(&self, latest_time: Instant) {
+        self.report_overload();
+        let _references = (self.backpressure.waiting_refusals.clone(), self.waiting_refusals.clone());
+        let (now, waiting_count) = (Instant::now(), count_references(&self.backpressure.waiting_refusals));
+        let may_pause = count_references(&self.waiting_refusals) >= MIN_REFUSALS_TO_PAUSE;
+        let exemption = may_pause.then(|| self.acquire_exemption()).flatten();
+        if !self.backpressure.charge_refusal(now) && may_pause && exemption.is_none() {
+            self.should_pause.store(true, Ordering::Relaxed);
+        }
+        if waiting_count > MAX_WAITING_REFUSALS {
+            return;
+        }
+        let delay = (REFUSAL_INTERVAL * waiting_count).min(MAX_REFUSAL_DELAY).min(latest_time - now);
+        let time =
+            if delay >= 2 * REFUSAL_BATCH_INTERVAL { self.round_down(now + delay) } else { now + delay };
+        tokio::time::sleep_until(time).await;
+    }
+
+    fn acquire_exemption(&self) -> Option<Arc<OwnedSemaphorePermit>> {
+        let mut exemption = self.exemption.lock();
+        exemption.upgrade().or_else(|| {
+            let permit = Arc::new(self.backpressure.exemptions.clone().try_acquire_owned().ok()?);
+            *exemption = Arc::downgrade(&permit);
+            Some(permit)
+        })
+    }
+
+    fn round_down(&self, time: Instant) -> Instant {
+        time - Duration::from_nanos(
+            ((time - self.batch_origin).as_nanos() % REFUSAL_BATCH_INTERVAL.as_nanos()) as u64,
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_entity_is_reported_only_on_a_thread_that_lags() {
+        let observer = RefusalObserver::new(Backpressure::new(4000), 0.0);
+        assert!(observer.describe_origin(OVERLOAD_READ_DELAY / 2).busy_entity_signal.is_none());
+        assert_eq!(observer.wait_for_overload().now_or_never(), None);
+        observer.describe_origin(OVERLOAD_READ_DELAY).busy_entity_signal.unwrap().notify_one();
+        assert_eq!(observer.wait_for_overload().now_or_never(), Some(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_delays_of_one_connection_end_together_and_before_the_deadline() {
+        let (observer, start) = (RefusalObserver::new(Backpressure::new(4000), 0.0), Instant::now());
+        let delays_ms = join_all((0..2000).map(async |_| {
+            observer.delay_refusal(start + Duration::from_millis(750)).await;
+            start.elapsed().as_millis()
+        }))
+        .await;
+        assert_eq!([9, 1009, 1189, 1999].map(|index| delays_ms[index]), [5, 500, 500, 700]);
+        assert_eq!(count_references(&observer.backpressure.waiting_refusals), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn past_the_budget_only_connections_with_several_refusals_and_no_exemption_pause() {
+        let (backpressure, deadline) = (Backpressure::new(2), Instant::now() + MAX_REFUSAL_DELAY);
+        let pauses = join_all([[9; 9].as_slice(), &[3, 4]].concat().into_iter().map(async |refusal_count| {
+            let observer = RefusalObserver::new(backpressure.clone(), 0.0);
+            join_all((0..refusal_count).map(|_| observer.delay_refusal(deadline))).await;
+            observer.should_pause.load(Ordering::Relaxed)
+        }))
+        .await;
+        assert_eq!(pauses, [[false; 8].as_slice(), &[true, false, true]].concat());
+    }
+
+    #[tokio::test]
+    async fn waiting_refusals_cost_a_connection_up_to_half_of_a_queue() {
+        let observer = RefusalObserver::new(Backpressure::new(4000), 0.0);
+        for (refusal_count, expected) in [(0, 2048), (1, 2032), (1000, 1024)] {
+            let _references = vec![observer.waiting_refusals.clone(); refusal_count];
+            let origin = observer.describe_origin(Duration::ZERO);
+            assert_eq!(origin.attach_to(async { RequestOrigin::reduce_queue_limit(2048) }).await, expected);
+        }
+    }
+}
