@@ -1,8 +1,8 @@
 //! Lends each instance an isolate of its own, and keeps those of dropped instances for the next ones.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, ThreadId};
 
 use metrics::{Counter, Gauge};
@@ -12,17 +12,12 @@ use pindb_runtime::{Entity, EntityError, ErrorCode, Event, Turn};
 use crate::isolate::{Isolate, Program};
 
 const MAX_SPARE_ISOLATES: usize = 64;
-/// Creating an isolate takes a millisecond, so a thread of its own keeps one spare for this many instances.
-const INSTANCES_PER_SPARE_ISOLATE: usize = 8;
-const MAX_PRECREATED_ISOLATES: usize = 8;
-const CREATOR_STACK_BYTES: usize = 8 << 20;
 
 pub(crate) struct IsolatePool {
     program: Program,
     /// Each with the thread that released it, whose core may still have it cached.
     spare_isolates: Mutex<Vec<(ThreadId, Isolate)>>,
     instance_count: AtomicUsize,
-    is_creating_spares: AtomicBool,
     instance_gauge: Gauge,
     creation_counter: Counter,
 }
@@ -34,7 +29,6 @@ impl IsolatePool {
             program,
             spare_isolates: Mutex::new(vec![(thread::current().id(), first_isolate)]),
             instance_count: AtomicUsize::new(0),
-            is_creating_spares: AtomicBool::new(false),
             instance_gauge: metrics::gauge!("pindb_javascript_instances"),
             creation_counter: metrics::counter!("pindb_javascript_isolates_created_total"),
         })
@@ -51,26 +45,6 @@ impl IsolatePool {
         Ok(Isolate::create(&self.program)?.0)
     }
 
-    /// Starts to create isolates if fewer than half of the spare ones for `instance_count` are left.
-    fn replenish_spares(self: &Arc<Self>, instance_count: usize) {
-        let target_count = (instance_count / INSTANCES_PER_SPARE_ISOLATE).min(MAX_PRECREATED_ISOLATES);
-        let missing_count = target_count.saturating_sub(self.spare_isolates.lock().len());
-        if missing_count <= target_count / 2 || self.is_creating_spares.swap(true, Relaxed) {
-            return;
-        }
-        let pool = self.clone();
-        let create_spares = move || {
-            for isolate in (0..missing_count).map_while(|_| pool.create_isolate().ok()) {
-                pool.spare_isolates.lock().push((thread::current().id(), isolate));
-            }
-            pool.is_creating_spares.store(false, Relaxed);
-        };
-        let builder = thread::Builder::new().name("entity-isolates".into()).stack_size(CREATOR_STACK_BYTES);
-        if builder.spawn(create_spares).is_err() {
-            self.is_creating_spares.store(false, Relaxed);
-        }
-    }
-
     pub fn create_instance(self: &Arc<Self>) -> Result<Instance, EntityError> {
         let previous_count = self.instance_count.fetch_add(1, Relaxed);
         self.instance_gauge.increment(1);
@@ -82,7 +56,6 @@ impl IsolatePool {
             return Err(EntityError::new(message).with_code(ErrorCode::Overloaded));
         }
         instance.isolate = Some(self.take_spare_isolate().map_or_else(|| self.create_isolate(), Ok)?);
-        self.replenish_spares(previous_count);
         Ok(instance)
     }
 }

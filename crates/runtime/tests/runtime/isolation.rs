@@ -70,8 +70,11 @@ async fn idle_instances_are_evicted() {
     for expected in 0..2 {
         assert_eq!(call_counter(&host, "countCalls", json!([])).await.unwrap(), expected);
     }
-    for index in 0..50 {
-        host.call_method("Counter", &index.to_string(), "add", json!([1])).await.unwrap();
+    for index in 0..12 {
+        // A count above 0 shows that the cache has admitted the instance.
+        while host.call_method("Counter", &index.to_string(), "countCalls", json!([])).await.unwrap() == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
     assert_eq!(call_counter(&host, "countCalls", json!([])).await.unwrap(), 0);
 }
