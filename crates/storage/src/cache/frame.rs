@@ -55,15 +55,22 @@ impl ThreadFrames {
 
     #[cold]
     fn take_batch(&mut self) {
-        let pool = &mut *POOL.lock();
-        self.0.extend(pool.free_frames.drain(pool.free_frames.len().saturating_sub(BATCH_FRAMES)..));
+        let mut pool = POOL.lock();
+        let kept_count = pool.free_frames.len().saturating_sub(BATCH_FRAMES);
+        self.0.extend(pool.free_frames.drain(kept_count..));
         if self.0.is_empty() {
             if pool.unused_frames.is_empty() {
                 pool.unused_frames = map_slab();
             }
-            self.0.extend(
-                pool.unused_frames.split_off_mut(..BATCH_FRAMES).expect("a slab holds whole batches"),
-            );
+            let frames =
+                pool.unused_frames.split_off_mut(..BATCH_FRAMES).expect("a slab holds whole batches");
+            drop(pool);
+            // One system call costs less than a page fault for each frame. After a failure, they fault as usual.
+            // SAFETY: The range is mapped, and this advice changes no content.
+            unsafe {
+                libc::madvise(frames.as_mut_ptr().cast(), size_of_val(frames), libc::MADV_POPULATE_WRITE)
+            };
+            self.0.extend(frames);
         }
     }
 
