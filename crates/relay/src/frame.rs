@@ -32,7 +32,8 @@ pub struct Entry {
 
 fn compute_checksum(salt: u64, offset: usize, record: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let seed = xxh3_64_with_seed(&(offset as u64).to_le_bytes(), salt);
-    xxh3_64_with_seed(&record[CHECKSUM_BYTES..], seed).to_le_bytes()
+    // This implementation of XXH3 selects AVX2 at run time.
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, &record[CHECKSUM_BYTES..]).to_le_bytes()
 }
 
 /// Fills the first bytes of `record` with the checksum of the rest.
@@ -188,6 +189,12 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_checksum_is_seeded_xxh3(salt: u64, record in proptest::collection::vec(any::<u8>(), 8..3000)) {
+            let expected = xxh3_64_with_seed(&record[CHECKSUM_BYTES..], xxh3_64_with_seed(&[0; 8], salt));
+            prop_assert_eq!(compute_checksum(salt, 0, &record), expected.to_le_bytes());
+        }
+
         #[test]
         fn old_frames_behind_new_ones_are_ignored(old_frames in generate_frames(), frames in generate_frames()) {
             let (mut file, entries) = encode_file(SALT, &frames);
