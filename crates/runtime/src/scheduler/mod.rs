@@ -34,6 +34,9 @@ const WORKER_STACK_BYTES: usize = 8 << 20;
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
 /// A second one shortens a failover by about 0.2 s, and delays resident entities (journal/failover-restore.md).
 const MAX_ACTIVATION_WORKERS: usize = 1;
+/// The third worker joins a backlog of new tasks after this time, the fourth twice as long after that, and so on.
+/// A worker that wakes for only a few calls runs them at half speed (journal/call-cost.md).
+const WORKER_RAMP_STEP: Duration = Duration::from_micros(750);
 
 pub(crate) trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains.
@@ -66,6 +69,8 @@ struct ForegroundWorker {
     id: u64,
     slice_start_time: Option<Instant>,
     is_activating: bool,
+    /// Whether the task was idle before this slice, and so is likely to end soon.
+    has_new_task: bool,
 }
 
 #[derive(Default)]
@@ -75,6 +80,8 @@ struct PoolState {
     /// First calls after a failover or a move. Thousands arrive at once, so they use only some of the workers.
     activation_tasks: VecDeque<Arc<dyn Task>>,
     is_activation_next: bool,
+    /// When `new_tasks` was last empty, or a worker last joined the foreground.
+    backlog_time: Option<Instant>,
     consecutive_new_task_count: u32,
     foreground: Vec<ForegroundWorker>,
     idle: Vec<IdleWorker>,
@@ -98,7 +105,27 @@ impl PoolState {
     }
 
     fn needs_worker(&self) -> bool {
-        self.has_tasks() && self.foreground.iter().all(|worker| worker.slice_start_time.is_some())
+        self.has_tasks()
+            && self.foreground.iter().all(|worker| worker.slice_start_time.is_some())
+            && !self.can_await_running_workers()
+    }
+
+    fn can_await_running_workers(&self) -> bool {
+        let running_count = self.foreground.iter().filter(|worker| worker.has_new_task).count() as u32;
+        running_count > 1
+            && self.continuing_tasks.is_empty()
+            && !self.can_start_activation()
+            && self.backlog_time.is_some_and(|time| time.elapsed() < WORKER_RAMP_STEP * (running_count - 1))
+    }
+
+    fn add_foreground_worker(&mut self, id: u64) {
+        self.backlog_time = Some(Instant::now());
+        self.foreground.push(ForegroundWorker {
+            id,
+            slice_start_time: None,
+            is_activating: false,
+            has_new_task: false,
+        });
     }
 
     /// Moves an idle worker to the foreground, and returns the thread to unpark. Polling workers go first. A busy
@@ -114,11 +141,7 @@ impl PoolState {
         };
         let index = find_worker(address).or_else(|| find_worker(None)).unwrap_or(first_index);
         let worker = self.idle.remove(index);
-        self.foreground.push(ForegroundWorker {
-            id: worker.id,
-            slice_start_time: None,
-            is_activating: false,
-        });
+        self.add_foreground_worker(worker.id);
         worker.signal.is_woken.store(true, Ordering::Release);
         Some(worker.thread)
     }
@@ -172,7 +195,11 @@ impl WorkerPool {
     pub fn submit(self: &Arc<Self>, task: Arc<dyn Task>) {
         let mut state = self.state.lock();
         self.submission_count.fetch_add(1, Ordering::Relaxed);
-        state.polling.record_arrival(Instant::now());
+        let now = Instant::now();
+        state.polling.record_arrival(now);
+        if state.new_tasks.is_empty() {
+            state.backlog_time = Some(now);
+        }
         state.new_tasks.push_back(task);
         self.add_worker(state);
     }
@@ -249,7 +276,7 @@ impl WorkerPool {
         }
         state.next_worker_id += 1;
         state.thread_count += 1;
-        state.foreground.push(ForegroundWorker { id, slice_start_time: None, is_activating: false });
+        state.add_foreground_worker(id);
     }
 
     fn leave_foreground(self: &Arc<Self>, worker_id: u64) {
@@ -272,6 +299,7 @@ impl WorkerPool {
             let has_spare_worker = needed_count < self.foreground_limit
                 && (!state.idle.is_empty() || state.thread_count < self.thread_limit);
             state.continuing_tasks.extend(unfinished_task.take_if(|_| !has_spare_worker));
+            let new_task_count = state.new_tasks.len();
             if state.foreground.len() < self.foreground_limit
                 && let Some((task, is_activating)) =
                     unfinished_task.take().zip(Some(false)).or_else(|| state.pop_task())
@@ -279,11 +307,12 @@ impl WorkerPool {
                 let address = get_task_address(&task);
                 repeated_task_address =
                     last_task_address.replace(address).filter(|last_address| *last_address == address);
-                let start_time = Instant::now();
+                let (start_time, has_new_task) = (Instant::now(), state.new_tasks.len() < new_task_count);
                 state.foreground.push(ForegroundWorker {
                     id,
                     slice_start_time: Some(start_time),
                     is_activating,
+                    has_new_task,
                 });
                 self.add_worker(state);
                 let has_work = preemption::track_slice(start_time, || task.clone().run_slice(start_time));
