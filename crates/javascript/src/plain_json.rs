@@ -1,7 +1,8 @@
-//! Builds JavaScript values directly from JSON that has no tagged object and no integer beyond a double's precision.
+//! Builds JavaScript values directly from JSON that has no integer beyond a double's precision.
 
 use std::fmt;
 
+use pindb_runtime::decode_base64;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
 use crate::raw::{OwnedValue, RawContext};
@@ -70,7 +71,13 @@ impl<'de, 'js> Visitor<'de> for ValueBuilder<'js> {
     /// A key with an escape sequence cannot be borrowed, and so also goes to the general parser.
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<OwnedValue<'js>, A::Error> {
         let object = self.0.create_object().map_err(A::Error::custom)?;
+        let mut is_first_key = true;
         while let Some(key) = entries.next_key::<&str>()? {
+            if std::mem::take(&mut is_first_key) && key == "$base64" {
+                // If another key follows, the deserializer fails.
+                let bytes = decode_base64(entries.next_value()?).map_err(A::Error::custom)?;
+                return self.0.create_array_buffer(&bytes).map_err(A::Error::custom);
+            }
             if key.starts_with('$') {
                 return Err(A::Error::custom("the object may be tagged"));
             }

@@ -1,6 +1,30 @@
-//! Writes JSON strings. serde_json examines one byte at a time, which is most of the cost of a large response.
+//! Strings and blobs in JSON. serde_json examines one byte at a time, which is most of the cost of a large response.
+
+use std::sync::LazyLock;
+
+use base64::Engine;
 
 const CHUNK_BYTES: usize = 128;
+
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+static BASE64: LazyLock<base64::engine::Simd> =
+    LazyLock::new(|| base64::engine::Simd::standard(base64::engine::general_purpose::PAD));
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+static BASE64: LazyLock<base64::engine::GeneralPurpose> = LazyLock::new(|| base64::prelude::BASE64_STANDARD);
+
+pub fn decode_base64(text: &str) -> Result<Vec<u8>, base64::DecodeError> {
+    BASE64.decode(text)
+}
+
+/// Writes `{"$base64": "…"}`.
+pub fn write_json_blob(output: &mut Vec<u8>, bytes: &[u8]) {
+    output.extend_from_slice(br#"{"$base64":""#);
+    let (start, encoded_length) = (output.len(), bytes.len().div_ceil(3) * 4);
+    output.reserve(encoded_length + CHUNK_BYTES);
+    output.resize(start + encoded_length, 0);
+    BASE64.encode_slice(bytes, &mut output[start..]).expect("the output has the encoded length");
+    output.extend_from_slice(br#""}"#);
+}
 
 pub fn write_json_string(output: &mut Vec<u8>, mut text: &str) {
     output.reserve(text.len() + 2);

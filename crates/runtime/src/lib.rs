@@ -57,7 +57,7 @@ pub use error::{CallError, EntityError, ErrorCode, Outcome};
 pub use host::Router;
 pub use idempotency::Fingerprint;
 pub use interrupt::Interrupt;
-pub use json_string::write_json_string;
+pub use json_string::{decode_base64, write_json_blob, write_json_string};
 pub use migrations::validate_migrations;
 pub use native::{NativeApplication, NativeClass};
 pub use pindb_storage::Session;

@@ -1,7 +1,7 @@
-//! Writes the JSON of plain objects, arrays and primitives, several times faster than `JSON.stringify` with a
-//! replacer. Every other value goes to the general encoder in `builtins/json.ts`.
+//! Writes the JSON of plain objects, arrays, buffers and primitives, several times faster than `JSON.stringify`
+//! with a replacer. Every other value goes to the general encoder in `builtins/json.ts`.
 
-use pindb_runtime::write_json_string;
+use pindb_runtime::{write_json_blob, write_json_string};
 use rquickjs::Exception;
 use rquickjs::atom::PredefinedAtom;
 
@@ -52,6 +52,10 @@ impl JsonWriter<'_> {
             Kind::Object if value.is_direct_instance(self.object_prototype)? && has_default_json()? => {
                 self.write_object(value, depth)?
             }
+            // SAFETY: no JavaScript runs between `get_buffer_bytes` and the end of the arm.
+            Kind::Object if value.is_array_buffer() && has_default_json()? => unsafe {
+                write_json_blob(&mut self.output, value.get_buffer_bytes()?)
+            },
             _ => {
                 let json = self.general_encoder.call(value.context.create_undefined().borrow(), [value])?;
                 if matches!(json.borrow().get_kind(), Kind::Undefined) {

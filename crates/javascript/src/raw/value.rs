@@ -80,6 +80,24 @@ impl<'a> RawValue<'a> {
         unsafe { qjs::JS_IsArray(self.value) }
     }
 
+    pub fn is_array_buffer(self) -> bool {
+        // SAFETY: the value is alive.
+        unsafe { qjs::JS_IsArrayBuffer(self.value) }
+    }
+
+    /// Throws unless this is an attached `ArrayBuffer`.
+    ///
+    /// # Safety
+    /// No JavaScript may run while the result is in use, since it could resize or detach the buffer.
+    pub unsafe fn get_buffer_bytes(self) -> RawResult<&'a [u8]> {
+        let mut length = 0;
+        // SAFETY: the value is alive, and a pointer that is not null refers to `length` bytes.
+        unsafe {
+            let start = qjs::JS_GetArrayBuffer(self.context.as_ptr(), &raw mut length, self.value);
+            if start.is_null() { Err(Thrown) } else { Ok(std::slice::from_raw_parts(start, length as usize)) }
+        }
+    }
+
     /// Whether this has the class of `prototype`, which is an ordinary object, and inherits directly from it.
     pub fn is_direct_instance(self, prototype: RawValue<'_>) -> RawResult<bool> {
         // SAFETY: both values are alive, and `JS_GetPrototype` returns an owned reference.

@@ -21,6 +21,21 @@ async fn values_survive_a_round_trip_and_a_failover() {
 }
 
 #[tokio::test]
+async fn only_an_object_whose_single_key_is_base64_is_a_blob() {
+    let host = start_class("echo(value) { return [value instanceof ArrayBuffer, value]; }");
+    let long_blob = json!({"$base64": "AP8+".repeat(1000) + "/w=="});
+    let other_object = json!({"$base64": "AP8=", "other": 1});
+    for (argument, expected) in [
+        (long_blob.clone(), json!([true, long_blob])),
+        (json!({"$base64": "AP8"}), json!([true, {"$base64": "AP8="}])),
+        (other_object.clone(), json!([false, other_object])),
+    ] {
+        let request = create_call_request("Test", "a", "echo", &json!([argument]));
+        assert_eq!(host.execute_json(request).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn results_have_exact_json() {
     let host = start_class(
         "run() {

@@ -1,8 +1,6 @@
 //! SQL values in JSON. Every value has an exact form: `{"$base64": …}` is a blob, and `{"$float": "Infinity"}`
 //! is a number that JSON lacks.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use rusqlite::types::ValueRef;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +28,7 @@ pub(super) fn parse_value(json: &str) -> Result<SqlValue, String> {
         Some(b'f') => Ok(SqlValue::Integer(0)),
         Some(b'"') => serde_json::from_str(json).map(SqlValue::Text).map_err(|error| error.to_string()),
         Some(b'{' | b'[') | None => match serde_json::from_str(json).map_err(|_| UNSUPPORTED)? {
-            TaggedValue::Blob(text) => match STANDARD.decode(text) {
+            TaggedValue::Blob(text) => match crate::decode_base64(&text) {
                 Ok(bytes) => Ok(SqlValue::Blob(bytes.into())),
                 Err(error) => Err(format!("$base64 is invalid: {error}")),
             },
@@ -63,8 +61,6 @@ pub(super) fn write_value(output: &mut Vec<u8>, value: ValueRef<'_>) {
         ValueRef::Text(bytes) if let Ok(text) = std::str::from_utf8(bytes) => {
             crate::write_json_string(output, text)
         }
-        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => {
-            write_json(output, &TaggedValue::Blob(STANDARD.encode(bytes)))
-        }
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => crate::write_json_blob(output, bytes),
     }
 }
