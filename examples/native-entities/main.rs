@@ -40,6 +40,19 @@ fn change_balance(turn: &mut dyn Turn, change_cents: i64) -> Result<i64, EntityE
     }
 }
 
+fn define_document_class() -> NativeClass<()> {
+    NativeClass::new("Document")
+        .with_migration("CREATE TABLE revisions (token TEXT PRIMARY KEY, body TEXT NOT NULL)")
+        .with_method("putRevision", |_, turn, (token, body): (String, String)| {
+            turn.get_session()?.prepare("INSERT INTO revisions VALUES (?, ?)")?.execute([&token, &body])?;
+            Ok(token)
+        })
+        .with_method("getRevision", |_, turn, (token,): (String,)| {
+            let mut select = turn.get_session()?.prepare("SELECT body FROM revisions WHERE token = ?")?;
+            Ok(select.query_one([token], |row| row.get::<_, String>(0))?)
+        })
+}
+
 #[derive(Parser)]
 enum Command {
     /// Run one node. A production binary needs only this subcommand
@@ -63,7 +76,9 @@ fn main() -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     match Command::parse() {
         Command::Node { config } => {
-            let application = NativeApplication::default().with_class(define_wallet_class());
+            let application = NativeApplication::default()
+                .with_class(define_wallet_class())
+                .with_class(define_document_class());
             run_node(NodeConfig::load(Some(&config), &[])?, Some(Arc::new(application)))
         }
         Command::Dev { data_directory } => run_local_cluster(data_directory),

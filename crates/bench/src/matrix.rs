@@ -41,6 +41,9 @@ pub enum MatrixCase {
     Creation,
     LargeDatabase,
     LargePayload,
+    LargeBlob,
+    LargeSql,
+    LargeForwarded,
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +74,15 @@ pub async fn run_matrix(runner: &Runner<'_>, report: &mut Report) -> anyhow::Res
             MatrixCase::Forwarded => matrix.measure_forwarded_calls().await?,
             MatrixCase::Creation => matrix.measure_creation().await?,
             MatrixCase::LargeDatabase => matrix.measure_large_database().await?,
-            MatrixCase::LargePayload => matrix.measure_large_payloads().await?,
+            MatrixCase::LargePayload => matrix.measure_large_payloads("1 MB", None).await?,
+            MatrixCase::LargeBlob => matrix.measure_large_blobs().await?,
+            MatrixCase::LargeSql => {
+                matrix.measure_sql::<LARGE_PAYLOAD_BYTES>("1 MB SQL", LARGE_PAYLOAD_LOAD).await?
+            }
+            MatrixCase::LargeForwarded => {
+                let route = runner.placement.create_forwarding_route()?;
+                matrix.measure_large_payloads("forwarded 1 MB", Some(route)).await?
+            }
         }
     }
     let session = runner.target.connect(CallPolicy::SETUP);
@@ -199,6 +210,14 @@ impl Matrix<'_> {
         self.measure_calls(&format!("{name} read"), load, table, get_revision::<BYTES>).await
     }
 
+    async fn measure_sql<const BYTES: usize>(&mut self, name: &str, load: Load) -> anyhow::Result<()> {
+        let table = self.create_table("Document", "revisions", None).await?;
+        self.measure_calls(&format!("{name} insert"), load, &table, operations::insert_with_sql::<BYTES>)
+            .await?;
+        self.measure_calls(&format!("{name} select"), load, &table, operations::select_with_sql::<BYTES>)
+            .await
+    }
+
     async fn measure_schemas(&mut self) -> anyhow::Result<()> {
         let account = self.create_table("Account", "entries", None).await?;
         self.measure_calls("ledger entry", NORMAL_LOAD, &account, operations::post_entry).await?;
@@ -206,9 +225,7 @@ impl Matrix<'_> {
         let room = self.create_table("Room", "messages", None).await?;
         self.measure_calls("full-text insert", NORMAL_LOAD, &room, operations::post_message).await?;
         self.measure_calls("full-text search", NORMAL_LOAD, &room, operations::find_message).await?;
-        let document = self.create_table("Document", "revisions", None).await?;
-        self.measure_calls("SQL insert", NORMAL_LOAD, &document, operations::insert_with_sql).await?;
-        self.measure_calls("SQL select", NORMAL_LOAD, &document, operations::select_with_sql).await?;
+        self.measure_sql::<SMALL_PAYLOAD_BYTES>("SQL", NORMAL_LOAD).await?;
         let document = self.create_table("Document", "revisions", None).await?;
         self.measure_documents::<SMALL_PAYLOAD_BYTES>("100 B", NORMAL_LOAD, &document).await
     }
@@ -266,8 +283,14 @@ impl Matrix<'_> {
         Ok(())
     }
 
-    async fn measure_large_payloads(&mut self) -> anyhow::Result<()> {
+    async fn measure_large_payloads(&mut self, name: &str, route: Option<Arc<Route>>) -> anyhow::Result<()> {
+        let document = self.create_table("Document", "revisions", route).await?;
+        self.measure_documents::<LARGE_PAYLOAD_BYTES>(name, LARGE_PAYLOAD_LOAD, &document).await
+    }
+
+    async fn measure_large_blobs(&mut self) -> anyhow::Result<()> {
         let document = self.create_table("Document", "revisions", None).await?;
-        self.measure_documents::<LARGE_PAYLOAD_BYTES>("1 MB", LARGE_PAYLOAD_LOAD, &document).await
+        self.measure_calls("1 MB blob write", LARGE_PAYLOAD_LOAD, &document, operations::put_blob).await?;
+        self.measure_calls("1 MB blob read", LARGE_PAYLOAD_LOAD, &document, operations::get_blob).await
     }
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
-use pindb_client::{Error, Statement};
+use pindb_client::{Error, SqlValue, Statement};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::de::IgnoredAny;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,11 +48,32 @@ pub async fn get_revision<const BYTES: usize>(
         .map(|()| Sample::Elapsed)
 }
 
-pub async fn insert_with_sql(table: Arc<TokenTable>, session: Rc<HttpSession>) -> CallResult {
+fn get_blob_payload(token: &str) -> SqlValue {
+    get_payload(token, LARGE_PAYLOAD_BYTES).as_bytes().into()
+}
+
+pub async fn put_blob(table: Arc<TokenTable>, session: Rc<HttpSession>) -> CallResult {
+    table
+        .write_token(async |token, key| {
+            session.call(&table.entity, "putRevision", (token, get_blob_payload(token)), key).await
+        })
+        .await
+}
+
+pub async fn get_blob(table: Arc<TokenTable>, session: Rc<HttpSession>) -> CallResult {
+    let Some(token) = table.choose_token() else { return Ok(Sample::Skipped) };
+    let body: SqlValue = session.call(&table.entity, "getRevision", [&token], None).await?;
+    check_answer("a blob", &table.entity, body, get_blob_payload(&token)).map(|()| Sample::Elapsed)
+}
+
+pub async fn insert_with_sql<const BYTES: usize>(
+    table: Arc<TokenTable>,
+    session: Rc<HttpSession>,
+) -> CallResult {
     let insert_row = async |token: &str, key| {
         let statement = Statement::new("INSERT INTO revisions VALUES (?, ?) RETURNING token")
             .bind(token)
-            .bind(get_payload(token, SMALL_PAYLOAD_BYTES));
+            .bind(get_payload(token, BYTES));
         let [[token]]: [[String; 1]; 1] =
             decode_rows(session.execute_sql(&table.entity, &[statement], key).await?)?;
         Ok(token)
@@ -60,17 +81,15 @@ pub async fn insert_with_sql(table: Arc<TokenTable>, session: Rc<HttpSession>) -
     table.write_token(insert_row).await
 }
 
-pub async fn select_with_sql(table: Arc<TokenTable>, session: Rc<HttpSession>) -> CallResult {
+pub async fn select_with_sql<const BYTES: usize>(
+    table: Arc<TokenTable>,
+    session: Rc<HttpSession>,
+) -> CallResult {
     let Some(token) = table.choose_token() else { return Ok(Sample::Skipped) };
     let statement = Statement::new("SELECT body FROM revisions WHERE token = ?").bind(token.as_str());
     let rows = session.execute_sql(&table.entity, &[statement], None).await?;
-    check_answer(
-        "a selected row",
-        &table.entity,
-        rows,
-        vec![vec![get_payload(&token, SMALL_PAYLOAD_BYTES).into()]],
-    )
-    .map(|()| Sample::Elapsed)
+    check_answer("a selected row", &table.entity, rows, vec![vec![get_payload(&token, BYTES).into()]])
+        .map(|()| Sample::Elapsed)
 }
 
 pub async fn post_entry(table: Arc<TokenTable>, session: Rc<HttpSession>) -> CallResult {
