@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderName, HeaderValue, Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use pindb_runtime::ErrorCode;
-use pindb_transport::{ClusterAuthority, IssuedCertificate, start_runtime_thread};
+use pindb_transport::{ClusterAuthority, IssuedCertificate, TaskScope, start_runtime_thread};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -28,8 +28,9 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use self::backpressure::{Backpressure, MAX_PAUSE_DURATION};
+use self::connection_threads::{ConnectionState, ConnectionThreads};
 use self::movable_socket::MovableSocket;
-use self::overload_threads::OverloadThreads;
+use self::polling_thread::PollingThread;
 use self::refusals::RefusalObserver;
 use self::throttled_socket::ThrottledSocket;
 use crate::api::{LoggedError, call_method, parse_timeout_ms, split_call_path};
@@ -39,8 +40,9 @@ use crate::node::Node;
 use crate::{NodeConfig, SecurityConfig};
 
 mod backpressure;
+mod connection_threads;
 mod movable_socket;
-mod overload_threads;
+mod polling_thread;
 mod refusals;
 mod throttled_socket;
 mod wake_timer;
@@ -60,7 +62,8 @@ pub(crate) struct HttpServer {
     tls_acceptor: Option<TlsAcceptor>,
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
-    overload_threads: OverloadThreads,
+    connection_threads: ConnectionThreads,
+    polling_thread: Option<Arc<PollingThread>>,
     backpressure: Arc<Backpressure>,
     shutdown: CancellationToken,
 }
@@ -112,7 +115,9 @@ impl HttpServer {
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
         node: Arc<Node>,
-    ) -> Arc<Self> {
+    ) -> std::io::Result<Arc<Self>> {
+        let can_poll = node.runtime.is_some() && node.config.host.get_polling_worker_count() > 0;
+        let polling_thread = can_poll.then(|| PollingThread::start(&TaskScope::new())).transpose()?;
         let idle_timeout = Duration::from_millis(node.config.http.idle_timeout_ms);
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
@@ -137,12 +142,13 @@ impl HttpServer {
             tls_acceptor,
             builder,
             connections,
-            overload_threads: OverloadThreads::new(),
+            connection_threads: ConnectionThreads::new(),
+            polling_thread,
             backpressure,
             shutdown,
         });
         tokio::spawn(server.clone().accept_connections(listener));
-        server
+        Ok(server)
     }
 
     /// Stops accepting connections, and waits until the requests in progress are answered.
@@ -173,19 +179,15 @@ impl HttpServer {
         }
         let runtime = threads.select_runtime()?;
         let (server, thread_reference) = (self.clone(), runtime.clone());
-        let (observer, has_moved) =
-            (RefusalObserver::new(self.backpressure.clone(), rand::random()), Arc::<AtomicBool>::default());
+        let observer = RefusalObserver::new(self.backpressure.clone(), rand::random());
         if self.backpressure.has_paused_connections() {
             observer.report_overload();
         }
-        let connection = self
-            .clone()
-            .serve_socket(socket.into_std()?, observer.clone(), has_moved.clone())
-            .map(drop)
-            .boxed();
-        let connection = observer.wake_timer.time_wake_ups(connection).boxed();
+        let state = ConnectionState::new(observer, self.polling_thread.clone());
+        let connection = self.clone().serve_socket(socket.into_std()?, state.clone()).map(drop).boxed();
+        let connection = state.observer.wake_timer.time_wake_ups(connection).boxed();
         let serve = async move {
-            server.overload_threads.run_connection(connection, observer, &has_moved).await;
+            server.connection_threads.run_connection(connection, state).await;
             drop(thread_reference);
         };
         self.connections.spawn_on(serve, &runtime);
@@ -195,18 +197,18 @@ impl HttpServer {
     async fn serve_socket(
         self: Arc<Self>,
         socket: std::net::TcpStream,
-        observer: Arc<RefusalObserver>,
-        has_moved: Arc<AtomicBool>,
+        state: Arc<ConnectionState>,
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let socket = ThrottledSocket::new(MovableSocket::new(socket, has_moved), observer.clone());
+        let socket =
+            ThrottledSocket::new(MovableSocket::new(socket, state.has_moved.clone()), state.observer.clone());
         let read_timeout = Duration::from_millis(self.node.config.http.read_timeout_ms);
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, read_timeout, &observer).await,
+            None => self.serve_connection(socket, read_timeout, &state).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), read_timeout, &observer).await;
+                self.serve_connection(Box::new(stream), read_timeout, &state).await;
             }
         }
         Ok(())
@@ -222,19 +224,21 @@ impl HttpServer {
         }
     }
 
-    /// `ready_time` is when the request could first have been read.
     fn serve_request(
         &self,
         request: Request<hyper::body::Incoming>,
-        observer: Arc<RefusalObserver>,
-        ready_time: Instant,
+        state: Arc<ConnectionState>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
+        let ready_time = state.observer.wake_timer.get_current_poll().ready_time;
+        let is_call = request.method() == Method::POST && uri.path().starts_with("/v1/entities/");
+        state.observer.request_count.fetch_add(1, Ordering::Relaxed);
+        state.polling.record_request(request.body().size_hint().exact().filter(|_| is_call));
         let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
         let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.config.http.default_timeout_ms));
         let handler = self.route_request(DrainingBody::wrap_request(request).map(Body::new));
         async move {
-            let read_delay = ready_time.elapsed();
+            let (observer, read_delay) = (&state.observer, ready_time.elapsed());
             if read_delay >= timeout.max(MAX_PAUSE_DURATION) {
                 observer.record_expired_request();
             }
@@ -242,6 +246,7 @@ impl HttpServer {
             let error = response.extensions_mut().remove::<LoggedError>();
             let error_code =
                 error.inspect(|error| error.write_log(&request_id, uri.path())).map(|error| error.0.code);
+            state.polling.record_response(response.body().size_hint().exact());
             response.headers_mut().insert(REQUEST_ID, request_id);
             if error_code == Some(ErrorCode::Overloaded) {
                 drop((uri, std::mem::take(response.extensions_mut())));
@@ -255,16 +260,13 @@ impl HttpServer {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         read_timeout: Duration,
-        observer: &Arc<RefusalObserver>,
+        state: &Arc<ConnectionState>,
     ) {
-        let service = hyper::service::service_fn(|request: Request<hyper::body::Incoming>| {
-            observer.request_count.fetch_add(1, Ordering::Relaxed);
-            self.serve_request(request, observer.clone(), observer.wake_timer.get_current_poll().ready_time)
-        });
+        let service = hyper::service::service_fn(|request| self.serve_request(request, state.clone()));
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let first_request_timeout = async {
             tokio::time::sleep(read_timeout).await;
-            observer.request_count.load(Ordering::Relaxed) > 0
+            state.observer.request_count.load(Ordering::Relaxed) > 0
         };
         // A child token has its own lock, which every poll of this task takes.
         let shutdown = self.shutdown.child_token();

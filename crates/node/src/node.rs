@@ -198,7 +198,7 @@ impl Node {
         for manifest in [SharedManifest::Deployments, SharedManifest::Tokens] {
             node.context.tasks.spawn(manifest.follow_changes(node.clone()));
         }
-        let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone());
+        let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
         Ok((node, server))
     }
 }

@@ -18,7 +18,7 @@ pub struct HostConfig {
     /// Threads in all, including those in long turns and those that wait for pages.
     pub max_threads: usize,
     /// Workers that stay awake between calls while the host gets over 1,000 a second, which lowers latency. Each then
-    /// occupies a core, so at most a quarter of `worker_threads` do.
+    /// occupies a core, so at most a quarter of `worker_threads` do. If any do, so does one HTTP thread.
     pub max_polling_threads: usize,
     /// Idle in-memory instances that are kept for later calls.
     pub max_cached_instances: usize,
@@ -75,6 +75,11 @@ impl HostConfig {
             0 => std::thread::available_parallelism().map_or(1, Into::into),
             worker_count => worker_count,
         }
+    }
+
+    pub fn get_polling_worker_count(&self) -> usize {
+        const CORES_PER_POLLING_WORKER: usize = 4;
+        self.max_polling_threads.min(self.get_worker_count() / CORES_PER_POLLING_WORKER)
     }
 }
 

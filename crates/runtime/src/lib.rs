@@ -65,6 +65,7 @@ pub use request::{Operation, Request, Response};
 pub use request_origin::RequestOrigin;
 pub use runtime::Runtime;
 pub use rusqlite;
+pub use scheduler::yield_core;
 pub use sql::{
     SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse, SqlValue,
     StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,

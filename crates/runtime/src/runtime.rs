@@ -56,10 +56,13 @@ impl Runtime {
             max_database_bytes: config.max_database_mib << 20,
             ..Default::default()
         };
-        let worker_count = config.get_worker_count();
         let host = Arc::new(Host {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
-            pool: WorkerPool::start(worker_count, config.max_threads, config.max_polling_threads)?,
+            pool: WorkerPool::start(
+                config.get_worker_count(),
+                config.max_threads,
+                config.get_polling_worker_count(),
+            )?,
             config,
             environment,
             tasks: tasks.child(),

@@ -17,7 +17,7 @@ use crate::host::Host;
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::responder::{CallResult, Responder};
-use crate::scheduler::{SLICE_DURATION, Task, poll_in_caller};
+use crate::scheduler::{SLICE_DURATION, Task};
 use crate::state::EntityState;
 
 #[derive(Default)]
@@ -83,11 +83,7 @@ impl Slot {
         let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout)?;
         let (responder, mut response) = Responder::new(permit, Instant::now() + timeout, read_policy);
         let drain_token = self.partition.unfinished_work.token();
-        let starts_at_once = self.get_host().pool.has_polling_worker() && !self.inbox.lock().is_scheduled;
         self.enqueue(create_job(responder));
-        if starts_at_once {
-            poll_in_caller(|| response.is_ready()).await;
-        }
         let result = response.receive().await;
         drop(drain_token);
         if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Ordering::Relaxed)) {

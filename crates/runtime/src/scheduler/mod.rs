@@ -11,13 +11,13 @@ mod preemption;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use background::BackgroundPermits;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-pub(crate) use polling::poll_in_caller;
+pub use polling::yield_core;
 use polling::{PollingPolicy, Readiness, WakeSignal};
 pub(crate) use preemption::{PageFaultObserver, yield_if_long};
 
@@ -28,7 +28,6 @@ pub(crate) const SLICE_DURATION: Duration = Duration::from_micros(250);
 /// A slice that has lasted this long leaves the foreground.
 const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
-const CORES_PER_POLLING_WORKER: usize = 4;
 const WORKER_STACK_BYTES: usize = 8 << 20;
 /// Tasks that were idle go first, but a continuing task runs after this many of them.
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
@@ -167,7 +166,6 @@ pub(crate) struct WorkerPool {
     foreground_limit: usize,
     thread_limit: usize,
     background: BackgroundPermits,
-    polling_count: AtomicUsize,
     submission_count: AtomicU64,
 }
 
@@ -177,7 +175,7 @@ impl WorkerPool {
         thread_limit: usize,
         polling_limit: usize,
     ) -> io::Result<Arc<Self>> {
-        let polling = PollingPolicy::new(polling_limit.min(foreground_limit / CORES_PER_POLLING_WORKER));
+        let polling = PollingPolicy::new(polling_limit);
         let pool = Arc::new(Self {
             state: Mutex::new(PoolState { polling, ..PoolState::default() }),
             monitor_wakeup: Condvar::new(),
@@ -185,7 +183,6 @@ impl WorkerPool {
             foreground_limit,
             thread_limit: thread_limit.max(foreground_limit),
             background: BackgroundPermits::new(foreground_limit.div_ceil(2)),
-            polling_count: AtomicUsize::new(0),
         });
         let monitored_pool = pool.clone();
         thread::Builder::new().name("pindb-monitor".into()).spawn(move || monitored_pool.run_monitor())?;
@@ -222,11 +219,6 @@ impl WorkerPool {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.submit_closure(move || _ = sender.send(closure()));
         receiver.await.expect("the pool runs every task")
-    }
-
-    /// Whether a worker is awake without a task, which implies frequent calls and a spare core.
-    pub fn has_polling_worker(&self) -> bool {
-        self.polling_count.load(Ordering::Relaxed) > 0
     }
 
     /// Counts the waiting tasks that go before a new one, and all waiting tasks.
@@ -338,9 +330,7 @@ impl WorkerPool {
             let is_stopped = state.is_stopped;
             self.add_worker(state);
             if should_poll {
-                self.polling_count.fetch_add(1, Ordering::Relaxed);
                 let backoff = signal.poll_until_woken();
-                self.polling_count.fetch_sub(1, Ordering::Relaxed);
                 next_poll_time = Instant::now() + backoff;
             }
             if !is_stopped {

@@ -1,9 +1,8 @@
-//! Keeps the cores of a busy host awake: its workers' between tasks, and its callers' during a short turn.
+//! Keeps the cores of a busy host's workers awake between tasks.
 //!
 //! Waking an idle core takes about 100 µs in a virtual machine, and the next turn then runs at half its speed or
 //! less (journal/peak-latency.md).
 
-use std::cell::Cell;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -16,24 +15,15 @@ const MEAN_SAMPLE_COUNT: u32 = 64;
 const MAX_POLL_INTERVAL_US: u64 = 100;
 /// A yield that takes this long has run another thread, so the core is not spare.
 const CONTENDED_YIELD_DURATION: Duration = Duration::from_micros(500);
-/// After such a yield, the worker does not poll for this many times its duration.
+/// After such a yield, the thread does not poll for this many times its duration.
 const BACKOFF_FACTOR: u32 = 4;
-/// Most reads are answered within this time.
-const CALLER_POLL_DURATION: Duration = Duration::from_micros(400);
 
-/// Keeps the current thread's async runtime from sleeping, briefly or until `is_done`. Its other tasks go on.
-pub(crate) async fn poll_in_caller(is_done: impl Fn() -> bool) {
-    thread_local!(static POLL_END_TIME: Cell<Option<Instant>> = const { Cell::new(None) });
-    let now = Instant::now();
-    // One polling task is enough for a thread.
-    if POLL_END_TIME.get().is_some_and(|end_time| now < end_time) {
-        return;
-    }
-    let end_time = now + CALLER_POLL_DURATION;
-    POLL_END_TIME.set(Some(end_time));
-    while !is_done() && Instant::now() < end_time {
-        tokio::task::yield_now().await;
-    }
+/// Lets other threads run between two polls. If one did, returns the time for which the caller must not poll.
+pub fn yield_core() -> Option<Duration> {
+    let start_time = Instant::now();
+    std::thread::yield_now();
+    let duration = start_time.elapsed();
+    (duration >= CONTENDED_YIELD_DURATION).then(|| duration.min(MAX_POLL_DURATION) * BACKOFF_FACTOR)
 }
 
 /// Decides how many workers stay awake.
@@ -102,19 +92,13 @@ impl WakeSignal {
 
     /// Returns once `is_woken` is set or polling should end, with the time for which the worker must not poll again.
     pub fn poll_until_woken(&self) -> Duration {
-        let (mut now, mut backoff) = (Instant::now(), Duration::ZERO);
-        let end_time = now + MAX_POLL_DURATION;
-        while !self.is_woken.load(Ordering::Acquire) && now < end_time && backoff.is_zero() {
+        let (end_time, mut backoff) = (Instant::now() + MAX_POLL_DURATION, None);
+        while !self.is_woken.load(Ordering::Acquire) && Instant::now() < end_time && backoff.is_none() {
             self.last_poll_time_us.store(read_clock_us(), Ordering::Relaxed);
-            std::thread::yield_now();
-            let yield_duration = now.elapsed();
-            now += yield_duration;
-            if yield_duration >= CONTENDED_YIELD_DURATION {
-                backoff = yield_duration.min(MAX_POLL_DURATION) * BACKOFF_FACTOR;
-            }
+            backoff = yield_core();
         }
         self.is_polling.store(false, Ordering::Relaxed);
-        backoff
+        backoff.unwrap_or_default()
     }
 
     pub fn sleep_until_woken(&self, timeout: Duration) {
