@@ -59,10 +59,11 @@ async fn run_on_pindb(options: &Options, traffic: Traffic, load: u32) -> anyhow:
         _ => format!("peak --hot-rate {hot_rate} --cold-rate {cold_rate} --cold-read-rate {READ_RATE}"),
     };
     let arguments = format!(
-        "{scenario} --holds-only --max-size-kb 0 --entities {} --duration {} --warmup {}",
+        "{scenario} --holds-only --max-size-kb 0 --entities {} --duration {} --warmup {}{}",
         options.entities,
         get_duration(options, traffic, load).as_secs(),
-        WARMUP.as_secs()
+        WARMUP.as_secs(),
+        if options.busy_poll { " --busy-poll" } else { "" }
     );
     run_pindb_benchmark(options, &arguments).await
 }
@@ -114,7 +115,10 @@ async fn run_on_peer(
     let target =
         (peer.create_target)(if traffic == Traffic::Open { OPEN_LOOP_POOL_SIZE } else { load as usize });
     let workload = Workload::prepare(target, config, locate_flights).await?;
-    let schedule = Schedule::new(Duration::ZERO, WARMUP, duration, duration);
+    let schedule = Schedule {
+        is_busy_polling: options.busy_poll,
+        ..Schedule::new(Duration::ZERO, WARMUP, duration, duration)
+    };
     let measure_usage = async {
         tokio::time::sleep_until(schedule.start.into()).await;
         let (start, initial_cpu_seconds) = (Instant::now(), peer.processes.read_cpu_seconds());

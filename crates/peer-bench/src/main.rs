@@ -38,6 +38,9 @@ struct Options {
     /// The offered loads in holds per second, ten elevenths of them on one flight
     #[arg(long, value_delimiter = ',', default_value = "55,330,1100,3300,11000,33000")]
     loads: Vec<u32>,
+    /// Keep the open-loop generator's threads awake, so that latencies exclude their wake-ups
+    #[arg(long)]
+    busy_poll: bool,
     /// The number of cold flights
     #[arg(long, default_value_t = 1000)]
     entities: usize,
