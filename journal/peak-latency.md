@@ -36,7 +36,7 @@ Our suspect had been spilling. It was wrong: after 50 s of peak load with a 32 M
 |---|---|---|---|
 | Workers sleep | 0.97, 1.12, 0.99 | 1.63, 1.94, 1.49 | 1,043–1,149 |
 | Two workers poll | 0.85, 0.88, 0.83 | 1.64, 2.19, 1.40 | 1,440–1,558 |
-| **And the caller polls for 400 µs (kept)** | 0.70, 0.78, 0.67 | 1.13, 1.56, 0.97 | 1,625–1,676 |
+| And the caller polls for 400 µs (since replaced by the polling thread) | 0.70, 0.78, 0.67 | 1.13, 1.56, 0.97 | 1,625–1,676 |
 | Two workers and a single HTTP thread always poll | 0.70, 0.74, 0.73 | 1.36, 1.24, 1.18 | 1,574–1,690 |
 | The same, and the generator wakes 500 µs early | 0.48, 0.51, 0.50 | 0.88, 1.26, 0.86 | 1,603–1,675 |
 
@@ -71,8 +71,30 @@ and with thresholds that no partition reaches:
 Steady checkpoints have no visible effect. The first run without them waited for the hypervisor. The backlog after a 3 GB load
 does have one: the local object store shares the relays' disk, and the floor rose by 2 ms or more in some of those runs.
 
+## One polling thread for small calls
+
+A cold read's turn took 0.07 ms (p99 0.25), but its p99 at the client was 1.7, and PostgreSQL's 0.96. Each connection had its own
+thread, so a connection with 300 calls/s woke an idle core for each request and found its caches cold. A polling thread per
+connection would take a core each, and a single HTTP thread would cap the host's rate. So connections now move: those with small
+calls share one polling thread while the node has 1,000 to 8,000 requests/s, and return to their own threads otherwise. The caller's
+400 µs poll was removed. It did not yield, and this kernel often wakes a worker or the client on the waker's core.
+
+`pindb bench peak --holds-only --cold-read-rate 300 --entities 1000 --max-size-kb 0`, 6 s, three alternating runs. All rows but
+"before" carry the timestamps.
+
+| | Read p50 | Read p99 | Hot p50 above the floor's | Hot p99 above the floor |
+|---|---|---|---|---|
+| Before | 0.58, 0.58, 0.51 | 2.11, 1.73, 1.48 | 0.58, 0.58, 0.55 | 1.05, 0.98, 0.92 |
+| **Polling thread (kept)** | 0.44, 0.42, 0.42 | 1.38, 1.06, 1.30 | 0.53, 0.53, 0.53 | 0.88, 2.01, 0.78 |
+| The same, never yielding its core | 0.43, 0.40, 0.41 | 1.04, 2.18, 1.06 | 0.54, 0.51, 0.51 | 0.88, 1.22, 0.75 |
+| Polling thread, and the replication thread polls too | 0.43, 0.39, 0.41 | 1.35, 1.84, 1.34 | 0.49, 0.47, 0.49 | 0.84, 1.25, 0.53 |
+| Before, generator with `--busy-poll` | 0.37, 0.35, 0.34 | 1.25, 1.09, 1.14 | 0.38, 0.30, 0.30 | 0.71, 0.56, 0.44 |
+| Polling thread, generator with `--busy-poll` | 0.23, 0.20, 0.23 | 0.49, 0.42, 0.47 | 0.27, 0.23, 0.29 | 0.29, 0.36, 0.47 |
+
+A polling replication thread buys 0.05 ms for a whole core. Never yielding gains nothing certain on an idle machine, and on ten busy
+cores it raised the p99 of a read's wait for a worker from 0.3 to 2.9 ms (one run each).
+
 ## What is left
 
-A cold read's turn takes 0.07 ms (p99 0.25), but its p99 at the client is above 1 ms. A server that does nothing has 0.9 to
-1.4 through the same HTTP client, and PostgreSQL reaches 0.96 through its own protocol. Polling on the connection's thread
-before a request arrives would remove one more wake-up.
+From admission to response a read now takes 0.08 ms at the median. The rest of its tail is the sleeping generator's: its timer fires
+0.29 ms late at p99, and the response takes 0.5 ms to reach it, against 0.14 when it is awake. The server cannot shorten either.
