@@ -99,10 +99,6 @@ impl PendingResponse {
         })
     }
 
-    pub fn is_ready(&self) -> bool {
-        !self.receiver.is_empty()
-    }
-
     pub async fn receive(&mut self) -> CallResult {
         let error = match tokio::time::timeout_at(self.deadline.into(), &mut self.receiver).await {
             Ok(Ok(result)) => return result,
