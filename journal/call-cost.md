@@ -103,20 +103,90 @@ A call that did not wait sends the batch at once, so the latency at peak and tha
 | Transparent huge pages | 117 and 119 µs against 115 and 123 (10 cores). |
 | One or two HTTP threads instead of four | HTTP 31 instead of 35 µs (10 cores). We had guessed that cold wake-ups were a third of its cost. Too little for moving connections between threads. |
 
+## The third round: cold calls
+
+Other tenants moved single runs of one binary between 90 and 160 µs, so sequential runs could not show a gain of 5%. *Paired* figures
+come from two clusters that ran at the same time on the same 10 cores, with data in RAM; a change without effect then differs by about
+2%. *20 cores* are single runs in sequence, with the real disk. No build used link-time optimization.
+
+### Many flights at saturation
+
+A cold hold took 103 µs on its worker and a hot one 44. We expected page copies to explain that, but they were a tenth. With
+`host.worker_threads=2` a cold hold took 46 µs. Each confirmed batch releases a burst of calls, which woke every worker. Each ran about
+four calls with cold caches, and slept on the log's lock while a batch was encoded.
+
+| `cold-saturation`, 5,000 flights, 20 cores | Holds/s | Total, µs | Workers, µs |
+|---|---|---|---|
+| `c32c107` | 69,642 | 191 | 108 |
+| All changes | 82,724 | 148 | 74 |
+| Without adding workers gradually (`aa8d99d`) | 74,690 | 172 | 97 |
+| Without [encoding records on arrival](log-batching.md#encoding-on-arrival) (`c17af89`) | 72,074 | 172 | 88 |
+
+- On 10 cores, which the generator also filled, adding workers gradually gained nothing: 140 µs against 133. A first version with a
+  constant 750 µs between workers still reached all of them, so the interval now grows with each.
+- The pool gave a cold call its least recently used connection. The most recent one saves the worker 2.7 of 65 µs (paired, two workers).
+- An instance and its session formed a reference cycle, so each call used new memory until the next collection. The collector was 1% of
+  the workers and left the profile; the change was not timed by itself.
+- With two workers and two HTTP threads, all changes together gain only 5%: 105 µs against 110 (paired).
+
+### First calls after a failover
+
+JavaScript took four times as long as SQL in these calls. The instance cache measured its turnover once a second, and a failover is
+over by then, so every successor created 128 isolates and rotated through them. The cache now counts the present second too, and keeps at
+most eight first calls a second during a restore (`d121220`).
+
+| `host-death`, 12,000 flights, no polling, 10 cores | Workers' µs per flight, in the 2 s after the fault | Last write, ms |
+|---|---|---|
+| All changes, two runs | 113, 108 | 1,270, 1,327 |
+| Without that change | 172 | 1,409 |
+| Without populating 16 frames with one `madvise` (`f7b191d`) | 122 | 1,297 |
+
+Page faults on new frames were 5.5% of all CPU time before the second change, whose gain is near the noise.
+
+### One flight at saturation
+
+All changes together gain 2%: 123 µs against 126 (paired), mostly because relays no longer copy a batch out of its message (`117c373`).
+
+| Attempt, paired | With, µs | Without, µs |
+|---|---|---|
+| The program's code on huge pages | 97 | 94 |
+| Thread caches of 1,024 blocks in jemalloc | 112 | 114 |
+| HTTP/2 streams inside their connection's task, instead of a task each | 98, 117 | 100, 118 |
+| Batches of 512 KiB and a linger of 16 ms | 99 | 99 |
+
+None was kept. The third would also have changed how the server measures a request's wait.
+
+A hold logs 969 bytes of deltas. The `seats` table has 447 of them, because a row that grows makes SQLite defragment or split its page.
+The hold and its two indexes have 281, and the idempotency key 221. Merging the deltas of 16 consecutive holds leaves 645 bytes each, and
+of 200 leaves 409, for 1.6 µs. If the costs of relays and archive fell in proportion, merging a batch's records would save about 14 µs. It
+was not built: point-in-time restore could not reach the commits inside a batch, which is where a runaway client's first bad write is.
+
+### Large values
+
+The first timing of blobs showed 14.5 ms of CPU time for a 1 MB result, against 2 to 3.5 ms for text: it went through `toBase64` and
+`JSON.stringify`. Converting buffers in Rust (`d3b84ce`) left 5.2 ms (both loaded). A 1 MB write fell from 37 to 33 ms (paired, with a
+profiler) through larger batches of fragments, one copy less on each relay and AVX2 for the relays' checksums. Its profile is flat. Half is
+the transfer to five relays and their writes, a quarter the archive, which compresses, signs and uploads each byte twice, and a tenth the
+call itself.
+
 ## What is left
 
-- The worker's profile is flat: the interpreter 13%, copying pages 9%, comparing them 6%, checksums 4%, SQLite's virtual
-  machine 4%, and no other function above 3%. It also sleeps for about 5% of the time, probably on the log's lock while a
-  batch is encoded.
+The goal of 59 µs, a seventh of workerd's, is missed. A hot hold takes 94 µs in the best paired run: worker 30, HTTP 27, log and
+relays 20, archive 12.
+
+- The worker's profile is flat: the interpreter 14%, copying pages 6%, comparing them 6%, SQLite's virtual machine 5%, checksums 4%, and
+  no other function above 3%.
 - The worker needs 48 µs on the quiet 32-core machine and 37 µs on the busy one, where all other threads are slower. The cause
   is not known. On 20 cores it changes cores only 2 to 4 times a second. Pinned to one it reached 27,781 and 28,512 writes/s
   against 27,068 and 23,787, which is too few runs to show a gain.
-- About half of the HTTP threads' time is inside h2 and a quarter in our handler. The hottest instructions there are the first
-  accesses to a request's state after its 80 ms of waiting.
-- Each log byte is compressed, signed, uploaded, read back, merged and compressed again. More than half of the bytes are in the
-  sixth of the holds in which SQLite rebalances or defragments pages, and a delta cannot say that bytes have moved.
-- Cold holds at saturation cost 173 µs, at 41,573 a second over 5,000 flights (10 cores, before the last three changes). Workers
-  took 98 µs of that, which includes their polling. This path was not profiled.
+- About half of the HTTP threads' time is inside h2 and a quarter in our handler, where no function has over 1% of the total. The hottest
+  instructions there are the first accesses to a request's state after its 80 ms of waiting.
+- Each log byte is compressed, signed, uploaded, read back, merged and compressed again.
+- By our estimate, 59 µs needs both merged records and an HTTP/2 server written for this one request.
+
+At peak a hold costs 1,630 µs (10 cores): workers 577, most of it polling; HTTP 327; log and relays 408; and 258 in the threads that
+simulate the network's delay and send its packets. The log's part is about 2,000 batches a second, each of which wakes about 16 threads.
+That is the price of the 250 µs interval, and the profile showed no other work to remove.
 
 ## The default cache size
 

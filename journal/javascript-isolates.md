@@ -45,5 +45,18 @@ stands out any more. We had guessed that the replacer cost about 0.5 µs; `JSON.
 An earlier prototype's 21 µs for a hold is **not shown**. With the commit, the idempotency key and the thread hand-offs, a hot hold
 took 79 to 89 µs of worker CPU and a cold one 173 to 191 µs, in three runs on a 32-core machine with a load average over 40.
 
-Not tried: building row objects in Rust with cached atoms, keeping object shapes alive between calls, and creating
-isolates ahead of need.
+Not tried: building row objects in Rust with cached atoms, and keeping object shapes alive between calls.
+
+## Which instances are kept, and isolates ahead of need
+
+An instance that is dropped after its call leaves its isolate to the thread's next call, while the core still has it cached. `57b3103` made
+two changes, which were later timed by themselves: two clusters at the same time on 10 cores, each with 208 holds and 200 reads a second
+over 3,000 flights.
+
+| Change | Workers' µs per hold, with / without | Read p99 in ms, with / without |
+|---|---|---|
+| The cache stops keeping every instance at one turnover a second, instead of four | 607 / 706 | 1.93 / 1.94 |
+| A thread creates up to eight spare isolates | 678 / 698 | 2.09 / 2.03 |
+
+The first stays. The second could save at most 128 calls a millisecond each after a deploy. It did not shorten a failover of 12,000 flights
+either (1,270 and 1,327 ms with it, 1,268 without), so `d121220` removed it.

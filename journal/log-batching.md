@@ -42,3 +42,13 @@ through would remove that.
 Fragments have their own round and window. With one shared window, a large commit keeps it full, and each small record
 waits for an acknowledgement before it gets a position. With the two windows, small commits beside a 20 MiB commit and a
 queue of 20,000 records stay within 1 ms of the floor in virtual time, where links have unlimited bandwidth.
+
+## Encoding on arrival
+
+Forming a batch copied and freed all of its records under the log's lock, on a core that had none of them cached. That took about 1 µs
+a record, and every worker that committed meanwhile slept. A small record now goes straight into the next batch if no other waits for
+round robin and two quanta of the budget remain, so the order matters only where it did before. With many workers this saves 24 of
+172 µs per hold ([call-cost.md](call-cost.md#many-flights-at-saturation)). On one flight it gains nothing: 117 µs against 116.
+
+Fragments went out every 500 µs even with no small commit to protect. They now wait for a third of the window, up to
+256 KiB. For 1 MB writes that cut the relays' flusher wake-ups from 2,290 to 1,660 a second at a higher rate, and left the median at 19 ms.

@@ -19,7 +19,7 @@ pub struct LogWriterConfig {
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
-    /// Above 4 MB of commits a second, the time between batches grows with the rate up to this, to save CPU time.
+    /// Above 4,000 commits or 4 MB a second, the time between batches grows with the rate up to this.
     pub max_batch_interval_us: u64,
     /// A commit whose call waited in a queue may wait an eighth as long for its batch to fill, but at most this long.
     pub max_batch_linger_us: u64,
