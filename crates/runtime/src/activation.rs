@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
@@ -20,8 +21,13 @@ use crate::{CallError, ErrorCode};
 /// prefetch serves most of them sooner than a request for each would, and within the object store's request limit.
 pub(crate) const MAX_RESTORES_DURING_PREFETCH: usize = 4;
 const MAX_RESTORES: usize = 32;
-/// An entity with this many waiting jobs is restored without a permit.
-const BUSY_JOB_COUNT: usize = 8;
+/// An entity with this many waiting jobs is restored without a permit, and ahead of other activations.
+pub(crate) const BUSY_JOB_COUNT: usize = 8;
+/// With fewer idle cores than this, a prefetch pauses while first calls wait. Its own priority is low, but it also
+/// makes the cache spill. It resumes before the archive's read cache expires.
+const MIN_PREFETCH_IDLE_CORES: f64 = 2.0;
+const MAX_PREFETCH_PAUSE: Duration = Duration::from_secs(3);
+const PREFETCH_PAUSE_STEP: Duration = Duration::from_millis(100);
 
 /// Host-wide bounds on activation that no request waits for.
 pub(crate) struct BackgroundActivation {
@@ -67,6 +73,11 @@ pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
     partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
 }
 
+fn is_competing_with_calls(host: &Host) -> bool {
+    let idle_cores = host.cpu_usage.lock().idle_cores;
+    idle_cores < MIN_PREFETCH_IDLE_CORES && host.pool.count_waiting_activations() >= BUSY_JOB_COUNT
+}
+
 async fn install_entities(partition: Arc<Partition>) {
     let (host, filtered_partition) = (&partition.host, partition.clone());
     let is_needed = move |key: &EntityKey| {
@@ -74,9 +85,12 @@ async fn install_entities(partition: Arc<Partition>) {
         slot.is_ok_and(|slot| slot.state.try_lock().is_none_or(|state| state.stored.is_none()))
     };
     let mut entities = partition.owned.source.prefetch_entities(Arc::new(is_needed));
-    while host.storage.get_excess_bytes() == 0
-        && let Some(result) = entities.next().await
-    {
+    let pause_end_time = Instant::now() + MAX_PREFETCH_PAUSE;
+    while host.storage.get_excess_bytes() == 0 {
+        while Instant::now() < pause_end_time && is_competing_with_calls(host) {
+            tokio::time::sleep(PREFETCH_PAUSE_STEP).await;
+        }
+        let Some(result) = entities.next().await else { return };
         match result.map_err(CallError::from).and_then(|restored| CachedCopy::new(host, &restored)) {
             Ok(copy) if copy.metadata.page_count == 0 => {}
             Ok(copy) => {

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use pindb_protocol::CpuUsage;
 use pindb_storage::Storage;
 use pindb_transport::{Environment, TaskScope};
 
@@ -31,6 +33,8 @@ pub(crate) struct Host {
     pub router: ArcSwapOption<Arc<dyn Router>>,
     pub load: HostLoad,
     pub activation: BackgroundActivation,
+    /// A moving average.
+    pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,

@@ -36,7 +36,7 @@ pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         let runtime = runtime.upgrade()?;
         let Some(usage) = meter.measure_usage() else { continue };
-        let mut average = runtime.cpu_usage.write();
+        let mut average = runtime.host.cpu_usage.lock();
         average.busy_cores += weight * (usage.busy_cores - average.busy_cores);
         average.idle_cores += weight * (usage.idle_cores - average.idle_cores);
         weight = CPU_SAMPLE_WEIGHT;

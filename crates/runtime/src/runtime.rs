@@ -33,8 +33,6 @@ pub struct Runtime {
     pub(crate) host: Arc<Host>,
     /// No two of them overlap.
     partitions: RwLock<BTreeMap<PartitionId, Arc<Partition>>>,
-    /// A moving average.
-    pub(crate) cpu_usage: RwLock<CpuUsage>,
 }
 
 impl Runtime {
@@ -70,11 +68,12 @@ impl Runtime {
             router: Default::default(),
             load: Default::default(),
             activation: Default::default(),
+            cpu_usage: Default::default(),
             instances: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });
-        let runtime = Arc::new(Self { host, partitions: RwLock::default(), cpu_usage: RwLock::default() });
+        let runtime = Arc::new(Self { host, partitions: RwLock::default() });
         runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
         runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));
         Ok(runtime)
@@ -196,7 +195,7 @@ impl PartitionHost for Runtime {
     }
 
     fn get_cpu_usage(&self) -> CpuUsage {
-        *self.cpu_usage.read()
+        *self.host.cpu_usage.lock()
     }
 }
 

@@ -11,6 +11,7 @@ use pindb_protocol::EntityKey;
 use tokio::task::JoinHandle;
 
 use crate::CallError;
+use crate::activation::BUSY_JOB_COUNT;
 use crate::admission::{AdmissionPermit, EntityLoad};
 use crate::gate::{OutputGate, ReadPolicy};
 use crate::host::Host;
@@ -35,7 +36,7 @@ pub(crate) struct Slot {
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
     pub load: EntityLoad,
-    /// Whether a slice has ended with the database in the cache.
+    /// Whether a slice has ended with the database in the cache, or with many jobs waiting for it.
     has_run: AtomicBool,
     /// Whether a restore is needed, and no task has started it yet.
     pub is_restore_queued: AtomicBool,
@@ -121,6 +122,10 @@ impl Slot {
             } else {
                 pool.submit(self.clone());
             }
+        } else if inbox.jobs.len() == BUSY_JOB_COUNT && !self.has_run.load(Ordering::Relaxed) {
+            // A busy entity's backlog would grow for as long as thousands of cold entities take.
+            drop(inbox);
+            self.get_host().pool.promote_activation(self.clone());
         }
     }
 
@@ -161,7 +166,8 @@ impl Task for Slot {
                 break;
             }
         }
-        self.has_run.store(state.stored.is_some(), Ordering::Relaxed);
+        self.has_run
+            .store(state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT, Ordering::Relaxed);
         let has_resumable_job = state.has_resumable_job(&self);
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
             state.instance.take_if(|instance| {

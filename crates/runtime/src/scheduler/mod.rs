@@ -31,11 +31,11 @@ const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const WORKER_STACK_BYTES: usize = 8 << 20;
 /// Tasks that were idle go first, but a continuing task runs after this many of them.
 const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
-/// A second one shortens a failover by about 0.2 s, and delays resident entities (journal/failover-restore.md).
-const MAX_ACTIVATION_WORKERS: usize = 1;
 /// The third worker joins a backlog of new tasks after this time, the fourth twice as long after that, and so on.
 /// A worker that wakes for only a few calls runs them at half speed (journal/call-cost.md).
 const WORKER_RAMP_STEP: Duration = Duration::from_micros(750);
+/// Each further worker for activations delays resident entities, so it needs this backlog (journal/site-loss.md).
+const ACTIVATIONS_PER_WORKER: usize = 640;
 
 pub(crate) trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains.
@@ -78,6 +78,7 @@ struct PoolState {
     continuing_tasks: VecDeque<Arc<dyn Task>>,
     /// First calls after a failover or a move. Thousands arrive at once, so they use only some of the workers.
     activation_tasks: VecDeque<Arc<dyn Task>>,
+    max_activation_workers: usize,
     is_activation_next: bool,
     /// When `new_tasks` was last empty, or a worker last joined the foreground.
     backlog_time: Option<Instant>,
@@ -100,7 +101,12 @@ impl PoolState {
 
     fn can_start_activation(&self) -> bool {
         !self.activation_tasks.is_empty()
-            && self.foreground.iter().filter(|worker| worker.is_activating).count() < MAX_ACTIVATION_WORKERS
+            && self.foreground.iter().filter(|worker| worker.is_activating).count()
+                < self
+                    .activation_tasks
+                    .len()
+                    .div_ceil(ACTIVATIONS_PER_WORKER)
+                    .min(self.max_activation_workers)
     }
 
     fn needs_worker(&self) -> bool {
@@ -177,7 +183,11 @@ impl WorkerPool {
     ) -> io::Result<Arc<Self>> {
         let polling = PollingPolicy::new(polling_limit);
         let pool = Arc::new(Self {
-            state: Mutex::new(PoolState { polling, ..PoolState::default() }),
+            state: Mutex::new(PoolState {
+                polling,
+                max_activation_workers: foreground_limit.div_ceil(2),
+                ..PoolState::default()
+            }),
             monitor_wakeup: Condvar::new(),
             submission_count: AtomicU64::new(0),
             foreground_limit,
@@ -206,6 +216,20 @@ impl WorkerPool {
         self.submission_count.fetch_add(1, Ordering::Relaxed);
         state.activation_tasks.push_back(task);
         self.add_worker(state);
+    }
+
+    /// Lets `task` overtake the other activations, if it is waiting among them.
+    pub fn promote_activation(self: &Arc<Self>, task: Arc<dyn Task>) {
+        let mut state = self.state.lock();
+        if let Some(index) = state.activation_tasks.iter().rposition(|queued| Arc::ptr_eq(queued, &task)) {
+            state.activation_tasks.remove(index);
+            drop(state);
+            self.submit(task);
+        }
+    }
+
+    pub fn count_waiting_activations(&self) -> usize {
+        self.state.lock().activation_tasks.len()
     }
 
     pub fn submit_closure(self: &Arc<Self>, closure: impl FnOnce() + Send + 'static) {
@@ -376,5 +400,29 @@ impl WorkerPool {
             }
             self.monitor_wakeup.wait_for(&mut state, LONG_SLICE_DURATION);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn a_promoted_activation_runs_first_and_once() {
+        let pool = WorkerPool::start(1, 1, 0).unwrap();
+        let ((release_sender, release_receiver), (sender, receiver)) = (channel(), channel());
+        pool.submit_closure(move || release_receiver.recv().unwrap());
+        let tasks = [0, 1, 2].map(|index| {
+            let sender = sender.clone();
+            Arc::new(ClosureTask(Mutex::new(Some(move || sender.send(index).unwrap())))) as Arc<dyn Task>
+        });
+        tasks.iter().for_each(|task| pool.submit_activation(task.clone()));
+        (0..2).for_each(|_| pool.promote_activation(tasks[2].clone()));
+        release_sender.send(()).unwrap();
+        drop(sender);
+        assert_eq!(receiver.iter().collect::<Vec<_>>(), [2, 0, 1]);
+        pool.stop();
     }
 }
