@@ -52,7 +52,7 @@ pub struct Cluster {
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
     pub(crate) reported_sizes: ReportedSizes,
-    pub(crate) reservations: Reservations,
+    pub(crate) reservations: Mutex<Reservations>,
     pub(crate) recent_lookups: RecentLookups,
     pub(crate) is_shutting_down: AtomicBool,
 }
@@ -70,7 +70,7 @@ impl Cluster {
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
             reported_sizes: ReportedSizes::default(),
-            reservations: Reservations::default(),
+            reservations: Mutex::default(),
             recent_lookups: RecentLookups::default(),
             is_shutting_down: AtomicBool::new(false),
         });

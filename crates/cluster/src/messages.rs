@@ -64,7 +64,7 @@ define_requests! {
     WarmUpTail on Control -> ();
     ReportSizes on Log -> ();
     GetSpareCores on Control -> Result<f64, NotAccepting>;
-    ReserveCores on Control -> Vec<bool>;
+    ReserveCapacity on Control -> Result<Vec<bool>, NotAccepting>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -221,10 +221,16 @@ pub(crate) struct ReportSizes {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSpareCores;
 
-/// Asks the receiver of optional moves for the CPU time that each partition needs. The reply says which it grants.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    pub cores: f64,
+    pub entity_count: u32,
+}
+
+/// Asks the receiver of optional moves for what each partition needs. The reply says which it grants.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReserveCores {
-    pub demanded_cores: Vec<f64>,
+pub(crate) struct ReserveCapacity {
+    pub demands: Vec<Demand>,
     pub donor_idle_cores: f64,
 }
 

@@ -11,7 +11,7 @@ use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody}
 use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
 use crate::ownership::warm_up::{prepare_move, start_tail_warm_up, start_warm_up};
-use crate::placement::capacity::{get_spare_cores, reserve_cores};
+use crate::placement::capacity::{get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
 
 pub(crate) fn register_service(cluster: &Arc<Cluster>) {
@@ -82,6 +82,9 @@ fn handle_request(
             send_reply::<messages::WarmUpTail>(responder, ());
         }
         Request::Claim(claim) => {
+            if claim.previous_log.as_ref().is_some_and(|log| log.is_closed()) {
+                cluster.reservations.lock().suspend_grants(membership.get_time());
+            }
             let reply = cluster
                 .get_accepting_log()
                 .map(|owned| start_claims(&cluster, &owned, claim, Some(sender.node_id)));
@@ -120,8 +123,8 @@ fn handle_request(
         Request::GetSpareCores(_) => {
             send_reply::<messages::GetSpareCores>(responder, get_spare_cores(&cluster))
         }
-        Request::ReserveCores(request) => {
-            send_reply::<messages::ReserveCores>(responder, reserve_cores(&cluster, &request));
+        Request::ReserveCapacity(request) => {
+            send_reply::<messages::ReserveCapacity>(responder, handle_reservation(&cluster, &request));
         }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }

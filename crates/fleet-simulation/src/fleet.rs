@@ -209,6 +209,10 @@ impl Fleet {
         self.topology.lock().max_jitter = max_jitter;
     }
 
+    pub fn set_store_latency(&self, median_latency: Duration) {
+        *self.bucket.median_latency.lock() = median_latency;
+    }
+
     pub fn get_node_id(&self, index: usize) -> NodeId {
         format_node_id(index)
     }

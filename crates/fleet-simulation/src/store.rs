@@ -26,6 +26,7 @@ const MAX_PUTS_PER_SECOND: u32 = 3_500;
 pub(crate) struct Bucket {
     objects: InMemory,
     environment: Arc<dyn Environment>,
+    pub median_latency: Mutex<Duration>,
     gets: RateLimit,
     puts: RateLimit,
 }
@@ -54,13 +55,13 @@ impl RateLimit {
 impl Bucket {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
         let (gets, puts) = (RateLimit::new(MAX_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
-        Self { objects: InMemory::new(), environment, gets, puts }
+        Self { objects: InMemory::new(), environment, median_latency: MEDIAN_LATENCY.into(), gets, puts }
     }
 
     fn sample_latency(&self) -> Duration {
         let sample_uniform = || (self.environment.generate_random() as f64 + 1.0) / u64::MAX as f64;
         let normal = (-2.0 * sample_uniform().ln()).sqrt() * (TAU * sample_uniform()).cos();
-        MEDIAN_LATENCY.mul_f64((LATENCY_SIGMA * normal).exp())
+        self.median_latency.lock().mul_f64((LATENCY_SIGMA * normal).exp())
     }
 }
 

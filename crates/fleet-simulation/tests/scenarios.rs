@@ -379,6 +379,21 @@ fn added_hosts_get_their_share_after_splits() {
 }
 
 #[test]
+fn rebalancing_stalls_no_entity_while_the_object_store_is_briefly_slow() {
+    run_scenario(8, 1, async |fleet| {
+        fleet.add_nodes(1, &[Role::Host, Role::Relay]).await;
+        sleep(Duration::from_secs(5)).await;
+        fleet.set_store_latency(Duration::from_secs(2));
+        let has_stall = |fleet: &Fleet| fleet.list_entities().iter().any(|(_, owner)| owner.is_none());
+        assert_eq!(fleet.wait_until(Duration::from_secs(40), has_stall).await, None);
+        assert_within(fleet, 120, "a move on a store that stays slow", |fleet| {
+            list_partition_counts(fleet)[8] > 0
+        })
+        .await;
+    });
+}
+
+#[test]
 fn owner_fails_during_a_split() {
     for delay_ms in (50..500).step_by(50) {
         run_scenario(7, 7, async |fleet| {

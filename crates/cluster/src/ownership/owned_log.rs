@@ -42,6 +42,8 @@ pub(crate) struct OwnedLog {
     pub donation_lock: tokio::sync::Mutex<()>,
     /// How often opening claimed partitions has timed out. Opens that ran together count once.
     pub open_timeout_count: AtomicU32,
+    /// When an optional move was first postponed since the last timely one.
+    pub postponement_time: Mutex<Option<Duration>>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
@@ -53,6 +55,7 @@ impl OwnedLog {
             tasks,
             donation_lock: tokio::sync::Mutex::default(),
             open_timeout_count: AtomicU32::new(0),
+            postponement_time: Mutex::default(),
             partitions: Mutex::default(),
         }
     }

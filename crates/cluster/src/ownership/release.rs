@@ -29,6 +29,17 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Partitions whose calls end within this time of each other share their last segment. Otherwise all but the
 /// first would wait for two uploads in a row.
 const CLOSE_WINDOW: Duration = Duration::from_millis(100);
+/// Calls wait about as long as a round of preparation takes. After a slower round than this, an optional move is
+/// postponed, unless the object store has been that slow for `MAX_POSTPONEMENT`.
+const MAX_OPTIONAL_ROUND_DURATION: Duration = Duration::from_secs(2);
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MoveKind {
+    Required,
+    /// It only improves the placement, and the caller tries again later.
+    Optional,
+}
 
 /// Moves partitions to their successors, and returns the successors that did not accept. The moves continue if
 /// the future is dropped.
@@ -36,10 +47,13 @@ pub(crate) async fn move_partitions(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
     mut assignment: Assignment,
+    kind: MoveKind,
 ) -> Vec<NodeId> {
     let _guard = cluster.archive.suspend_upload_delay();
     let mut refusals = Vec::new();
+    let mut round_start_time = Instant::now();
     for _ in 0..PREPARATION_ROUND_COUNT {
+        round_start_time = Instant::now();
         if assignment.is_empty() || owned.log.archive_all().await.is_err() {
             return refusals;
         }
@@ -50,6 +64,14 @@ pub(crate) async fn move_partitions(
         });
         refusals.extend(join_all(preparations).await.into_iter().flatten());
         assignment.retain(|successor, _| !refusals.contains(successor));
+    }
+    let now = cluster.membership.get_time();
+    if round_start_time.elapsed() < MAX_OPTIONAL_ROUND_DURATION {
+        *owned.postponement_time.lock() = None;
+    } else if kind == MoveKind::Optional
+        && now < *owned.postponement_time.lock().get_or_insert(now) + MAX_POSTPONEMENT
+    {
+        return refusals;
     }
     let _ = owned.tasks.spawn(close_and_hand_over(cluster.clone(), owned.clone(), assignment)).await;
     refusals

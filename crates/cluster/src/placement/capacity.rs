@@ -1,51 +1,83 @@
 //! A host's spare CPU capacity, and the check that keeps an optional move from overloading its receiver.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 
-use super::partition_sizes::measure_partitions;
+use super::partition_sizes::{PartitionSize, measure_partitions};
 use super::successors::Assignment;
 use crate::Cluster;
-use crate::messages::{NotAccepting, ReserveCores, send_request};
+use crate::messages::{Demand, NotAccepting, ReserveCapacity, send_request};
 use crate::ownership::owned_log::OwnedLog;
 
 /// By this time a move has ended, and the measured CPU usage includes its load.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_RESERVATIONS: usize = 256;
 /// A host accepts an optional move if this many cores stay idle, or about as many as the donor has.
-const MIN_IDLE_CORES: f64 = 0.5;
+const MIN_IDLE_CORES: f64 = 0.65;
 const IDLE_CORES_TOLERANCE: f64 = 0.1;
 /// Bounds the CPU time that is attributed to a call on a host whose cores are busy with something else.
 const MAX_CALL_CORE_SECONDS: f64 = 1e-3;
 
-/// The cores that were promised to moves, each with its expiry time.
+/// Optional moves bring a host this many entities a second, after a burst, so that their restores delay no call.
+const RESTORED_ENTITIES_PER_SECOND: f64 = 2_500.0;
+const RESTORE_BURST: Duration = Duration::from_millis(1_500);
+const FAILOVER_SETTLING_TIME: Duration = Duration::from_secs(8);
+
 #[derive(Default)]
-pub(crate) struct Reservations(Mutex<VecDeque<(Duration, f64)>>);
+pub(crate) struct Reservations {
+    /// The cores that were promised to moves, each with its expiry time.
+    cores: Vec<(Duration, f64)>,
+    /// The time by which the entities of the granted moves are restored.
+    restore_end_time: Duration,
+}
+
+impl Reservations {
+    /// A successor's measured CPU usage does not show its new load yet.
+    pub fn suspend_grants(&mut self, now: Duration) {
+        self.restore_end_time = self.restore_end_time.max(now + FAILOVER_SETTLING_TIME);
+    }
+
+    fn compute_spare_cores(&mut self, idle_cores: f64, now: Duration) -> f64 {
+        self.cores.retain(|&(expiry_time, _)| now < expiry_time);
+        (idle_cores - self.cores.iter().map(|(_, cores)| cores).sum::<f64>()).max(0.0)
+    }
+
+    /// Returns whether each of the request's demands was granted.
+    fn grant_demands(&mut self, request: &ReserveCapacity, idle_cores: f64, now: Duration) -> Vec<bool> {
+        let required_cores = MIN_IDLE_CORES.min(request.donor_idle_cores - IDLE_CORES_TOLERANCE);
+        let try_grant = |&Demand { cores, entity_count }: &Demand| {
+            let is_granted = (self.compute_spare_cores(idle_cores, now) - cores).max(0.0) >= required_cores
+                && self.restore_end_time <= now + RESTORE_BURST
+                && self.cores.len() < MAX_RESERVATIONS;
+            if is_granted {
+                self.cores.push((now + RESERVATION_LIFETIME, cores));
+                let restore_duration =
+                    Duration::from_secs_f64(f64::from(entity_count) / RESTORED_ENTITIES_PER_SECOND);
+                self.restore_end_time = self.restore_end_time.max(now) + restore_duration;
+            }
+            is_granted
+        };
+        request.demands.iter().map(try_grant).collect()
+    }
+}
+
+fn get_idle_cores(cluster: &Cluster) -> Result<f64, NotAccepting> {
+    Ok(cluster.get_accepting_log().ok_or(NotAccepting)?.host.get_cpu_usage().idle_cores)
+}
 
 /// The idle cores that are not reserved.
 pub(crate) fn get_spare_cores(cluster: &Cluster) -> Result<f64, NotAccepting> {
-    let idle_cores = cluster.get_accepting_log().ok_or(NotAccepting)?.host.get_cpu_usage().idle_cores;
-    let (mut reservations, now) = (cluster.reservations.0.lock(), cluster.membership.get_time());
-    reservations.retain(|&(expiry_time, _)| now < expiry_time);
-    Ok((idle_cores - reservations.iter().map(|(_, cores)| cores).sum::<f64>()).max(0.0))
+    let idle_cores = get_idle_cores(cluster)?;
+    Ok(cluster.reservations.lock().compute_spare_cores(idle_cores, cluster.membership.get_time()))
 }
 
-/// Returns whether each of the request's demands was granted.
-pub(crate) fn reserve_cores(cluster: &Cluster, request: &ReserveCores) -> Vec<bool> {
-    let required_cores = MIN_IDLE_CORES.min(request.donor_idle_cores - IDLE_CORES_TOLERANCE);
-    let expiry_time = cluster.membership.get_time() + RESERVATION_LIFETIME;
-    let try_reserve = |&cores: &f64| {
-        let has_capacity =
-            get_spare_cores(cluster).is_ok_and(|spare| (spare - cores).max(0.0) >= required_cores);
-        let mut reservations = cluster.reservations.0.lock();
-        let is_granted = has_capacity && reservations.len() < MAX_RESERVATIONS;
-        reservations.extend(is_granted.then_some((expiry_time, cores)));
-        is_granted
-    };
-    request.demanded_cores.iter().map(try_reserve).collect()
+pub(crate) fn handle_reservation(
+    cluster: &Cluster,
+    request: &ReserveCapacity,
+) -> Result<Vec<bool>, NotAccepting> {
+    let idle_cores = get_idle_cores(cluster)?;
+    Ok(cluster.reservations.lock().grant_demands(request, idle_cores, cluster.membership.get_time()))
 }
 
 /// Returns the part of `assignment` for which the receivers have reserved capacity.
@@ -62,18 +94,54 @@ pub(crate) async fn reserve_capacity(
     let total_rate: f64 = sizes.values().map(|size| f64::from(size.calls_per_second)).sum();
     let call_core_seconds = MAX_CALL_CORE_SECONDS.min(usage.busy_cores / total_rate.max(1.0));
     let requests = assignment.into_iter().map(|(receiver, partitions)| async move {
-        let rates =
-            partitions.iter().map(|partition| sizes.get(partition).map_or(0, |size| size.calls_per_second));
-        let request = ReserveCores {
-            demanded_cores: rates.map(|rate| f64::from(rate) * call_core_seconds).collect(),
-            donor_idle_cores: usage.idle_cores,
+        let build_demand = |partition| {
+            let PartitionSize { entity_count, calls_per_second } =
+                sizes.get(partition).copied().unwrap_or_default();
+            Demand { cores: f64::from(calls_per_second) * call_core_seconds, entity_count }
         };
+        let demands = partitions.iter().map(build_demand).collect();
+        let request = ReserveCapacity { demands, donor_idle_cores: usage.idle_cores };
         let timeout = membership.config.get_node_timeout();
-        let grants = send_request(&membership.context, &receiver, request, timeout).await.ok()?;
+        let grants = send_request(&membership.context, &receiver, request, timeout).await.ok()?.ok()?;
         let granted: Vec<_> = std::iter::zip(partitions, grants)
             .filter_map(|(partition, is_granted)| is_granted.then_some(partition))
             .collect();
         (!granted.is_empty()).then_some((receiver, granted))
     });
     join_all(requests).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_grants(
+        reservations: &mut Reservations,
+        demand: Demand,
+        donor_idle_cores: f64,
+        seconds: u64,
+    ) -> usize {
+        let request = ReserveCapacity { demands: vec![demand; 8], donor_idle_cores };
+        let grants = reservations.grant_demands(&request, 1.5, Duration::from_secs(seconds));
+        grants.into_iter().filter(|&is_granted| is_granted).count()
+    }
+
+    #[test]
+    fn donors_share_the_idle_cores_until_their_reservations_expire() {
+        let (reservations, demand) = (&mut Reservations::default(), Demand { cores: 0.2, entity_count: 0 });
+        assert_eq!(count_grants(reservations, demand, 2.0, 0), 4);
+        assert_eq!(count_grants(reservations, demand, 2.0, 1), 0);
+        assert_eq!(count_grants(reservations, demand, 0.5, 1), 1, "this donor is busier than the receiver");
+        assert_eq!(count_grants(reservations, demand, 2.0, 6), 4);
+    }
+
+    #[test]
+    fn large_partitions_arrive_a_few_at_a_time() {
+        let (reservations, demand) =
+            (&mut Reservations::default(), Demand { cores: 0.0, entity_count: 2_500 });
+        assert_eq!(
+            [0, 0, 1, 2].map(|seconds| count_grants(reservations, demand, 2.0, seconds)),
+            [2, 0, 1, 1]
+        );
+    }
 }

@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::fact::compute_hash;
 use crate::node_record::NodeRecord;
 use crate::ownership::owned_log::OwnedLog;
-use crate::ownership::release::{move_partitions, split_partition};
+use crate::ownership::release::{MoveKind, move_partitions, split_partition};
 use crate::routing_table::compute_share;
 
 const MAX_ACTIONS_PER_ROUND: usize = 8;
@@ -106,7 +106,7 @@ pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<Owne
         if assignment.is_empty() && !has_locked_partitions {
             return;
         }
-        move_partitions(cluster, owned, assignment)
+        move_partitions(cluster, owned, assignment, MoveKind::Required)
             .await
             .into_iter()
             .for_each(|host| plan.exclude_host(host));
@@ -136,6 +136,7 @@ async fn execute_actions(
     returns: Assignment,
 ) {
     actions.retain(|partition, _| !returns.values().flatten().any(|returning| returning == partition));
+    let kind = if actions.is_empty() { MoveKind::Optional } else { MoveKind::Required };
     let (mut assignment, mut splits) = (returns, Vec::new());
     for (partition, action) in actions {
         match action {
@@ -143,7 +144,7 @@ async fn execute_actions(
             Action::Split(hashes) => splits.push(split_partition(cluster, owned, partition, hashes)),
         }
     }
-    futures::join!(move_partitions(cluster, owned, assignment), join_all(splits));
+    futures::join!(move_partitions(cluster, owned, assignment, kind), join_all(splits));
 }
 
 struct Policy<'a> {

@@ -17,7 +17,7 @@ use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::compute_hash;
 use crate::messages::{Donate, send_request};
-use crate::ownership::release::move_partitions;
+use crate::ownership::release::{MoveKind, move_partitions};
 use crate::routing_table::compute_share;
 
 const MAX_MOVES_PER_RECEIVER: usize = 8;
@@ -133,5 +133,6 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
             assignment.entry(receiver).or_default().push(partition);
         }
     }
-    move_partitions(cluster, &owned, reserve_capacity(cluster, &owned, assignment).await).await;
+    let assignment = reserve_capacity(cluster, &owned, assignment).await;
+    move_partitions(cluster, &owned, assignment, MoveKind::Optional).await;
 }

@@ -30,8 +30,10 @@ const CALL_CORE_SECONDS: f64 = 200e-6;
 const PARTITION_OVERHEAD_ENTITIES: f64 = 20.0;
 /// The calls of this period are waiting when a successor starts.
 const BACKLOG_SECONDS: f64 = 2.0;
+/// A saturated host still shows this much idle time.
+const UNUSABLE_CORES: f64 = 0.15;
 /// A busy host makes room for new work by batching more.
-const MIN_SPARE_CORES: f64 = 0.25;
+const MIN_SPARE_CORES: f64 = 0.15;
 /// A partition with less than this fraction of the mean work does not justify a further successor.
 const SMALL_PARTITION_FRACTION: f64 = 0.25;
 
@@ -73,7 +75,8 @@ impl Candidate {
     /// The time in which the host could call each entity and clear the backlog, if it also got `size`.
     fn estimate_catch_up_seconds(&self, size: PartitionSize) -> f64 {
         let work = self.assigned.unwrap_or_default().add_partition(size);
-        let cores = (self.spare_cores - work.calls_per_second * CALL_CORE_SECONDS).max(MIN_SPARE_CORES);
+        let cores = (self.spare_cores - UNUSABLE_CORES - work.calls_per_second * CALL_CORE_SECONDS)
+            .max(MIN_SPARE_CORES);
         (work.compute_core_seconds() / cores).max(work.entity_count * ACTIVATION_SECONDS)
     }
 }
