@@ -179,7 +179,7 @@ impl CallRouter {
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
         let payload =
             encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
-        let _permit = self.limits.admit_request(&request.key)?;
+        let permit = self.limits.admit_request(owner, &request.key)?;
         self.forwarded_count.increment(1);
         let exchange = async {
             let reply = self.send_payload(owner, payload.clone(), deadline).await;
@@ -210,9 +210,8 @@ impl CallRouter {
         let result: CallResult = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
             CallError::unknown(ErrorCode::Internal, format!("invalid reply from node {owner}: {error}"))
         })?;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
-            self.limits.handle_owner_refusal(&request.key);
-        }
+        let is_refusal = result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
+        self.limits.record_reply(owner, &request.key, permit, is_refusal);
         result
     }
 

@@ -12,7 +12,6 @@ use crate::{CallError, ErrorCode, RequestOrigin};
 /// The second half of the host's capacity is reserved for entities with at most this load.
 const LIGHT_ENTITY_REQUEST_COUNT: u32 = 16;
 const LIGHT_ENTITY_BYTES: u64 = 1 << 20;
-const BUSY_ENTITY_REQUEST_COUNT: u32 = 64;
 /// The calls that waited for a failover or a move arrive together, and are no sign of overload.
 const RESTORE_QUEUE_FACTOR: u32 = 4;
 /// A request may wait for its timeout divided by this. The rest is for its turn, the relays and the network.
@@ -48,7 +47,7 @@ pub(crate) struct AdmissionPermit {
     byte_count: u64,
     is_queued: bool,
     read_delay: Duration,
-    queue_time_limit: Duration,
+    timeout: Duration,
     /// The host's other requests when this one arrived.
     host_requests: u32,
 }
@@ -68,9 +67,7 @@ impl AdmissionPermit {
             is_queued: true,
             host_requests,
             read_delay: read_delay.unwrap_or_default(),
-            queue_time_limit: (timeout / QUEUE_TIME_DIVISOR)
-                .max(MIN_QUEUE_TIME_LIMIT)
-                .min(Duration::from_millis(host.config.max_queue_ms)),
+            timeout,
         };
 
         let is_light = entity_requests < LIGHT_ENTITY_REQUEST_COUNT;
@@ -80,8 +77,7 @@ impl AdmissionPermit {
         let is_host_full = host_requests >= request_limit || host_bytes >= byte_limit;
         let queue_limit = RequestOrigin::reduce_queue_limit(host.config.max_queued_requests_per_entity);
         let has_queue_space = queued_count < queue_limit
-            || queued_count / RESTORE_QUEUE_FACTOR < queue_limit
-                && slot.partition.owned.source.is_in_bulk_restore();
+            || queued_count / RESTORE_QUEUE_FACTOR < queue_limit && permit.is_in_bulk_restore();
         if is_host_full || !has_queue_space {
             host.load.detector.record_lost_request();
             return Err(permit.create_refusal(if is_host_full {
@@ -90,20 +86,31 @@ impl AdmissionPermit {
                 "the entity has too many waiting requests"
             }));
         }
-        if permit.read_delay >= permit.queue_time_limit {
+        if permit.is_late(permit.read_delay) {
             permit.refuse_if_overloaded(Instant::now(), u32::MAX)?;
         }
         if read_delay.is_some()
             && host_requests >= RequestOrigin::reduce_queue_limit(host.load.detector.get_request_limit())
+            && !permit.is_in_bulk_restore()
             && permit.has_long_wait(queued_count)
             && host.load.detector.record_excess_request(Instant::now())
         {
             return Err(permit.create_refusal(OVERLOAD_MESSAGE));
         }
-        if entity_requests >= BUSY_ENTITY_REQUEST_COUNT {
-            RequestOrigin::report_busy_entity();
-        }
+        RequestOrigin::report_entity_load(entity_requests);
         Ok(permit)
+    }
+
+    fn is_in_bulk_restore(&self) -> bool {
+        self.slot.partition.owned.source.is_in_bulk_restore()
+    }
+
+    fn is_late(&self, queue_time: Duration) -> bool {
+        let max_queue_time = Duration::from_millis(self.slot.get_host().config.max_queue_ms);
+        queue_time >= MIN_QUEUE_TIME_LIMIT
+            && queue_time >= max_queue_time.min(self.timeout / QUEUE_TIME_DIVISOR)
+            // The backlog after a failover is finite, and each of its calls would come back if it were refused.
+            && (!self.is_in_bulk_restore() || queue_time >= self.timeout - self.timeout / QUEUE_TIME_DIVISOR)
     }
 
     /// Entities take turns, so each of the `queued_count` requests before this one may wait for all waiting tasks.
@@ -119,7 +126,7 @@ impl AdmissionPermit {
         now: Instant,
         is_abandoned: bool,
     ) -> Result<(), CallError> {
-        if now - arrival_time + self.read_delay < self.queue_time_limit {
+        if !self.is_late(now - arrival_time + self.read_delay) {
             return Ok(());
         }
         // With few others in the queues, the request has waited for one long turn, and refusing it would gain nothing.
@@ -132,16 +139,19 @@ impl AdmissionPermit {
         if is_abandoned {
             host.load.detector.record_lost_request();
         }
-        // By Little's law, this many requests would wait for half of the limit.
-        let ratio =
-            (self.queue_time_limit / 2).div_duration_f64((now - arrival_time).max(MIN_QUEUE_TIME_LIMIT));
+        if self.is_in_bulk_restore() {
+            return self.refuse_if_overloaded(now, u32::MAX);
+        }
+        // By Little's law, this share of the requests would wait for half of `max_queue_ms`.
+        let ratio = Duration::from_millis(host.config.max_queue_ms / 2)
+            .div_duration_f64((now - arrival_time).max(MIN_QUEUE_TIME_LIMIT));
         self.refuse_if_overloaded(now, (f64::from(self.host_requests) * ratio) as u32)
     }
 
     fn refuse_if_overloaded(&self, now: Instant, safe_request_limit: u32) -> Result<(), CallError> {
         let load = &self.slot.get_host().load;
-        let backlog =
-            Backlog { request_count: load.request_count.load(Relaxed), read_delay: self.read_delay };
+        let read_delay = if self.is_late(self.read_delay) { self.read_delay } else { Duration::ZERO };
+        let backlog = Backlog { request_count: load.request_count.load(Relaxed), read_delay };
         if load.detector.record_late_request(now, backlog, safe_request_limit) {
             return Err(self.create_refusal(OVERLOAD_MESSAGE));
         }

@@ -29,12 +29,21 @@ pub(crate) struct Backlog {
     pub read_delay: Duration,
 }
 
+impl Backlog {
+    fn raise_to(&mut self, other: Self) {
+        self.request_count = self.request_count.max(other.request_count);
+        self.read_delay = self.read_delay.max(other.read_delay);
+    }
+}
+
 /// A period in which requests are late.
 struct Episode {
     last_late_time: Instant,
     window_start_time: Instant,
     window_late_count: u32,
     peak: Backlog,
+    /// `peak` at the end of the latest window with an excess.
+    counted_peak: Backlog,
     excess_window_count: u32,
 }
 
@@ -94,6 +103,7 @@ impl OverloadDetector {
                 window_start_time: now,
                 window_late_count: 0,
                 peak: backlog,
+                counted_peak: backlog,
                 excess_window_count: 0,
             }
         });
@@ -103,8 +113,9 @@ impl OverloadDetector {
             return true;
         }
         episode.window_late_count += 1;
+        episode.peak.raise_to(backlog);
         if now - episode.window_start_time >= WINDOW_DURATION {
-            episode.finish_window(now, backlog, self.lost_count.swap(0, Relaxed));
+            episode.finish_window(now, self.lost_count.swap(0, Relaxed));
         }
         false
     }
@@ -115,17 +126,14 @@ impl Episode {
         self.excess_window_count == OVERLOAD_WINDOW_COUNT
     }
 
-    fn finish_window(&mut self, now: Instant, backlog: Backlog, lost_count: u32) {
-        let Backlog { request_count, read_delay } = self.peak;
-        if backlog.request_count > request_count + request_count / SIGNIFICANCE_DIVISOR
-            || backlog.read_delay > read_delay + WINDOW_DURATION / SIGNIFICANCE_DIVISOR
+    fn finish_window(&mut self, now: Instant, lost_count: u32) {
+        let Backlog { request_count, read_delay } = self.counted_peak;
+        if self.peak.request_count > request_count + request_count / SIGNIFICANCE_DIVISOR
+            || self.peak.read_delay > read_delay + WINDOW_DURATION / SIGNIFICANCE_DIVISOR
             || lost_count > self.window_late_count / SIGNIFICANCE_DIVISOR
         {
             self.excess_window_count += 1;
-            self.peak = Backlog {
-                request_count: request_count.max(backlog.request_count),
-                read_delay: read_delay.max(backlog.read_delay),
-            };
+            self.counted_peak = self.peak;
         }
         (self.window_start_time, self.window_late_count) = (now, 0);
     }

@@ -16,17 +16,15 @@ use tokio::time::Instant;
 use super::backpressure::{Backpressure, MAX_PAUSE_DURATION};
 use super::wake_timer::WakeTimer;
 
-const REFUSAL_INTERVAL: Duration = Duration::from_micros(500);
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
 /// A paused connection sends its refusals before it is closed.
 const MAX_REFUSAL_DELAY: Duration = MAX_PAUSE_DURATION.saturating_sub(Duration::from_millis(50));
 /// A connection with fewer waiting refusals is never paused.
-const MIN_REFUSALS_TO_PAUSE: u32 = 4;
+const MIN_REFUSALS_TO_PAUSE: u32 = 16;
 /// Further refusals are sent at once.
 const MAX_WAITING_REFUSALS: u32 = 65_536;
 /// A connection's long delays end at multiples of this, so that its refusals, and then their retries, share packets.
 const REFUSAL_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// With this read delay, the thread that reads requests is the bottleneck, and no entity's queue need ever fill.
-const OVERLOAD_READ_DELAY: Duration = Duration::from_millis(4);
 
 fn count_references(counter: &Arc<()>) -> u32 {
     Arc::strong_count(counter) as u32 - 1
@@ -66,7 +64,7 @@ impl RefusalObserver {
         RequestOrigin {
             read_delay,
             waiting_refusal_count: count_references(&self.waiting_refusals),
-            busy_entity_signal: (read_delay >= OVERLOAD_READ_DELAY).then(|| self.overload.clone()),
+            busy_entity_signal: Some(self.overload.clone()),
         }
     }
 
@@ -74,8 +72,8 @@ impl RefusalObserver {
         self.overload.notify_one();
     }
 
-    /// Returns once a request has been refused, though the refusal may still be delayed, or once the connection's
-    /// thread lags while it calls a busy entity.
+    /// Returns once a request has been refused, though the refusal may still be delayed, or once the runtime has set
+    /// its `busy_entity_signal`.
     pub async fn wait_for_overload(&self) {
         self.overload.notified().await;
     }
@@ -124,19 +122,9 @@ impl RefusalObserver {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use futures::future::join_all;
 
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_busy_entity_is_reported_only_on_a_thread_that_lags() {
-        let observer = RefusalObserver::new(Backpressure::new(4000), 0.0);
-        assert!(observer.describe_origin(OVERLOAD_READ_DELAY / 2).busy_entity_signal.is_none());
-        assert_eq!(observer.wait_for_overload().now_or_never(), None);
-        observer.describe_origin(OVERLOAD_READ_DELAY).busy_entity_signal.unwrap().notify_one();
-        assert_eq!(observer.wait_for_overload().now_or_never(), Some(()));
-    }
 
     #[tokio::test(start_paused = true)]
     async fn long_delays_of_one_connection_end_together_and_before_the_deadline() {
@@ -146,19 +134,20 @@ mod tests {
             start.elapsed().as_millis()
         }))
         .await;
-        assert_eq!([9, 1009, 1189, 1999].map(|index| delays_ms[index]), [5, 500, 500, 700]);
+        assert_eq!([0, 100, 118, 1999].map(|index| delays_ms[index]), [5, 500, 500, 700]);
         assert_eq!(count_references(&observer.backpressure.waiting_refusals), 0);
     }
 
     #[tokio::test(start_paused = true)]
     async fn past_the_budget_only_connections_with_several_refusals_and_no_exemption_pause() {
         let (backpressure, deadline) = (Backpressure::new(2), Instant::now() + MAX_REFUSAL_DELAY);
-        let pauses = join_all([[9; 9].as_slice(), &[3, 4]].concat().into_iter().map(async |refusal_count| {
-            let observer = RefusalObserver::new(backpressure.clone(), 0.0);
-            join_all((0..refusal_count).map(|_| observer.delay_refusal(deadline))).await;
-            observer.should_pause.load(Ordering::Relaxed)
-        }))
-        .await;
+        let pauses =
+            join_all([[99; 9].as_slice(), &[15, 16]].concat().into_iter().map(async |refusal_count| {
+                let observer = RefusalObserver::new(backpressure.clone(), 0.0);
+                join_all((0..refusal_count).map(|_| observer.delay_refusal(deadline))).await;
+                observer.should_pause.load(Ordering::Relaxed)
+            }))
+            .await;
         assert_eq!(pauses, [[false; 8].as_slice(), &[true, false, true]].concat());
     }
 

@@ -245,11 +245,11 @@ impl WorkerPool {
         receiver.await.expect("the pool runs every task")
     }
 
-    /// Counts the waiting tasks that go before a new one, and all waiting tasks.
+    /// Counts the waiting tasks that go before a new one, and all but activations.
     pub fn count_waiting_tasks(&self) -> (usize, usize) {
         let state = self.state.lock();
         let new_count = state.new_tasks.len();
-        (new_count, new_count + state.continuing_tasks.len() + state.activation_tasks.len())
+        (new_count, new_count + state.continuing_tasks.len())
     }
 
     /// Makes each thread exit as soon as it finds no task.

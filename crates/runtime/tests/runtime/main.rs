@@ -9,6 +9,7 @@ mod idle_entities;
 mod isolation;
 mod migrations;
 mod output_gate;
+mod overload;
 mod random_faults;
 mod sql_batches;
 mod sql_streams;
