@@ -11,45 +11,24 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use pindb_archive::Archive;
 use pindb_protocol::{
-    Batch, BatchIndex, LogChange, LogId, LogManifest, RecoveryReply, RecoveryRequest, SegmentReference,
-    WireMessage,
+    Batch, BatchIndex, LogChange, LogManifest, RecoveryReply, RecoveryRequest, SegmentReference, WireMessage,
 };
-use pindb_transport::{Lane, NodeContext, Service, TaskScope};
+use pindb_transport::{Lane, NodeContext, Service};
+use tokio::sync::Semaphore;
 
-/// Bounds the cost of a false suspicion. The recovery uploads the rest of a longer tail.
-pub(crate) const MAX_PREPARED_BYTES: usize = 32 << 20;
-/// Segments are encoded and uploaded in parallel.
-const SEGMENT_BYTES: usize = 4 << 20;
+/// Segments are read one at a time, and encoded and uploaded in parallel.
+pub(crate) const SEGMENT_BYTES: usize = 4 << 20;
+const MAX_CONCURRENT_UPLOADS: usize = 24;
 const MAX_REMOTE_BYTES: u64 = 1 << 20;
 const REMOTE_READ_TIMEOUT: Duration = Duration::from_millis(120);
 
+/// Yields the segments whose uploads succeeded, in log order.
 #[derive(Clone)]
-struct PreparedSegment {
-    batches: Arc<[Batch]>,
-    /// Yields `None` if the upload failed.
-    upload: Shared<BoxFuture<'static, Option<SegmentReference>>>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct PreparedTail {
-    segments: Vec<PreparedSegment>,
-}
-
-fn get_index_range(batches: &[Batch]) -> RangeInclusive<BatchIndex> {
-    batches[0].index..=batches[batches.len() - 1].index
-}
-
-fn split_into_segments(batches: &[Batch]) -> impl Iterator<Item = &[Batch]> {
-    let mut byte_count = 0;
-    batches.split_inclusive(move |batch| {
-        byte_count = byte_count % SEGMENT_BYTES + batch.payload.len();
-        byte_count >= SEGMENT_BYTES
-    })
-}
+pub(crate) struct PreparedTail(Shared<BoxFuture<'static, Arc<[SegmentReference]>>>);
 
 /// Reads the batches after `last_index`, which the writer sent only to other members. A part ends wherever a
 /// member's tail does, since the seal can find any of these ends.
-pub(crate) async fn read_longer_tails(
+async fn read_longer_tails(
     context: &NodeContext,
     manifest: &LogManifest,
     mut last_index: BatchIndex,
@@ -88,49 +67,69 @@ pub(crate) async fn read_longer_tails(
     tails
 }
 
+async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
+    context: NodeContext,
+    archive: Archive,
+    manifest: LogManifest,
+    read_batches: impl Fn(BatchIndex) -> F,
+) -> Vec<SegmentReference> {
+    let (log_id, mut last_index) = (manifest.log_id, manifest.archived_index);
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_UPLOADS));
+    let mut uploads = Vec::new();
+    let mut start_upload = |batches: Vec<Batch>, permit| {
+        if batches.is_empty() {
+            return;
+        }
+        let archive = archive.clone();
+        uploads.push(context.tasks.spawn(async move {
+            let _permit = permit;
+            archive.upload_segment(log_id, &batches).await.ok()
+        }));
+    };
+    while let Ok(permit) = permits.clone().acquire_owned().await
+        && let Some(batches) = read_batches(last_index.next()).await
+    {
+        let is_last = batches.iter().map(|batch| batch.payload.len()).sum::<usize>() < SEGMENT_BYTES;
+        last_index = batches.last().map_or(last_index, |batch| batch.index);
+        start_upload(batches, Some(permit));
+        if is_last {
+            let parts = read_longer_tails(&context, &manifest, last_index).await;
+            parts.into_iter().for_each(|part| start_upload(part, None));
+            break;
+        }
+    }
+    join_all(uploads).await.into_iter().filter_map(|output| output.ok()??).collect()
+}
+
 impl PreparedTail {
-    /// `parts` must be consecutive. Each ends a segment.
-    pub fn start_uploads(
-        &mut self,
-        tasks: &TaskScope,
+    /// `read_batches` returns the relay's own batches for the segment that starts at an index, or `None` once the
+    /// writer has been heard again. That bounds the cost of a false suspicion.
+    pub fn start_uploads<F: Future<Output = Option<Vec<Batch>>> + Send + 'static>(
+        context: &NodeContext,
         archive: &Archive,
-        log_id: LogId,
-        parts: &[Vec<Batch>],
-    ) {
-        let start_upload = |batches: &[Batch]| {
-            let (archive, uploaded_batches) = (archive.clone(), batches.to_vec());
-            let task =
-                tasks.spawn(async move { archive.upload_segment(log_id, &uploaded_batches).await.ok() });
-            PreparedSegment {
-                batches: batches.into(),
-                upload: task.map(|output| output.ok()??).boxed().shared(),
-            }
-        };
-        self.segments.extend(parts.iter().flat_map(|part| split_into_segments(part)).map(start_upload));
+        manifest: &LogManifest,
+        read_batches: impl Fn(BatchIndex) -> F + Send + 'static,
+    ) -> Self {
+        let task = context.tasks.spawn(upload_tail(
+            context.clone(),
+            archive.clone(),
+            manifest.clone(),
+            read_batches,
+        ));
+        Self(task.map(|output| output.ok().flatten().unwrap_or_default().into()).boxed().shared())
     }
 
-    /// The batches of the segment that is a prefix of `indexes`, if there is one.
-    pub fn find_batches(&self, indexes: RangeInclusive<BatchIndex>) -> Option<Vec<Batch>> {
-        let is_prefix = |segment: &&PreparedSegment| {
-            let range = get_index_range(&segment.batches);
-            range.start() == indexes.start() && range.end() <= indexes.end()
+    /// Waits for the uploads, and returns the segment that is a prefix of `indexes`, if there is one.
+    pub async fn find_segment(&self, indexes: RangeInclusive<BatchIndex>) -> Option<SegmentReference> {
+        let is_prefix = |segment: &&SegmentReference| {
+            segment.first_batch == *indexes.start() && segment.last_batch <= *indexes.end()
         };
-        Some(self.segments.iter().find(is_prefix)?.batches.to_vec())
-    }
-
-    /// Returns the segment of exactly `batches`, if one was started and its upload succeeds.
-    pub async fn wait_for_segment(&self, batches: &[Batch]) -> Option<SegmentReference> {
-        let is_match =
-            |segment: &&PreparedSegment| get_index_range(&segment.batches) == get_index_range(batches);
-        self.segments.iter().find(is_match)?.upload.clone().await
+        self.0.clone().await.iter().find(is_prefix).cloned()
     }
 
     /// Waits for the uploads, and returns `manifest` as a recovery would close it if no member has a longer tail.
     pub async fn predict_manifest(&self, manifest: &LogManifest) -> Option<LogManifest> {
-        let mut segments = Vec::new();
-        for segment in &self.segments {
-            segments.push(segment.upload.clone().await?);
-        }
+        let segments = self.0.clone().await.to_vec();
         let end_index = segments.last()?.last_batch;
         LogChange::Close { generation: manifest.ensemble.generation, segments, end_index }
             .apply(manifest)

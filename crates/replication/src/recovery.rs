@@ -33,6 +33,7 @@ pub enum RecoveryError {
 enum Completion {
     ManifestRead(Result<LogManifest, RecoveryError>),
     Reply(RequestId, Option<RecoveryReply>),
+    SegmentPrepared(RequestId, SegmentReference),
     SegmentUploaded(RequestId, SegmentReference),
     ManifestChanged(Result<LogManifest, LogRejection>),
 }
@@ -43,7 +44,7 @@ pub async fn recover_log(
     archive: &Archive,
     log_id: LogId,
 ) -> Result<LogManifest, RecoveryError> {
-    run_recovery(context, archive, read_manifest(archive, log_id).await?, &PreparedTail::default()).await
+    run_recovery(context, archive, read_manifest(archive, log_id).await?, None).await
 }
 
 /// Like [`recover_log`], but returns `None` and seals nothing unless the relays confirm that the writer has lost
@@ -70,7 +71,7 @@ pub async fn recover_log_if_silent(
             }
         }
     }
-    run_recovery(context, archive, manifest, &PreparedTail::default()).await.map(Some)
+    run_recovery(context, archive, manifest, None).await.map(Some)
 }
 
 async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, RecoveryError> {
@@ -82,7 +83,7 @@ pub(crate) async fn run_recovery(
     context: &NodeContext,
     archive: &Archive,
     manifest: LogManifest,
-    prepared_tail: &PreparedTail,
+    prepared_tail: Option<&PreparedTail>,
 ) -> Result<LogManifest, RecoveryError> {
     if manifest.is_closed() {
         return Ok(manifest);
@@ -95,7 +96,7 @@ pub(crate) async fn run_recovery(
     let mut recovery =
         Recovery::new(RecoveryConfig::default(), log_id, decisions.get_recovery_options(log_id));
     let (mut until_tail_read, mut until_tail_uploaded) = (Duration::ZERO, Duration::ZERO);
-    let mut tail_bytes = 0;
+    let mut copied_bytes = 0;
     let mut known_manifest = Some(manifest);
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
@@ -108,25 +109,25 @@ pub(crate) async fn run_recovery(
                     }
                 },
                 RecoveryAction::Request { id, recipient, request, timeout } => {
-                    if let RecoveryRequest::Read { first_index, last_index, .. } = request
-                        && let Some(batches) = prepared_tail.find_batches(first_index..=last_index)
-                    {
-                        recovery.handle_reply(get_time(), id, Some(RecoveryReply::Batches(batches)));
-                        continue;
-                    }
                     let lane = if matches!(request, RecoveryRequest::Seal { .. }) {
                         Lane::Lease
                     } else {
                         Lane::Bulk
                     };
-                    let reply = context.network.request(
-                        &recipient,
-                        Service::Recovery,
-                        lane,
-                        request.encode(),
-                        timeout,
-                    );
                     pending.push(Box::pin(async move {
+                        if let RecoveryRequest::Read { first_index, last_index, .. } = request
+                            && let Some(tail) = prepared_tail
+                            && let Some(segment) = tail.find_segment(first_index..=last_index).await
+                        {
+                            return Completion::SegmentPrepared(id, segment);
+                        }
+                        let reply = context.network.request(
+                            &recipient,
+                            Service::Recovery,
+                            lane,
+                            request.encode(),
+                            timeout,
+                        );
                         Completion::Reply(
                             id,
                             reply.await.ok().and_then(|reply| RecoveryReply::decode(&reply).ok()),
@@ -134,14 +135,10 @@ pub(crate) async fn run_recovery(
                     }));
                 }
                 RecoveryAction::UploadSegment { id, batches } => {
-                    tail_bytes += batches.iter().map(|batch| batch.payload.len()).sum::<usize>();
+                    copied_bytes += batches.iter().map(|batch| batch.payload.len()).sum::<usize>();
                     until_tail_read = get_time() - start_time;
                     pending.push(Box::pin(async move {
-                        let segment = match prepared_tail.wait_for_segment(&batches).await {
-                            Some(segment) => segment,
-                            None => upload_segment(archive, log_id, &batches).await,
-                        };
-                        Completion::SegmentUploaded(id, segment)
+                        Completion::SegmentUploaded(id, upload_segment(archive, log_id, &batches).await)
                     }));
                 }
                 RecoveryAction::ChangeManifest(change) => {
@@ -165,7 +162,7 @@ pub(crate) async fn run_recovery(
                 RecoveryAction::Finished(manifest) => {
                     let elapsed = get_time() - start_time;
                     tracing::info!(
-                        %log_id, end_index = %manifest.archived_index, tail_bytes,
+                        %log_id, end_index = %manifest.archived_index, copied_bytes,
                         ?until_tail_read, ?until_tail_uploaded, ?elapsed,
                         "recovered a log"
                     );
@@ -180,6 +177,7 @@ pub(crate) async fn run_recovery(
             Some(completion) = pending.next() => match completion {
                 Completion::ManifestRead(result) => recovery.handle_manifest(get_time(), result?),
                 Completion::Reply(id, reply) => recovery.handle_reply(get_time(), id, reply),
+                Completion::SegmentPrepared(id, segment) => recovery.handle_prepared_segment(id, segment),
                 Completion::SegmentUploaded(id, segment) => recovery.handle_segment_uploaded(get_time(), id, segment),
                 Completion::ManifestChanged(result) => recovery.handle_manifest_changed(get_time(), result),
             },

@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::action_queue::ActionQueue;
 use crate::floor_probe::ProbeServer;
 use crate::messaging::{register_service, send_to_relays, send_to_writer};
-use crate::prepared_tail::{MAX_PREPARED_BYTES, PreparedTail, read_longer_tails};
+use crate::prepared_tail::{PreparedTail, SEGMENT_BYTES};
 use crate::probe_messages::{ProbeReply, ProbeRequest};
 use crate::recovery::run_recovery;
 use crate::wakeup::Wakeup;
@@ -195,25 +195,25 @@ impl Relay {
 
     async fn prepare_recovery(self: Arc<Self>, log_id: LogId) {
         let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
-        {
+        let (relay, min_silence) = (self.clone(), Duration::from_millis(manifest.lease_period_ms) / 4);
+        let read_batches = move |first_index| {
+            let relay = relay.clone();
+            async move {
+                if relay.update_core(|core, now| core.get_silence(now, log_id)) < min_silence {
+                    return None;
+                }
+                let (tasks, indexes) = (relay.context.tasks.clone(), first_index..=BatchIndex(u64::MAX));
+                Some(tasks.run_blocking(move || relay.read_batches(log_id, indexes, SEGMENT_BYTES)).await)
+            }
+        };
+        let tail = {
             let mut tails = self.prepared_tails.lock();
             if tails.len() >= MAX_PREPARED_TAILS || tails.contains_key(&log_id) {
                 return;
             }
-            tails.insert(log_id, PreparedTail::default());
-        }
-        let (tasks, relay) = (&self.context.tasks, self.clone());
-        let indexes = manifest.archived_index.next()..=BatchIndex(u64::MAX);
-        let batches =
-            tasks.run_blocking(move || relay.read_batches(log_id, indexes, MAX_PREPARED_BYTES)).await;
-        let last_index = batches.last().map_or(manifest.archived_index, |batch| batch.index);
-        let mut tail = PreparedTail::default();
-        let mut start_uploads = |parts: &[Vec<Batch>]| {
-            tail.start_uploads(tasks, &self.archive, log_id, parts);
-            self.prepared_tails.lock().insert(log_id, tail.clone());
+            let tail = PreparedTail::start_uploads(&self.context, &self.archive, &manifest, read_batches);
+            tails.entry(log_id).or_insert(tail).clone()
         };
-        start_uploads(&[batches]);
-        start_uploads(&read_longer_tails(&self.context, &manifest, last_index).await);
         if let Some(predicted_manifest) = tail.predict_manifest(&manifest).await {
             drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
         }
@@ -223,9 +223,9 @@ impl Relay {
 
     async fn run_recovery(self: Arc<Self>, log_id: LogId) {
         let manifest = self.manifests.lock().remove(&log_id);
-        let tail = self.prepared_tails.lock().get(&log_id).cloned().unwrap_or_default();
+        let tail = self.prepared_tails.lock().get(&log_id).cloned();
         let result = match manifest {
-            Some(manifest) => run_recovery(&self.context, &self.archive, manifest, &tail).await,
+            Some(manifest) => run_recovery(&self.context, &self.archive, manifest, tail.as_ref()).await,
             None => recover_log(&self.context, &self.archive, log_id).await,
         };
         self.update_core(|core, now| core.handle_recovery_ended(now, log_id, result.as_ref().ok()));

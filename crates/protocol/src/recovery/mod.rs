@@ -214,6 +214,19 @@ impl Recovery {
         }
     }
 
+    /// Completes a read, in place of `handle_reply`, with a stored segment that holds a prefix of its batches.
+    pub fn handle_prepared_segment(&mut self, id: RequestId, segment: SegmentReference) {
+        let Some(member) = self.members.iter_mut().find(|member| member.read_request == Some(id)) else {
+            return;
+        };
+        member.read_request = None;
+        // A manifest that was read meanwhile can have moved the start of the tail.
+        if segment.first_batch == self.copied_index.next() {
+            self.copied_index = segment.last_batch;
+            self.uploads.push((id, Some(segment)));
+        }
+    }
+
     /// Completes a [`RecoveryAction::UploadSegment`].
     pub fn handle_segment_uploaded(&mut self, _now: Duration, id: RequestId, segment: SegmentReference) {
         if let Some(upload) = self.uploads.iter_mut().find(|(upload_id, _)| *upload_id == id) {

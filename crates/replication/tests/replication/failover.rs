@@ -242,3 +242,17 @@ async fn an_isolated_node_does_not_seal_a_healthy_log() {
     assert_eq!(list_blocked_recoveries(&context, &archive).await.unwrap(), []);
     assert!(log.has_lease(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_of_many_segments_is_uploaded_before_the_seal() {
+    let cluster = TestCluster::start(RelayConfig::default()).await;
+    let config = LogConfig { segment_kib: 1 << 20, segment_interval_ms: 60_000, ..LogConfig::default() };
+    let log = cluster.open_log(0, config).await;
+    let entity = TestEntity::start(&cluster.get_node(0), &log, "MF-1", 30_000, 7);
+    sleep(10 * SECOND).await;
+    cluster.get_node(0).crash();
+    let predicted_manifest = wait_for_uploaded_tail(&cluster.get_node(1).relay).await;
+    assert!(predicted_manifest.segments.len() >= 10, "{predicted_manifest:?}");
+    assert_eq!(cluster.wait_until_closed(log.log_id(), SECOND).await, predicted_manifest);
+    entity.assert_restored(&cluster, &predicted_manifest).await;
+}
