@@ -43,7 +43,8 @@ impl<T> LogWriter<T> {
             return Err(AppendRefusal::NoQuorum);
         }
         let share_bytes = MAX_SHARE_OF_FREE_SPACE * self.get_free_bytes(now).saturating_sub(commit_bytes);
-        let entity_bytes = self.queue.get_unarchived_bytes(&record.key) + commit_bytes;
+        let held_bytes = self.queue.get_unarchived_bytes(&record.key);
+        let entity_bytes = held_bytes.total + commit_bytes;
         if entity_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
             let capacity_bytes = self.combine_relay_bytes(|member| member.capacity_bytes);
             let limit_bytes = (capacity_bytes / 2).max(MIN_RELAY_COMMIT_LIMIT_BYTES);
@@ -60,13 +61,16 @@ impl<T> LogWriter<T> {
             is_first: self.queue.get_queued_bytes() == 0,
         };
         self.pacer.count_commit(now, commit);
+        // Delaying a small commit would not shrink a backlog of large ones.
+        let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
+        let throttled_bytes = entity_bytes - if is_small { held_bytes.fragments } else { 0 };
         self.queue.push_record(
             record,
             token,
             self.tail.get_last_index().next(),
             self.get_batch_budget().total,
         );
-        Ok(compute_throttle_delay(entity_bytes, share_bytes))
+        Ok(compute_throttle_delay(throttled_bytes, share_bytes))
     }
 
     pub(super) fn get_unarchived_bytes(&self) -> u64 {

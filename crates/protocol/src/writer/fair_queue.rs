@@ -20,7 +20,7 @@ struct Account<T> {
     sent_bytes: usize,
     deficit_bytes: u64,
     unconfirmed_bytes: u64,
-    unarchived_bytes: u64,
+    unarchived_bytes: ByteCounts,
 }
 
 /// The bytes that one account has in one batch.
@@ -29,6 +29,7 @@ struct Charge {
     batch_index: BatchIndex,
     account_index: usize,
     bytes: u64,
+    is_fragment: bool,
 }
 
 /// A number of bytes, and the part of it that belongs to fragments of large commits.
@@ -100,8 +101,8 @@ impl<T> FairQueue<T> {
         self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unconfirmed_bytes)
     }
 
-    pub fn get_unarchived_bytes(&self, key: &EntityKey) -> u64 {
-        self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unarchived_bytes)
+    pub fn get_unarchived_bytes(&self, key: &EntityKey) -> ByteCounts {
+        self.account_indexes.get(key).map(|&index| self.accounts[index].unarchived_bytes).unwrap_or_default()
     }
 
     /// The next batch has `batch_index`, and a budget of at least `budget_bytes`.
@@ -110,7 +111,10 @@ impl<T> FairQueue<T> {
         let account_index = self.open_account(&record.key);
         let account = &mut self.accounts[account_index];
         account.unconfirmed_bytes += bytes;
-        account.unarchived_bytes += bytes;
+        account.unarchived_bytes.total += bytes;
+        if record.deltas.len() > self.fragment_bytes {
+            account.unarchived_bytes.fragments += bytes;
+        }
         self.queued_bytes += bytes;
         let was_idle = account.records.is_empty();
         // Encoding at once copies and frees the record on the core that has it cached, and keeps `fill_batch` short.
@@ -124,7 +128,7 @@ impl<T> FairQueue<T> {
             self.encoded_bytes += bytes;
             return self
                 .unconfirmed_charges
-                .push_back((Charge { batch_index, account_index, bytes }, Some(token)));
+                .push_back((Charge { batch_index, account_index, bytes, is_fragment: false }, Some(token)));
         }
         if was_idle {
             account.records = self.spare_queues.pop().unwrap_or_default();
@@ -145,7 +149,7 @@ impl<T> FairQueue<T> {
             sent_bytes: 0,
             deficit_bytes: 0,
             unconfirmed_bytes: 0,
-            unarchived_bytes: 0,
+            unarchived_bytes: ByteCounts::default(),
         };
         let index = self.free_account_indexes.pop().unwrap_or(self.accounts.len());
         match self.accounts.get_mut(index) {
@@ -227,13 +231,15 @@ impl<T> FairQueue<T> {
         let account = &mut self.accounts[account_index];
         let (record, _) = account.records.front().expect("a scheduled account has a record");
         let range = account.sent_bytes..record.deltas.len().min(account.sent_bytes + self.fragment_bytes);
+        let is_fragment = record.deltas.len() > self.fragment_bytes;
         let is_last = range.end == record.deltas.len();
         let bytes = compute_entry_bytes(&record.key, range.len());
         account.sent_bytes = if is_last { 0 } else { range.end };
         self.started_bulk_count -= usize::from(is_last && record.deltas.len() >= MIN_BULK_RECORD_BYTES);
         self.builder.push_fragment(record, range);
         let token = account.records.pop_front_if(|_| is_last).map(|(_, token)| token);
-        self.unconfirmed_charges.push_back((Charge { batch_index, account_index, bytes }, token));
+        self.unconfirmed_charges
+            .push_back((Charge { batch_index, account_index, bytes, is_fragment }, token));
         bytes
     }
 
@@ -245,8 +251,8 @@ impl<T> FairQueue<T> {
             self.accounts[charge.account_index].unconfirmed_bytes -= charge.bytes;
             match self.confirmed_charges.back_mut() {
                 Some(last)
-                    if (last.batch_index, last.account_index)
-                        == (charge.batch_index, charge.account_index) =>
+                    if (last.batch_index, last.account_index, last.is_fragment)
+                        == (charge.batch_index, charge.account_index, charge.is_fragment) =>
                 {
                     last.bytes += charge.bytes;
                 }
@@ -263,8 +269,11 @@ impl<T> FairQueue<T> {
             self.confirmed_charges.pop_front_if(|charge| charge.batch_index <= archived_index)
         {
             let account = &mut self.accounts[charge.account_index];
-            account.unarchived_bytes -= charge.bytes;
-            if account.unarchived_bytes == 0 {
+            account.unarchived_bytes.total -= charge.bytes;
+            if charge.is_fragment {
+                account.unarchived_bytes.fragments -= charge.bytes;
+            }
+            if account.unarchived_bytes.total == 0 {
                 self.account_indexes.remove(&account.key);
                 self.free_account_indexes.push(charge.account_index);
             }

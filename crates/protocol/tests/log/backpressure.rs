@@ -107,3 +107,17 @@ fn bulk_commits_are_sent_a_few_at_a_time_and_smaller_ones_pass_them() {
     };
     assert!(get_latency(smaller) < get_latency(0) && get_latency(7) < get_latency(63) / 2);
 }
+
+#[test]
+fn small_commit_is_throttled_only_for_a_backlog_of_small_commits() {
+    for (backlog_commit_bytes, is_throttled) in [(200_000, false), (20_000, true)] {
+        let config = LogWriterConfig { max_unarchived_mib: 4, ..LogWriterConfig::default() };
+        let mut harness = Harness::start_with_config(5, config);
+        let mut append = |byte_count| {
+            let record = create_record("loaded", 1, byte_count);
+            harness.writer.try_append(harness.now, record, ms(0), Token::Append(0)).unwrap()
+        };
+        while append(backlog_commit_bytes).is_zero() {}
+        assert_eq!(!append(100).is_zero(), is_throttled);
+    }
+}
