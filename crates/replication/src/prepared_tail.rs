@@ -89,7 +89,8 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(batches) = read_batches(last_index.next()).await
     {
-        let is_last = batches.iter().map(|batch| batch.payload.len()).sum::<usize>() < SEGMENT_BYTES;
+        // The limit of a read includes the headers on the disk, so a full read has fewer bytes of payload.
+        let is_last = batches.iter().map(|batch| batch.payload.len()).sum::<usize>() < SEGMENT_BYTES / 2;
         last_index = batches.last().map_or(last_index, |batch| batch.index);
         start_upload(batches, Some(permit));
         if is_last {

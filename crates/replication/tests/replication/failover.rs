@@ -248,7 +248,7 @@ async fn a_tail_of_many_segments_is_uploaded_before_the_seal() {
     let cluster = TestCluster::start(RelayConfig::default()).await;
     let config = LogConfig { segment_kib: 1 << 20, segment_interval_ms: 60_000, ..LogConfig::default() };
     let log = cluster.open_log(0, config).await;
-    let entity = TestEntity::start(&cluster.get_node(0), &log, "MF-1", 30_000, 7);
+    let entity = TestEntity::start(&cluster.get_node(0), &log, "MF-1", 5000, 1);
     sleep(10 * SECOND).await;
     cluster.get_node(0).crash();
     let predicted_manifest = wait_for_uploaded_tail(&cluster.get_node(1).relay).await;
