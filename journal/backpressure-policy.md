@@ -50,3 +50,18 @@ host drops without losing its lease.
 Six real nodes each had a 160 MiB file system that another program then filled. Over 31 s, 20 of them without the object store,
 three heavy writers got 606 acknowledgements and 141 refusals with status 429. None of 1,482 light writes and 2,229 reads failed,
 and every row count was right afterwards.
+
+## Small writes after a bulk load
+
+One run on a busy machine had a p99 of 153 ms for 100-byte writes right after loading 1 GB. On 10 dedicated cores with data in RAM
+it was 14.6 ms, because the archive kept up. The throttle explains the difference: it delayed every write of an entity that still
+held much of the backlog, although delaying a small write frees nothing. Small commits are now throttled only for the entity's small
+commits. Refusals still count all bytes.
+
+`pindb bench matrix --local --cases large-database --duration 1 --max-size-kb 200000`, with the archive slowed by
+`--set log.segment_kib=1024 --set log.max_concurrent_uploads=1`, one run each:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Before | 188.2 | 248.1 |
+| After | 11.8 | 13.0 |

@@ -39,3 +39,25 @@ Serving also breaks R8: a closed log depends on one relay, while successors ackn
 The first version uploaded only the relay's own batches. A writer that dies between its five sends leaves another member a batch
 ahead, which costs a whole further upload, so the relay now asks the others too. A false suspicion costs unrecorded segments,
 which garbage collection removes.
+
+## The whole tail
+
+With a large tail, the recovery still copied all but 32 MiB after the seal, 8 MiB at a time and through the network, which took
+0.7 s. The limit was there to bound the cost of a false suspicion. Checking the writer's silence before each 4 MiB does that better.
+The relay now keeps 24 uploads in flight to the end of its tail. It keeps only their references, where it kept the payloads for 10 s.
+
+`pindb bench host-death --local --entities 2000 --max-size-kb 50` on 10 dedicated cores, with data in RAM. For the large tail a
+script made the object store fail until the kill, and filled the log with 100 KB commits to about 170 other entities. That is a
+lighter replay than the 261 MB of holds above, which was not run again. Milliseconds from the kill:
+
+| Tail | Version | Log closed | Every cold flight written |
+|---|---|---|---|
+| About 230 MB | 32 MiB early | 1,660 / 1,630 / 1,740 | 2,562 / 2,517 / 2,800 |
+| | The whole tail, until a read is empty (alternating with the above) | 970 / 950 / 1,020 | 1,822 / 1,952 / 2,120 |
+| | **The whole tail, until a read is short** (a later build, not alternating) | 820 / 820 / 920 | 1,719 / 1,749 / 1,888 |
+| About 12 MB | 32 MiB early | 780 / 800 / 810 | 1,082 / 1,071 / 1,128 |
+| | **The whole tail** | 790 / 790 / 790 | 1,091 / 1,078 / 1,065 |
+
+Reading until nothing is left would upload one segment per batch of a writer that has asked for a recovery and goes on appending.
+The first test for a short read forgot that the disk counts entry headers. It stopped after 4 MiB and made the usual failover 190 ms
+slower, which only the measurement showed.
