@@ -96,7 +96,7 @@ pub struct HttpConfig {
     /// Past this rate of `overloaded` responses, the connections that get them are paused, and may be closed. 0 selects
     /// 2,000 per core, and at most 25,000 per `node.io_threads`.
     pub max_refusals_per_second: u32,
-    /// The number of client connections, past which new ones are closed.
+    /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files.
     pub max_connections: usize,
     /// The time in which a client must send its first request, and each request's body.
     pub read_timeout_ms: u64,

@@ -18,6 +18,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use pindb_runtime::ErrorCode;
 use pindb_transport::{ClusterAuthority, IssuedCertificate, TaskScope, start_runtime_thread};
+use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -62,6 +63,7 @@ pub(crate) struct HttpServer {
     tls_acceptor: Option<TlsAcceptor>,
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
+    max_connections: usize,
     connection_threads: ConnectionThreads,
     polling_thread: Option<Arc<PollingThread>>,
     backpressure: Arc<Backpressure>,
@@ -136,7 +138,10 @@ impl HttpServer {
         let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
         let backpressure = Backpressure::new(compute_refusal_budget(&node.config));
         node.context.tasks.spawn(backpressure.clone().resume_connections());
+        // The other file descriptors are for peers and the object store, without which the host would lose its log.
+        let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let server = Arc::new(Self {
+            max_connections: node.config.http.max_connections.min(descriptor_limit / 4 * 3),
             router,
             node,
             tls_acceptor,
@@ -173,7 +178,7 @@ impl HttpServer {
         socket: TcpStream,
         threads: &mut HttpThreads,
     ) -> std::io::Result<()> {
-        if self.connections.len() >= self.node.config.http.max_connections {
+        if self.connections.len() >= self.max_connections {
             metrics::counter!("pindb_http_refused_connections_total").increment(1);
             return Ok(());
         }
