@@ -153,6 +153,8 @@ All changes together gain 2%: 123 µs against 126 (paired), mostly because relay
 | Thread caches of 1,024 blocks in jemalloc | 112 | 114 |
 | HTTP/2 streams inside their connection's task, instead of a task each | 98, 117 | 100, 118 |
 | Batches of 512 KiB and a linger of 16 ms | 99 | 99 |
+| Smaller request futures, a scan for headers and copied small bodies (HTTP threads only) | 34, 40, 38 | 36, 39, 39 |
+| One HTTP thread instead of four (HTTP threads only); it served 17% fewer holds | 31 | 38 |
 
 None was kept. The third would also have changed how the server measures a request's wait.
 
