@@ -18,7 +18,8 @@ use tokio::sync::Notify;
 const START_RATES: Range<f64> = 1_000.0..8_000.0;
 /// The rates at which it goes on.
 const CONTINUE_RATES: Range<f64> = 500.0..12_000.0;
-const INACTIVE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// While the thread does not poll, it sleeps until this many requests have arrived.
+const INACTIVE_SAMPLE_REQUEST_COUNT: u32 = 256;
 const ACTIVE_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_SMALL_BODY_BYTES: u64 = 16 << 10;
 /// A connection moves to the thread after this many consecutive small requests.
@@ -28,6 +29,7 @@ pub(super) struct PollingThread {
     pub runtime: Arc<Handle>,
     /// The requests of all the node's connections since the last sample.
     request_count: AtomicU32,
+    sample_complete: Notify,
     is_active: AtomicBool,
 }
 
@@ -39,7 +41,12 @@ impl PollingThread {
     }
 
     fn new(runtime: Handle) -> Self {
-        Self { runtime: runtime.into(), request_count: 0.into(), is_active: false.into() }
+        Self {
+            runtime: runtime.into(),
+            request_count: 0.into(),
+            sample_complete: Notify::new(),
+            is_active: false.into(),
+        }
     }
 
     async fn follow_request_rate(self: Arc<Self>) {
@@ -48,7 +55,7 @@ impl PollingThread {
             if self.is_active.load(Ordering::Relaxed) {
                 poll_until(start_time + ACTIVE_SAMPLE_INTERVAL).await;
             } else {
-                tokio::time::sleep(INACTIVE_SAMPLE_INTERVAL).await;
+                self.sample_complete.notified().await;
             }
             self.sample_request_rate(start_time.elapsed());
         }
@@ -87,7 +94,9 @@ impl PollingEligibility {
     /// `call_bytes` is the size of the body, or `None` if that is unknown or the request is not a call.
     pub fn record_request(&self, call_bytes: Option<u64>) {
         let Some(thread) = &self.thread else { return };
-        thread.request_count.fetch_add(1, Ordering::Relaxed);
+        if thread.request_count.fetch_add(1, Ordering::Relaxed) + 1 == INACTIVE_SAMPLE_REQUEST_COUNT {
+            thread.sample_complete.notify_one();
+        }
         if !is_small(call_bytes) || !thread.is_active.load(Ordering::Relaxed) {
             self.reset_count();
         } else if self.get_thread().is_none()
