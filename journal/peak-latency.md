@@ -94,6 +94,14 @@ calls share one polling thread while the node has 1,000 to 8,000 requests/s, and
 A polling replication thread buys 0.05 ms for a whole core. Never yielding gains nothing certain on an idle machine, and on ten busy
 cores it raised the p99 of a read's wait for a worker from 0.3 to 2.9 ms (one run each).
 
+A yield to a bulk thread stalls every connection of the polling thread, so we expected a longer backoff to help a busy host. With six
+low-priority busy loops on the cluster's ten cores, it did not. Read p99 in three alternating runs:
+
+| Backoff after a contended yield | With it | Four times the yield (kept) | No polling |
+|---|---|---|---|
+| Until such yields are 0.3% of the time | 11.9, 6.4, 10.4 | 9.3, 9.2, 7.7 | 8.9, 8.3, 7.7 |
+| Until they are 1%, workers too; connections return to their own threads | 8.7, 8.7, 5.5 | 5.3, 5.6, 9.9 | 7.7, 8.4, 4.5 |
+
 ## What is left
 
 From admission to response a read now takes 0.08 ms at the median. The rest of its tail is the sleeping generator's: its timer fires
