@@ -71,7 +71,7 @@ impl CallRouter {
             if let Some(responder) = responder {
                 let (router, ready_time) = (receiver.clone(), Instant::now());
                 receiver.context.tasks.spawn(async move {
-                    let origin = RequestOrigin { read_delay: ready_time.elapsed(), ..Default::default() };
+                    let origin = RequestOrigin { read_delay: ready_time.elapsed(), busy_entity_signal: None };
                     responder(origin.attach_to(router.answer_forwarded_request(payload)).await);
                 });
             }

@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-use self::backpressure::{Backpressure, MAX_PAUSE_DURATION};
+use self::backpressure::Backpressure;
 use self::connection_threads::{ConnectionState, ConnectionThreads};
 use self::movable_socket::MovableSocket;
 use self::polling_thread::PollingThread;
@@ -243,11 +243,8 @@ impl HttpServer {
         let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.config.http.default_timeout_ms));
         let handler = self.route_request(DrainingBody::wrap_request(request).map(Body::new));
         async move {
-            let (observer, read_delay) = (&state.observer, ready_time.elapsed());
-            if read_delay >= timeout.max(MAX_PAUSE_DURATION) {
-                observer.record_expired_request();
-            }
-            let mut response = observer.describe_origin(read_delay).attach_to(handler).await;
+            let observer = &state.observer;
+            let mut response = observer.describe_origin(ready_time.elapsed()).attach_to(handler).await;
             let error = response.extensions_mut().remove::<LoggedError>();
             let error_code =
                 error.inspect(|error| error.write_log(&request_id, uri.path())).map(|error| error.0.code);

@@ -75,7 +75,7 @@ impl AdmissionPermit {
         let is_small = entity_bytes + byte_count <= LIGHT_ENTITY_BYTES;
         let byte_limit = (host.config.max_request_mib << 20) / if is_small { 1 } else { 2 };
         let is_host_full = host_requests >= request_limit || host_bytes >= byte_limit;
-        let queue_limit = RequestOrigin::reduce_queue_limit(host.config.max_queued_requests_per_entity);
+        let queue_limit = host.config.max_queued_requests_per_entity;
         let has_queue_space = queued_count < queue_limit
             || queued_count / RESTORE_QUEUE_FACTOR < queue_limit && permit.is_in_bulk_restore();
         if is_host_full || !has_queue_space {
@@ -90,7 +90,7 @@ impl AdmissionPermit {
             permit.refuse_if_overloaded(Instant::now(), u32::MAX)?;
         }
         if read_delay.is_some()
-            && host_requests >= RequestOrigin::reduce_queue_limit(host.load.detector.get_request_limit())
+            && host_requests >= host.load.detector.get_request_limit()
             && !permit.is_in_bulk_restore()
             && permit.has_long_wait(queued_count)
             && host.load.detector.record_excess_request(Instant::now())

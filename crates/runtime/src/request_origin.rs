@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 
-/// With this many waiting refusals, a connection can fill only half of a queue.
-const MAX_COUNTED_REFUSALS: u64 = 64;
 /// Behind this many requests, one more loses nothing by being read and answered in batches.
 const SATURATED_ENTITY_REQUEST_COUNT: u32 = 768;
 const BUSY_ENTITY_REQUEST_COUNT: u32 = 64;
@@ -21,8 +19,6 @@ tokio::task_local! {
 pub struct RequestOrigin {
     /// How long the request waited for the thread that read it. It counts as queue time.
     pub read_delay: Duration,
-    /// The connection's refusals that have not been sent yet.
-    pub waiting_refusal_count: u32,
     /// Notified if the entity is saturated, or is busy while `read_delay` is long.
     pub busy_entity_signal: Option<Arc<Notify>>,
 }
@@ -31,17 +27,6 @@ impl RequestOrigin {
     /// Makes this the origin of the requests that `future` makes.
     pub fn attach_to<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
         ORIGIN.scope(self, future)
-    }
-
-    /// The part of a queue of `queue_limit` requests that the current request may use.
-    ///
-    /// Connections with few refusals go first. That favors light clients and those that back off. It also gathers
-    /// refusals and admitted calls on separate connections, where each kind shares packets.
-    pub fn reduce_queue_limit(queue_limit: u32) -> u32 {
-        let refusal_count = ORIGIN.try_with(|origin| origin.waiting_refusal_count).unwrap_or(0);
-        let reduction = u64::from(queue_limit / 2) * u64::from(refusal_count).min(MAX_COUNTED_REFUSALS)
-            / MAX_COUNTED_REFUSALS;
-        queue_limit - reduction as u32
     }
 
     /// `None` without an origin, as for a call from an entity on this host or a WebSocket message.
@@ -77,8 +62,7 @@ mod tests {
             [(63, 9, false), (64, 1, false), (64, 4, true), (768, 0, true)]
         {
             let (signal, read_delay) = (Arc::new(Notify::new()), Duration::from_millis(delay_ms));
-            let origin =
-                RequestOrigin { read_delay, busy_entity_signal: Some(signal.clone()), ..Default::default() };
+            let origin = RequestOrigin { read_delay, busy_entity_signal: Some(signal.clone()) };
             origin.attach_to(async { RequestOrigin::report_entity_load(request_count) }).await;
             assert_eq!(signal.notified().now_or_never().is_some(), expected, "{request_count} requests");
         }

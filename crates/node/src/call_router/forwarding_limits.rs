@@ -13,7 +13,7 @@ use pindb_protocol::{EntityKey, NodeId};
 use pindb_runtime::{CallError, RequestOrigin, create_overload_error};
 use tokio::time::Instant;
 
-/// Half of it, which is what a connection with waiting refusals gets, keeps an entity busy across a round trip of 40 ms.
+/// Enough to keep an entity busy across a long round trip.
 const MAX_ENTITY_WINDOW: f64 = 2048.0;
 const MAX_OWNER_WINDOW: f64 = 65_536.0;
 const INITIAL_OWNER_WINDOW: f64 = 1024.0;
@@ -58,7 +58,7 @@ impl Window {
 
     fn admit_request(self: &Arc<Self>, now: Instant) -> Result<Arc<Self>, CallError> {
         let (mut state, request_count) = (self.state.lock(), Arc::strong_count(self) as u32 - 1);
-        if request_count >= RequestOrigin::reduce_queue_limit(state.size as u32) {
+        if request_count >= state.size as u32 {
             state.refusal_time = now;
             return Err(create_overload_error("the entity or its host has too many waiting requests"));
         }

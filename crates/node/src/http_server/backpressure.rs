@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 /// The budget can be saved up for this long.
@@ -17,9 +17,8 @@ const BURST_DURATION: Duration = Duration::from_millis(500);
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
 const RESUME_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) const MAX_PAUSE_DURATION: Duration = Duration::from_millis(750);
-/// This many connections with waiting refusals are never paused. Clients with a few large connections, such as
-/// proxies, would otherwise leave the host idle. HTTP/2's limit on streams bounds their refusals.
-const EXEMPT_CONNECTION_COUNT: usize = 8;
+/// After a connection is given up, the others get this long to catch up.
+const SHED_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Backpressure {
     /// When the budget will have paid for the refusals so far.
@@ -32,7 +31,7 @@ pub(super) struct Backpressure {
     paused: Arc<Notify>,
     /// Each waiting refusal holds a reference.
     pub waiting_refusals: Arc<()>,
-    pub exemptions: Arc<Semaphore>,
+    next_shed_time: Mutex<Instant>,
 }
 
 impl Backpressure {
@@ -44,7 +43,7 @@ impl Backpressure {
             lag_end_time: Mutex::new(Instant::now()),
             paused: Arc::default(),
             waiting_refusals: Arc::default(),
-            exemptions: Arc::new(Semaphore::new(EXEMPT_CONNECTION_COUNT)),
+            next_shed_time: Mutex::new(Instant::now()),
         })
     }
 
@@ -60,6 +59,16 @@ impl Backpressure {
         *self.lag_end_time.lock() = Instant::now() + wake_delay.min(MAX_DEBT_DURATION);
     }
 
+    /// Whether a connection that the node cannot keep up with may be given up now.
+    pub fn try_shed_connection(&self) -> bool {
+        let (now, mut time) = (Instant::now(), self.next_shed_time.lock());
+        (now >= *time && !self.has_budget(now)).then(|| *time = now + SHED_INTERVAL).is_some()
+    }
+
+    fn has_budget(&self, now: Instant) -> bool {
+        *self.repayment_time.lock() < now + BURST_DURATION
+    }
+
     pub fn has_paused_connections(&self) -> bool {
         Arc::strong_count(&self.paused) > 1
     }
@@ -71,7 +80,6 @@ impl Backpressure {
         paused.notify_one();
         async move {
             let is_resumed = tokio::time::timeout(MAX_PAUSE_DURATION, receiver).await.is_ok();
-            metrics::counter!("pindb_http_shed_connections_total").increment(u64::from(!is_resumed));
             drop(paused);
             is_resumed
         }
@@ -84,8 +92,7 @@ impl Backpressure {
             while self.has_paused_connections() {
                 tokio::time::sleep(RESUME_INTERVAL).await;
                 let now = Instant::now();
-                let has_capacity =
-                    *self.repayment_time.lock() < now + BURST_DURATION && *self.lag_end_time.lock() < now;
+                let has_capacity = self.has_budget(now) && *self.lag_end_time.lock() < now;
                 let mut signals = self.resume_signals.lock();
                 signals.retain(|sender| !sender.is_closed());
                 _ = signals.pop_if(|_| has_capacity).map(|sender| sender.send(()));

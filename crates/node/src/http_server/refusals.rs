@@ -4,13 +4,12 @@
 //! waits in proportion to the node's other waiting refusals, which bounds their rate. By then the request's own
 //! memory has been freed.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use pindb_runtime::RequestOrigin;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::backpressure::{Backpressure, MAX_PAUSE_DURATION};
@@ -21,6 +20,8 @@ const REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_REFUSAL_DELAY: Duration = MAX_PAUSE_DURATION.saturating_sub(Duration::from_millis(50));
 /// A connection with fewer waiting refusals is never paused.
 const MIN_REFUSALS_TO_PAUSE: u32 = 16;
+/// Nor is one with more than one in this many of the node's, such as a proxy's, without which the host would be idle.
+const LARGE_CONNECTION_DIVISOR: u32 = 8;
 /// Further refusals are sent at once.
 const MAX_WAITING_REFUSALS: u32 = 65_536;
 /// A connection's long delays end at multiples of this, so that its refusals, and then their retries, share packets.
@@ -38,9 +39,8 @@ pub(super) struct RefusalObserver {
     /// Tells the socket to stop reading.
     pub should_pause: AtomicBool,
     overload: Arc<Notify>,
-    /// Each waiting refusal holds a reference to both.
+    /// Each waiting refusal holds a reference.
     waiting_refusals: Arc<()>,
-    exemption: Mutex<Weak<OwnedSemaphorePermit>>,
     /// Random, so that the connections' batches of refusals are spread over time.
     batch_origin: Instant,
 }
@@ -55,17 +55,12 @@ impl RefusalObserver {
             should_pause: false.into(),
             overload: Arc::default(),
             waiting_refusals: Arc::default(),
-            exemption: Mutex::default(),
             batch_origin: Instant::now() + REFUSAL_BATCH_INTERVAL.mul_f64(phase),
         })
     }
 
     pub fn describe_origin(&self, read_delay: Duration) -> RequestOrigin {
-        RequestOrigin {
-            read_delay,
-            waiting_refusal_count: count_references(&self.waiting_refusals),
-            busy_entity_signal: Some(self.overload.clone()),
-        }
+        RequestOrigin { read_delay, busy_entity_signal: Some(self.overload.clone()) }
     }
 
     pub fn report_overload(&self) {
@@ -78,21 +73,13 @@ impl RefusalObserver {
         self.overload.notified().await;
     }
 
-    /// A request whose deadline passed in the socket costs as much as a refusal, and those behind it are as old.
-    pub fn record_expired_request(&self) {
-        if !self.backpressure.charge_refusal(Instant::now()) {
-            self.should_pause.store(true, Ordering::Relaxed);
-        }
-    }
-
     /// Waits until a refusal is due, which is by `latest_time`.
     pub async fn delay_refusal(&self, latest_time: Instant) {
         self.report_overload();
         let _references = (self.backpressure.waiting_refusals.clone(), self.waiting_refusals.clone());
         let (now, waiting_count) = (Instant::now(), count_references(&self.backpressure.waiting_refusals));
-        let may_pause = count_references(&self.waiting_refusals) >= MIN_REFUSALS_TO_PAUSE;
-        let exemption = may_pause.then(|| self.acquire_exemption()).flatten();
-        if !self.backpressure.charge_refusal(now) && may_pause && exemption.is_none() {
+        let is_large = count_references(&self.waiting_refusals) > waiting_count / LARGE_CONNECTION_DIVISOR;
+        if !self.backpressure.charge_refusal(now) && self.has_many_refusals() && !is_large {
             self.should_pause.store(true, Ordering::Relaxed);
         }
         if waiting_count > MAX_WAITING_REFUSALS {
@@ -104,13 +91,8 @@ impl RefusalObserver {
         tokio::time::sleep_until(time).await;
     }
 
-    fn acquire_exemption(&self) -> Option<Arc<OwnedSemaphorePermit>> {
-        let mut exemption = self.exemption.lock();
-        exemption.upgrade().or_else(|| {
-            let permit = Arc::new(self.backpressure.exemptions.clone().try_acquire_owned().ok()?);
-            *exemption = Arc::downgrade(&permit);
-            Some(permit)
-        })
+    pub fn has_many_refusals(&self) -> bool {
+        count_references(&self.waiting_refusals) >= MIN_REFUSALS_TO_PAUSE
     }
 
     fn round_down(&self, time: Instant) -> Instant {
@@ -139,25 +121,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn past_the_budget_only_connections_with_several_refusals_and_no_exemption_pause() {
+    async fn past_the_budget_a_connection_pauses_unless_it_has_few_refusals_or_a_large_share() {
         let (backpressure, deadline) = (Backpressure::new(2), Instant::now() + MAX_REFUSAL_DELAY);
-        let pauses =
-            join_all([[99; 9].as_slice(), &[15, 16]].concat().into_iter().map(async |refusal_count| {
-                let observer = RefusalObserver::new(backpressure.clone(), 0.0);
-                join_all((0..refusal_count).map(|_| observer.delay_refusal(deadline))).await;
-                observer.should_pause.load(Ordering::Relaxed)
-            }))
-            .await;
-        assert_eq!(pauses, [[false; 8].as_slice(), &[true, false, true]].concat());
-    }
-
-    #[tokio::test]
-    async fn waiting_refusals_cost_a_connection_up_to_half_of_a_queue() {
-        let observer = RefusalObserver::new(Backpressure::new(4000), 0.0);
-        for (refusal_count, expected) in [(0, 2048), (1, 2032), (1000, 1024)] {
-            let _references = vec![observer.waiting_refusals.clone(); refusal_count];
-            let origin = observer.describe_origin(Duration::ZERO);
-            assert_eq!(origin.attach_to(async { RequestOrigin::reduce_queue_limit(2048) }).await, expected);
-        }
+        let pauses = join_all([1000, 15, 16].into_iter().map(async |refusal_count| {
+            let observer = RefusalObserver::new(backpressure.clone(), 0.0);
+            join_all((0..refusal_count).map(|_| observer.delay_refusal(deadline))).await;
+            observer.should_pause.load(Ordering::Relaxed)
+        }))
+        .await;
+        assert_eq!(pauses, [false, false, true]);
     }
 }

@@ -1,4 +1,4 @@
-//! Decides how much of a connection's input is read, and knows how long that input has waited.
+//! Decides how much of a connection's input is read.
 //!
 //! HTTP/2 parses all that a socket holds before it starts a request. A saturated thread that did so for each
 //! connection would need longer for every round. So under pressure, connections take bounded turns.
@@ -17,8 +17,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
+use super::backpressure::MAX_PAUSE_DURATION;
 use super::movable_socket::MovableSocket;
 use super::refusals::RefusalObserver;
+use super::wake_timer::TimedPoll;
 
 /// A thread that takes this long to poll a woken connection is under pressure.
 const PRESSURE_WAKE_DELAY: Duration = Duration::from_millis(10);
@@ -31,14 +33,9 @@ const PROBE_TURN_COUNT: u32 = 32;
 const PROBE_WAIT_DURATION: Duration = Duration::from_millis(10);
 /// A connection with this much unread input after its probe is paused.
 const OVERLOAD_UNREAD_BYTES: u64 = 4 << 10;
-
-/// Input that was in the socket at `measurement_time`.
-struct UnreadInput {
-    byte_count: u64,
-    /// None of it arrived earlier.
-    ready_time: Instant,
-    measurement_time: Instant,
-}
+/// A connection with many refusals that has not been read to its end for this long is given up. Its requests age in
+/// the client's buffers, where the node cannot see them.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(250);
 
 /// The reads in one poll of the connection.
 #[derive(Default)]
@@ -57,7 +54,8 @@ pub(super) struct ThrottledSocket {
     socket: MovableSocket,
     observer: Arc<RefusalObserver>,
     pause: Option<BoxFuture<'static, bool>>,
-    unread_input: Option<UnreadInput>,
+    /// Since when every read has left input in the socket.
+    backlog_start_time: Option<Instant>,
     turn: ReadTurn,
     probe: Probe,
 }
@@ -68,7 +66,7 @@ impl ThrottledSocket {
             socket,
             observer,
             pause: None,
-            unread_input: None,
+            backlog_start_time: None,
             turn: ReadTurn::default(),
             probe: Probe::Reading { turn_count: 0 },
         }
@@ -81,16 +79,27 @@ impl ThrottledSocket {
         let pause =
             self.pause.get_or_insert_with(|| self.observer.backpressure.wait_for_resumption().boxed());
         if !ready!(pause.poll_unpin(context)) {
+            metrics::counter!("pindb_http_shed_connections_total").increment(1);
             *pause = std::future::ready(false).boxed();
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        // The pause is no queue time: a connection resumes because its requests can be served.
-        (self.pause, self.unread_input) = (None, None);
+        (self.pause, self.backlog_start_time) = (None, None);
         self.observer.should_pause.store(false, Relaxed);
         Poll::Ready(Ok(()))
     }
 
-    fn start_turn(&mut self, poll_index: u64) {
+    fn start_turn(&mut self, poll: TimedPoll) {
+        let backpressure = &self.observer.backpressure;
+        if poll.wake_delay >= SATURATION_WAKE_DELAY {
+            backpressure.record_lag(poll.wake_delay);
+        }
+        if self.backlog_start_time.is_some_and(|time| time.elapsed() >= MAX_BACKLOG_DURATION)
+            && self.observer.has_many_refusals()
+            && backpressure.try_shed_connection()
+        {
+            self.observer.should_pause.store(true, Relaxed);
+            self.pause = Some(tokio::time::sleep(MAX_PAUSE_DURATION).map(|()| false).boxed());
+        }
         let mut remaining_bytes = TURN_BYTES;
         if let Probe::Reading { turn_count } = self.probe {
             let has_requests = self.observer.request_count.load(Relaxed) >= PROBE_REQUEST_COUNT;
@@ -104,7 +113,7 @@ impl ThrottledSocket {
                 }
             };
         }
-        self.turn = ReadTurn { poll_index, remaining_bytes };
+        self.turn = ReadTurn { poll_index: poll.index, remaining_bytes };
     }
 
     fn poll_probe(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -117,18 +126,6 @@ impl ThrottledSocket {
             self.observer.should_pause.store(true, Relaxed);
         }
         self.poll_pause(context)
-    }
-
-    /// Called after a read of `byte_count` bytes that may have left more.
-    fn update_unread_input(&mut self, byte_count: u64, wake_time: Instant) -> io::Result<()> {
-        if let Some(input) = self.unread_input.as_mut().filter(|input| input.byte_count > byte_count) {
-            input.byte_count -= byte_count;
-            return Ok(());
-        }
-        let ready_time = self.unread_input.as_ref().map_or(wake_time, |input| input.measurement_time);
-        let byte_count = self.socket.count_unread_bytes()?;
-        self.unread_input = Some(UnreadInput { byte_count, ready_time, measurement_time: Instant::now() });
-        Ok(())
     }
 }
 
@@ -143,7 +140,7 @@ impl AsyncRead for ThrottledSocket {
             return Pin::new(&mut self.socket).poll_read(context, buffer);
         }
         ready!(self.poll_pause(context))?;
-        if self.unread_input.is_none()
+        if self.backlog_start_time.is_none()
             && poll.wake_delay < PRESSURE_WAKE_DELAY
             && !self.observer.backpressure.has_paused_connections()
         {
@@ -153,10 +150,7 @@ impl AsyncRead for ThrottledSocket {
             return Pin::new(&mut self.socket).poll_read(context, buffer);
         }
         if self.turn.poll_index != poll.index {
-            self.start_turn(poll.index);
-            if poll.wake_delay >= SATURATION_WAKE_DELAY {
-                self.observer.backpressure.record_lag(poll.wake_delay);
-            }
+            self.start_turn(poll);
         }
         ready!(self.poll_probe(context))?;
         if self.turn.remaining_bytes == 0 {
@@ -168,14 +162,8 @@ impl AsyncRead for ThrottledSocket {
         let result = Pin::new(&mut limited_socket).poll_read(context, buffer);
         let byte_count = byte_limit - limited_socket.limit();
         self.turn.remaining_bytes -= byte_count;
-        if let Some(input) = &self.unread_input {
-            self.observer.wake_timer.backdate_poll(input.ready_time);
-        }
-        if byte_count < byte_limit {
-            self.unread_input = None;
-        } else {
-            self.update_unread_input(byte_count, poll.ready_time)?;
-        }
+        self.backlog_start_time =
+            (byte_count == byte_limit).then(|| self.backlog_start_time.unwrap_or_else(Instant::now));
         result
     }
 }
@@ -229,23 +217,21 @@ mod tests {
         ThrottledSocket::new(MovableSocket::new(server, Arc::default()), observer.clone())
     }
 
-    /// Returns the bytes that one poll reads, and their ready time.
-    fn read_in_one_poll(socket: &mut ThrottledSocket) -> (usize, Instant) {
+    /// Returns the bytes that one poll reads.
+    fn read_in_one_poll(socket: &mut ThrottledSocket) -> usize {
         let (timer, mut input) = (socket.observer.wake_timer.clone(), Vec::with_capacity(INPUT_BYTES));
         _ = timer.time_wake_ups(socket.read_to_end(&mut input).boxed()).now_or_never();
-        (input.len(), timer.get_current_poll().ready_time)
+        input.len()
     }
 
     #[tokio::test]
-    async fn under_pressure_a_poll_reads_a_few_requests_and_the_rest_keep_their_age() {
+    async fn under_pressure_a_poll_reads_a_few_requests() {
         let observer = RefusalObserver::new(Backpressure::new(1), 0.0);
-        assert_eq!(read_in_one_poll(&mut open_socket_with_input(&observer).await).0, INPUT_BYTES);
+        assert_eq!(read_in_one_poll(&mut open_socket_with_input(&observer).await), INPUT_BYTES);
 
         let mut socket = open_socket_with_input(&observer).await;
         let _other_connection = observer.backpressure.wait_for_resumption();
-        let (byte_count, ready_time) = read_in_one_poll(&mut socket);
-        assert_eq!(byte_count, 1024);
-        assert_eq!(read_in_one_poll(&mut socket), (1024, ready_time));
+        assert_eq!([(); 2].map(|()| read_in_one_poll(&mut socket)), [1024; 2]);
         observer.wake_timer.time_wake_ups(std::future::ready(())).await;
         assert_eq!(
             socket.read_to_end(&mut Vec::new()).await.unwrap(),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy)]
 pub(super) struct TimedPoll {
     pub index: u64,
-    /// When the input that this poll reads could first have been read.
+    /// When the task was woken.
     pub ready_time: Instant,
     /// From the wake-up to the poll.
     pub wake_delay: Duration,
@@ -61,12 +61,6 @@ impl WakeTimer {
 
     pub fn get_current_poll(&self) -> TimedPoll {
         *self.current_poll.lock()
-    }
-
-    /// Records that the current poll reads input that has waited since `ready_time`.
-    pub fn backdate_poll(&self, ready_time: Instant) {
-        let mut poll = self.current_poll.lock();
-        poll.ready_time = poll.ready_time.min(ready_time);
     }
 }
 
