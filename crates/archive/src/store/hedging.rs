@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -18,6 +18,10 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// In duplicates.
 const BASE_HEDGE_CREDIT: f64 = 4.0;
 const HEDGE_CREDIT_PER_TIMELY_RESPONSE: f64 = 0.5;
+const HEDGE_CREDIT_PER_OVERDUE_REQUEST: f64 = -6.0;
+const MIN_HEDGE_BALANCE: f64 = -16.0;
+/// A request is overdue this many hedge delays after its first duplicate.
+const OVERDUE_DELAY_COUNT: u32 = 2;
 const HEDGE_CREDIT_DECAY_TIME: Duration = Duration::from_secs(2);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -85,15 +89,22 @@ struct CreditState {
 }
 
 impl HedgeCredit {
-    /// Adds `amount`, unless the credit would become negative.
-    fn try_add(&self, amount: f64, now: Duration) -> bool {
+    fn lock_state(&self, now: Duration) -> MutexGuard<'_, CreditState> {
         let mut state = self.0.lock();
         let elapsed = now.saturating_sub(std::mem::replace(&mut state.update_time, now));
         state.balance /= 1.0 + elapsed.div_duration_f64(HEDGE_CREDIT_DECAY_TIME);
-        let is_covered = BASE_HEDGE_CREDIT + state.balance + amount >= 0.0;
-        if is_covered {
-            state.balance += amount;
-        }
+        state
+    }
+
+    fn add_credit(&self, amount: f64, now: Duration) {
+        let mut state = self.lock_state(now);
+        state.balance = MIN_HEDGE_BALANCE.max(state.balance + amount);
+    }
+
+    fn try_withdraw(&self, now: Duration) -> bool {
+        let mut state = self.lock_state(now);
+        let is_covered = BASE_HEDGE_CREDIT + state.balance >= 1.0;
+        state.balance -= f64::from(is_covered);
         is_covered
     }
 }
@@ -118,9 +129,9 @@ pub(crate) async fn limit_restore_time<T>(restore: impl Future<Output = Result<T
 }
 
 impl Archive {
-    fn try_pay_for_duplicate(&self) -> bool {
+    pub(super) fn try_pay_for_duplicate(&self) -> bool {
         // Half of the budget is kept for retries, without which a request fails.
-        self.shared.hedge_credit.try_add(-1.0, self.get_monotonic_time())
+        self.shared.hedge_credit.try_withdraw(self.get_monotonic_time())
             && self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2)
     }
 
@@ -132,20 +143,23 @@ impl Archive {
     ) -> F::Output {
         let budget = &self.shared.retry_budget;
         let mut attempts = FuturesUnordered::from_iter([attempt()]);
-        let mut is_timely = true;
+        let credit = &self.shared.hedge_credit;
+        let (mut delay_count, mut overdue_count) = (0_u32, None);
         loop {
             if let Ok(Some(response)) = tokio::time::timeout(delay, attempts.next()).await {
-                if is_timely && response.is_ok() {
-                    self.shared
-                        .hedge_credit
-                        .try_add(HEDGE_CREDIT_PER_TIMELY_RESPONSE, self.get_monotonic_time());
+                if delay_count == 0 && response.is_ok() {
+                    credit.add_credit(HEDGE_CREDIT_PER_TIMELY_RESPONSE, self.get_monotonic_time());
                 }
                 return response.inspect(|_| budget.record_success());
             }
-            is_timely = false;
+            delay_count += 1;
+            if Some(delay_count) == overdue_count {
+                credit.add_credit(HEDGE_CREDIT_PER_OVERDUE_REQUEST, self.get_monotonic_time());
+            }
             if attempts.len() < MAX_CONCURRENT_ATTEMPTS && self.try_pay_for_duplicate() {
                 metrics::counter!("pindb_object_store_hedged_requests_total").increment(1);
                 attempts.push(attempt());
+                overdue_count.get_or_insert(delay_count + OVERDUE_DELAY_COUNT);
             }
         }
     }
@@ -187,5 +201,41 @@ impl Archive {
     pub(crate) async fn wait_for_backoff(&self, failure_count: u32) {
         tokio::time::sleep(Duration::from_millis(20 << failure_count.min(5)).mul_f64(self.generate_jitter()))
             .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use pindb_transport::{SeededEnvironment, TaskScope};
+
+    use super::*;
+
+    /// Sends 100 requests within a second. An attempt takes 2 s if `is_slow` holds, else 40 ms.
+    async fn count_duplicates(is_slow: fn(u64, bool) -> bool) -> u64 {
+        let (store, environment) = (Arc::new(InMemory::new()), Arc::new(SeededEnvironment::new(0)));
+        let archive = Archive::new(store, Default::default(), environment, TaskScope::new());
+        let requests = (0..100).map(async |index| {
+            let attempt_count = Cell::new(0);
+            let attempt = async || {
+                let is_first = attempt_count.replace(attempt_count.get() + 1) == 0;
+                tokio::time::sleep(Duration::from_millis(if is_slow(index, is_first) { 2_000 } else { 40 }))
+                    .await;
+                Ok(())
+            };
+            tokio::time::sleep(Duration::from_millis(10 * index)).await;
+            archive.hedge_request(Duration::from_millis(80), attempt).await.unwrap();
+            attempt_count.get() - 1
+        });
+        futures::future::join_all(requests).await.into_iter().sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn outliers_are_duplicated_but_requests_to_a_saturated_store_are_not() {
+        assert_eq!(count_duplicates(|index, is_first| is_first && index % 5 == 0).await, 20);
+        assert!(count_duplicates(|_, _| true).await <= 5);
     }
 }

@@ -108,10 +108,17 @@ impl Archive {
             return reads.await;
         }
         let delay = self.get_client().get_latency.get_hedge_delay(EXTENT_WAIT_FACTOR);
+        let read_duplicate = async {
+            tokio::time::sleep(delay).await;
+            while !self.try_pay_for_duplicate() {
+                tokio::time::sleep(delay).await;
+            }
+            read_directly.await
+        };
         tokio::select! {
             biased;
             slices = reads => slices,
-            Ok(slices) = tokio::time::sleep(delay).then(|()| read_directly) => Ok(slices),
+            Ok(slices) = read_duplicate => Ok(slices),
         }
     }
 

@@ -19,7 +19,7 @@ const MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
 const WARM_UP_BURST: u32 = 32;
 /// A suspected owner has this long to answer before its data is read, so that a short pause costs only index reads.
-const DATA_READ_DELAY: Duration = Duration::from_millis(180);
+const DATA_READ_DELAY: Duration = Duration::from_millis(140);
 /// A planned move waits this long for its reads. The manifests that it read must still be cached afterwards.
 const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 
