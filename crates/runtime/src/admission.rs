@@ -152,7 +152,7 @@ impl AdmissionPermit {
         let load = &self.slot.get_host().load;
         let read_delay = if self.is_late(self.read_delay) { self.read_delay } else { Duration::ZERO };
         let backlog = Backlog { request_count: load.request_count.load(Relaxed), read_delay };
-        if load.detector.record_late_request(now, backlog, safe_request_limit) {
+        if load.detector.record_late_request(now, backlog, self.timeout, safe_request_limit) {
             return Err(self.create_refusal(OVERLOAD_MESSAGE));
         }
         Ok(())

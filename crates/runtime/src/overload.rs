@@ -12,8 +12,10 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 
 const WINDOW_DURATION: Duration = Duration::from_millis(250);
-/// An episode is an overload from this many windows in which more work arrived than was done.
-const OVERLOAD_WINDOW_COUNT: u32 = 3;
+/// An episode is an overload once more work has arrived than was done for a quarter of a late request's timeout,
+/// within these bounds. A small host needs over a second only to read a large burst.
+const MIN_GROWTH_DURATION: Duration = Duration::from_millis(750);
+const MAX_GROWTH_DURATION: Duration = Duration::from_secs(2);
 /// An episode ends after this long without a late or refused request.
 const EPISODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Growth and losses below one part in this many are noise.
@@ -45,6 +47,7 @@ struct Episode {
     /// `peak` at the end of the latest window with an excess.
     counted_peak: Backlog,
     excess_window_count: u32,
+    is_overload: bool,
 }
 
 pub(crate) struct OverloadDetector {
@@ -83,7 +86,7 @@ impl OverloadDetector {
     /// overloaded.
     pub fn record_excess_request(&self, now: Instant) -> bool {
         let mut episode = self.lock_episode(now);
-        let Some(episode) = episode.as_mut().filter(|episode| episode.is_overload()) else { return false };
+        let Some(episode) = episode.as_mut().filter(|episode| episode.is_overload) else { return false };
         episode.last_late_time = now;
         if now - episode.window_start_time >= WINDOW_DURATION {
             episode.window_start_time = now;
@@ -94,7 +97,13 @@ impl OverloadDetector {
     }
 
     /// Returns whether the host is overloaded. With `safe_request_limit`, the request would not have been late.
-    pub fn record_late_request(&self, now: Instant, backlog: Backlog, safe_request_limit: u32) -> bool {
+    pub fn record_late_request(
+        &self,
+        now: Instant,
+        backlog: Backlog,
+        timeout: Duration,
+        safe_request_limit: u32,
+    ) -> bool {
         let mut episode = self.lock_episode(now);
         let episode = episode.get_or_insert_with(|| {
             self.lost_count.store(0, Relaxed);
@@ -105,10 +114,13 @@ impl OverloadDetector {
                 peak: backlog,
                 counted_peak: backlog,
                 excess_window_count: 0,
+                is_overload: false,
             }
         });
         episode.last_late_time = now;
-        if episode.is_overload() {
+        episode.is_overload |= WINDOW_DURATION * episode.excess_window_count
+            >= (timeout / 4).clamp(MIN_GROWTH_DURATION, MAX_GROWTH_DURATION);
+        if episode.is_overload {
             self.request_limit.fetch_min(safe_request_limit, Relaxed);
             return true;
         }
@@ -122,10 +134,6 @@ impl OverloadDetector {
 }
 
 impl Episode {
-    fn is_overload(&self) -> bool {
-        self.excess_window_count == OVERLOAD_WINDOW_COUNT
-    }
-
     fn finish_window(&mut self, now: Instant, lost_count: u32) {
         let Backlog { request_count, read_delay } = self.counted_peak;
         if self.peak.request_count > request_count + request_count / SIGNIFICANCE_DIVISOR
@@ -164,7 +172,8 @@ mod tests {
                 && let Some(arrival_ms) = queue.pop_front()
             {
                 let backlog = Backlog { request_count: queue.len() as u32, read_delay: Duration::ZERO };
-                if now_ms - arrival_ms >= MAX_QUEUE_MS && detector.record_late_request(now, backlog, u32::MAX)
+                if now_ms - arrival_ms >= MAX_QUEUE_MS
+                    && detector.record_late_request(now, backlog, Duration::from_millis(timeout_ms), u32::MAX)
                 {
                     refusal_times.get_or_insert((now_ms, 0)).1 = now_ms;
                 } else if now_ms - arrival_ms >= timeout_ms {
@@ -179,7 +188,7 @@ mod tests {
 
     #[test]
     fn a_burst_of_three_seconds_of_work_is_served_beside_a_steady_load() {
-        let result = simulate_queue(30_000, |now_ms, _| if now_ms < 500 { 65 } else { 5 });
+        let result = simulate_queue(30_000, |now_ms, _| if now_ms < 1_500 { 25 } else { 5 });
         assert_eq!(result, (None, 80_000));
     }
 
@@ -190,7 +199,7 @@ mod tests {
 
     #[test]
     fn a_lasting_overload_is_refused_until_it_ends_and_a_later_burst_is_not() {
-        for (arrivals_per_ms, expected_start_ms) in [(12, 2_500), (20, 1_200), (100, 1_000)] {
+        for (arrivals_per_ms, expected_start_ms) in [(12, 4_500), (20, 2_700), (100, 2_300)] {
             let (refusal_times, served_count) = simulate_queue(30_000, |now_ms, _| match now_ms {
                 ..5_000 => arrivals_per_ms,
                 6_000 => 30_000,
@@ -205,12 +214,13 @@ mod tests {
     #[test]
     fn the_request_limit_falls_with_late_requests_rises_without_them_and_ends_with_the_overload() {
         let (detector, mut now) = (OverloadDetector::default(), Instant::now());
-        for index in 0..=OVERLOAD_WINDOW_COUNT + 1 {
+        for index in 0..5 {
             assert_eq!(detector.get_request_limit(), u32::MAX);
             now += WINDOW_DURATION;
             detector.record_late_request(
                 now,
                 Backlog { request_count: 0, read_delay: WINDOW_DURATION * index },
+                Duration::ZERO,
                 1600,
             );
         }
