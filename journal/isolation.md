@@ -86,7 +86,7 @@ connection moved. A connection that calls a busy entity now also moves when its 
 
 The lower priority was a wrong guess: requests aged in socket buffers until their clients had gone. That core commits
 15,155 holds/s for closed-loop clients, so goodput still collapses. Refusing on lag is promising, and was not committed
-because one stall could then refuse calls on a healthy host, which was not tested.
+because one stall could then refuse calls on a healthy host, which was not tested. [Admission](admission.md) continues from here.
 
 ## Large commits
 

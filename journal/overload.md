@@ -54,6 +54,6 @@ failure only if the node has answered nothing for 500 ms. This was not timed by 
 
 ## Open
 
-A host that is overloaded by many cold entities admits `host.max_requests` calls, which on two cores is 20 s of work. In the
-run on 16 hosts, one such host's commits fell from 1,150 to 550 a second while retries and refusals took its cores. Admission
-should be bounded by queueing delay.
+A host that was overloaded by many cold entities admitted `host.max_requests` calls, which on two cores is 20 s of work. In the
+run on 16 hosts, one such host's commits fell from 1,150 to 550 a second while retries and refusals took its cores.
+[Admission](admission.md) is now bounded by queue time, and that entry lists what remains open.

@@ -3,7 +3,7 @@
 //! A request is *late* if it has waited too long for a thread. Late requests alone prove nothing: a burst is worked
 //! off, and a fixed number of clients keeps a queue of a fixed length. Refusing those would only add work. So late
 //! requests are refused once the backlog has gone on growing, and until no request is late or refused. In that time a
-//! limit on the host's requests keeps the queue short, so that most refusals come on arrival (journal/overload.md).
+//! limit on the host's requests keeps the queue short, so that most refusals come on arrival (journal/admission.md).
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;

@@ -2,7 +2,7 @@
 //!
 //! Reading and refusing a request costs a quarter as much as serving it, so only unread requests are free. The
 //! connection that was paused last resumes first, because its callers are still there. One whose turn does not come is
-//! closed (journal/overload.md).
+//! closed (journal/admission.md).
 
 use std::sync::Arc;
 use std::time::Duration;
