@@ -34,8 +34,9 @@ const MAX_CONSECUTIVE_NEW_TASKS: u32 = 8;
 /// The third worker joins a backlog of new tasks after this time, the fourth twice as long after that, and so on.
 /// A worker that wakes for only a few calls runs them at half speed (journal/call-cost.md).
 const WORKER_RAMP_STEP: Duration = Duration::from_micros(750);
-/// Each further worker for activations delays resident entities, so it needs this backlog (journal/site-loss.md).
-const ACTIVATIONS_PER_WORKER: usize = 640;
+/// One worker activates this many entities in little over a second. More workers than needed for that would delay
+/// resident entities (journal/site-loss.md).
+const ACTIVATIONS_PER_WORKER: usize = 6_000;
 
 pub(crate) trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains.
@@ -78,6 +79,8 @@ struct PoolState {
     continuing_tasks: VecDeque<Arc<dyn Task>>,
     /// First calls after a failover or a move. Thousands arrive at once, so they use only some of the workers.
     activation_tasks: VecDeque<Arc<dyn Task>>,
+    /// The entities of the partitions that were opened in the last seconds.
+    inherited_entity_count: usize,
     max_activation_workers: usize,
     is_activation_next: bool,
     /// When `new_tasks` was last empty, or a worker last joined the foreground.
@@ -100,13 +103,10 @@ impl PoolState {
     }
 
     fn can_start_activation(&self) -> bool {
+        let worker_limit =
+            self.inherited_entity_count.div_ceil(ACTIVATIONS_PER_WORKER).min(self.max_activation_workers);
         !self.activation_tasks.is_empty()
-            && self.foreground.iter().filter(|worker| worker.is_activating).count()
-                < self
-                    .activation_tasks
-                    .len()
-                    .div_ceil(ACTIVATIONS_PER_WORKER)
-                    .min(self.max_activation_workers)
+            && self.foreground.iter().filter(|worker| worker.is_activating).count() < worker_limit.max(1)
     }
 
     fn needs_worker(&self) -> bool {
@@ -226,6 +226,11 @@ impl WorkerPool {
             drop(state);
             self.submit(task);
         }
+    }
+
+    pub fn add_inherited_entities(&self, count: isize) {
+        let mut state = self.state.lock();
+        state.inherited_entity_count = state.inherited_entity_count.saturating_add_signed(count);
     }
 
     pub fn count_waiting_activations(&self) -> usize {
