@@ -1,0 +1,244 @@
+//! Failures and restarts of hosts, coordinators and sites.
+
+use std::time::Duration;
+
+use pindb_cluster::{PinTarget, Role};
+use pindb_fleet_simulation::{Fleet, run_in_virtual_time};
+use tokio::time::sleep;
+
+use crate::support::{
+    assert_within, build_config, has_correct_routes, is_converged, is_every_entity_at_home, list_owned_keys,
+    list_partition_counts, load_home_entities, run_scenario,
+};
+
+#[test]
+fn failover_spreads_partitions_over_the_site() {
+    run_scenario(27, 3, async |fleet| {
+        let coordinators = fleet.list_coordinators(0);
+        let host = (3..27).find(|index| !coordinators.contains(index)).unwrap();
+        fleet.crash_node(host);
+        assert_within(fleet, 2, "the failover", is_converged).await;
+        let get_expected = |index| {
+            if index == host {
+                0
+            } else if index % 3 == host % 3 {
+                36
+            } else {
+                32
+            }
+        };
+        assert_eq!(list_partition_counts(fleet), (0..27).map(get_expected).collect::<Vec<_>>());
+        sleep(Duration::from_secs(1)).await;
+        let events = fleet.get_cluster(0).list_failovers();
+        assert_eq!(
+            (events.len(), &events[0].host, events[0].partition_count),
+            (1, &fleet.get_node_id(host), 32)
+        );
+    });
+}
+
+#[test]
+fn owner_coordinator_and_two_relays_fail_together() {
+    run_scenario(28, 7, async |fleet| {
+        let coordinator = fleet.list_coordinators(0)[0];
+        let owner = (coordinator + 7) % 28;
+        let (relays, keys) = (fleet.get_relays(owner), list_owned_keys(fleet, owner));
+        for index in [owner, coordinator, relays[0], relays[1]] {
+            fleet.crash_node(index);
+            fleet.erase_disk(index);
+        }
+        assert_within(fleet, 3, "the failover", |fleet| {
+            keys.iter().all(|key| fleet.get_owner(key).is_some())
+        })
+        .await;
+        assert_within(fleet, 4, "publishing the routes", is_converged).await;
+    });
+}
+
+#[test]
+fn entities_leave_a_failed_site_and_return() {
+    run_scenario(32, 8, async |fleet| {
+        [3, 11, 19, 27].into_iter().for_each(|index| fleet.crash_node(index));
+        assert_within(fleet, 3, "the failover", is_converged).await;
+        for index in [3, 11, 19, 27] {
+            fleet.start_node(index).await;
+        }
+        assert_within(fleet, 20, "the return", is_every_entity_at_home).await;
+        let is_balanced = |fleet: &Fleet| list_partition_counts(fleet) == [32; 32];
+        assert_within(fleet, 30, "rebalancing", is_balanced).await;
+    });
+}
+
+#[test]
+fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
+    run_scenario(16, 8, async |fleet| {
+        // Of its two cores, the surviving host has 0.4 idle.
+        let keys = load_home_entities(fleet, 3, 3_200.0);
+        let survivor_keys = load_home_entities(fleet, 11, 3_200.0);
+        sleep(Duration::from_secs(2)).await;
+        fleet.crash_node(3);
+        assert_within(fleet, 2, "the failover", |fleet| {
+            keys.iter().all(|key| fleet.get_owner(key).is_some())
+        })
+        .await;
+        for _ in 0..40 {
+            let home_count = keys.iter().filter(|key| fleet.get_owner(key) == Some(11)).count();
+            assert!(home_count <= keys.len() / 4, "{home_count} of {} entities are at home", keys.len());
+            sleep(Duration::from_secs(1)).await;
+        }
+        survivor_keys.iter().for_each(|key| fleet.set_call_rate(key, 0.0));
+        keys.iter().for_each(|key| fleet.set_call_rate(key, 2_000.0 / keys.len() as f64));
+        assert_within(fleet, 15, "the return", is_every_entity_at_home).await;
+    });
+}
+
+#[test]
+fn failed_site_is_spread_evenly_and_spares_a_busy_host() {
+    run_scenario(48, 8, async |fleet| {
+        load_home_entities(fleet, 0, 3_800.0);
+        sleep(Duration::from_secs(2)).await;
+        (3..48).step_by(8).for_each(|index| fleet.crash_node(index));
+        assert_within(fleet, 2, "the failover", is_converged).await;
+        let counts = list_partition_counts(fleet);
+        // The mean is 36.7.
+        assert!(counts[0] == 32 && counts.iter().all(|&count| count <= 40), "{counts:?}");
+    });
+}
+
+#[test]
+fn restart_of_all_nodes_keeps_every_write() {
+    run_scenario(9, 9, async |fleet| {
+        (0..9).for_each(|index| fleet.crash_node(index));
+        for index in 0..9 {
+            fleet.start_node(index).await;
+        }
+        assert_within(fleet, 5, "the restart", is_converged).await;
+        assert_eq!(list_partition_counts(fleet), [32; 9]);
+    });
+}
+
+#[test]
+fn sweep_claims_the_partitions_of_a_node_that_does_not_restart() {
+    run_scenario(9, 9, async |fleet| {
+        futures::future::join_all((0..9).map(|index| fleet.get_cluster(index).shut_down())).await;
+        (0..9).for_each(|index| fleet.crash_node(index));
+        for index in 0..8 {
+            fleet.start_node(index).await;
+        }
+        assert_within(fleet, 8, "the restart", is_converged).await;
+    });
+}
+
+#[test]
+fn successor_fails_during_a_failover() {
+    for delay_ms in [500, 800, 900, 1_000, 1_100] {
+        run_scenario(9, 9, async |fleet| {
+            fleet.crash_node(4);
+            sleep(Duration::from_millis(delay_ms)).await;
+            fleet.crash_node(5);
+            assert_within(fleet, 6, "both failovers", is_converged).await;
+        });
+    }
+}
+
+#[test]
+fn isolated_host_goes_on_with_a_new_log() {
+    for site_count in [9, 1] {
+        for (is_input_lost, is_output_lost) in [(true, true), (true, false), (false, true)] {
+            run_scenario(9, site_count, async |fleet| {
+                let mut unaffected = fleet.list_entities();
+                unaffected.retain(|(_, owner)| *owner != Some(4));
+                fleet.block_links(move |sender, recipient| {
+                    sender != recipient && (is_output_lost && sender == 4 || is_input_lost && recipient == 4)
+                });
+                let is_replaced =
+                    |fleet: &Fleet| list_owned_keys(fleet, 4).is_empty() && has_correct_routes(fleet, 0);
+                assert_within(fleet, 15, "the failover", is_replaced).await;
+                sleep(Duration::from_secs(8)).await;
+                fleet.block_links(|_, _| false);
+                assert_within(fleet, 8, "rejoining", is_converged).await;
+                assert!(unaffected.iter().all(|(key, owner)| fleet.get_owner(key) == *owner));
+                assert_within(fleet, 40, "rebalancing", |fleet| list_partition_counts(fleet) == [32; 9])
+                    .await;
+                assert_eq!(fleet.list_coordinators(0).len(), site_count);
+            });
+        }
+    }
+}
+
+#[test]
+fn partition_between_two_sites_moves_nothing() {
+    run_scenario(16, 8, async |fleet| {
+        let expected = fleet.list_entities();
+        fleet.block_links(|sender, recipient| sender % 8 + recipient % 8 == 1);
+        sleep(Duration::from_secs(20)).await;
+        assert!(fleet.list_entities() == expected);
+        fleet.crash_node(9);
+        assert_within(fleet, 6, "routes crossing the partition", is_converged).await;
+    });
+}
+
+#[test]
+fn cluster_recovers_after_an_overload_of_all_nodes() {
+    run_scenario(24, 8, async |fleet| {
+        fleet.take_usage();
+        for max_jitter_ms in [2_000, 20_000, 1_000] {
+            fleet.set_jitter(Duration::from_millis(max_jitter_ms));
+            sleep(Duration::from_secs(10)).await;
+        }
+        let request_count: u64 = fleet.take_usage().iter().map(|usage| usage.store_request_count).sum();
+        assert!(request_count < 24 * 30 * 20, "{request_count} requests are over 20 per node and second");
+        fleet.set_jitter(Duration::ZERO);
+        assert_within(fleet, 15, "the recovery", is_converged).await;
+        assert_within(fleet, 45, "one coordinator per site", |fleet| fleet.list_coordinators(0).len() == 8)
+            .await;
+    });
+}
+
+#[test]
+fn hosts_of_a_large_cluster_reclaim_their_partitions_after_a_restart() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::start(build_config(80, 8, 0)).await;
+        let is_ready = |fleet: &Fleet| (0..80).all(|index| fleet.get_cluster(index).is_ready());
+        assert_within(&fleet, 6, "the cold start", is_ready).await;
+        sleep(Duration::from_secs(12)).await;
+        let previous_entities = fleet.list_entities();
+        (0..80).for_each(|index| fleet.crash_node(index));
+        // A further host changes the sweep's assignment of nearly every partition of the default group.
+        fleet.add_nodes(1, &[Role::Host, Role::Relay]).await;
+        fleet.start_nodes(0..80).await;
+        assert_within(&fleet, 15, "the restart", is_ready).await;
+        let entities = fleet.list_entities();
+        let moved_count = entities.iter().zip(&previous_entities).filter(|(new, old)| new != old).count();
+        assert!(moved_count < entities.len() / 20, "{moved_count} of {} entities moved", entities.len());
+    });
+}
+
+#[test]
+fn second_process_supersedes_the_first() {
+    for site_count in [9, 1] {
+        run_scenario(9, site_count, async |fleet| {
+            let first_process = fleet.get_cluster(4).clone();
+            fleet.start_node(4).await;
+            tokio::time::timeout(Duration::from_secs(5), first_process.wait_until_superseded())
+                .await
+                .unwrap();
+            assert_within(fleet, 5, "the takeover", is_converged).await;
+        });
+    }
+}
+
+#[test]
+fn owner_fails_during_a_split() {
+    for delay_ms in (50..500).step_by(50) {
+        run_scenario(7, 7, async |fleet| {
+            let key = &list_owned_keys(fleet, 3)[0];
+            let target = PinTarget::Node(fleet.get_node_id(5));
+            fleet.get_cluster(3).set_entity_pin(key, Some(target)).await.unwrap();
+            sleep(Duration::from_millis(delay_ms)).await;
+            fleet.crash_node(3);
+            let is_placed = |fleet: &Fleet| fleet.get_owner(key) == Some(5) && is_converged(fleet);
+            assert_within(fleet, 10, "the failover and the move", is_placed).await;
+        });
+    }
+}

@@ -1,0 +1,6 @@
+//! Placement and failover in virtual time. The simulated hosts also assert, at every claim, that no
+//! acknowledged write is missing and that no other owner holds a lease.
+
+mod failover;
+mod placement;
+mod support;
