@@ -107,7 +107,7 @@ A call that did not wait sends the batch at once, so the latency at peak and tha
 
 Other tenants moved single runs of one binary between 90 and 160 µs, so sequential runs could not show a gain of 5%. *Paired* figures
 come from two clusters that ran at the same time on the same 10 cores, with data in RAM; a change without effect then differs by about
-2%. *20 cores* are single runs in sequence, with the real disk. No build used link-time optimization.
+2%. *20 cores* are single runs in sequence, with the real disk. Builds had no link-time optimization (LTO) unless stated.
 
 ### Many flights at saturation
 
@@ -162,6 +162,21 @@ A hold logs 969 bytes of deltas. The `seats` table has 447 of them, because a ro
 The hold and its two indexes have 281, and the idempotency key 221. Merging the deltas of 16 consecutive holds leaves 645 bytes each, and
 of 200 leaves 409, for 1.6 µs. If the costs of relays and archive fell in proportion, merging a batch's records would save about 14 µs. It
 was not built: point-in-time restore could not reach the commits inside a batch, which is where a runaway client's first bad write is.
+
+### Profile-guided optimization: built, then removed
+
+A flat profile suggested 15% or more. `baf2197` has a script that instruments the Rust code, SQLite and QuickJS, trains on `matrix` and
+`host-death`, and builds again, in 70 minutes of CPU time. With thin LTO, rustc 1.95 crashed in LLVM's instruction selection, also without
+profile-guided size optimization. So the profiled build below has no LTO, and the default build has thin LTO.
+
+| Three paired runs at `717aed7` | Profiled, µs | Default, µs |
+|---|---|---|
+| One flight | 113, 107, 101 | 113, 109, 109 |
+| Its worker | 31, 31, 28 | 33, 35, 34 |
+| 5,000 flights | 120, 110, 131 | 129, 110, 132 |
+
+One flight commits 4 to 20% more holds a second, but the total falls by only 3%: the HTTP threads, the relays and the archive
+gain nothing over LTO. That does not pay for a second way to build.
 
 ### Large values
 
