@@ -173,7 +173,8 @@ impl HttpTarget {
 pub struct HttpSession {
     target: Arc<HttpTarget>,
     policy: CallPolicy,
-    /// By URL. Over HTTP/2 a pool is one connection, and its reference count is its stream count plus one.
+    /// By URL. A pool's reference count is its call count plus one. Over HTTP/2 it is one connection. Over HTTP/1.1
+    /// it is bounded too, because each cancelled call scans the pool's waiting ones.
     pools: RefCell<HashMap<Arc<str>, Vec<Rc<ConnectionPool>>>>,
     /// When each URL last answered a call successfully.
     success_times: RefCell<HashMap<Arc<str>, Instant>>,
@@ -256,6 +257,8 @@ impl HttpSession {
             {
                 route.replace_url(&url, other_url);
             }
+            // An attempt without a free file descriptor fails without ever suspending.
+            tokio::task::coop::consume_budget().await;
             if !backoff.is_zero() {
                 tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff =
@@ -288,9 +291,7 @@ impl HttpSession {
     fn select_pool(&self, url: &Arc<str>) -> Rc<ConnectionPool> {
         let mut pools = self.pools.borrow_mut();
         let pools = pools.entry(url.clone()).or_default();
-        let has_capacity = |pool: &&Rc<ConnectionPool>| {
-            self.target.use_http1 || Rc::strong_count(pool) <= MAX_STREAMS_PER_CONNECTION
-        };
+        let has_capacity = |pool: &&Rc<ConnectionPool>| Rc::strong_count(pool) <= MAX_STREAMS_PER_CONNECTION;
         pools.iter().find(has_capacity).cloned().unwrap_or_else(|| {
             let mut builder = Client::builder(TokioExecutor::new());
             let pool =
