@@ -104,6 +104,8 @@ The overloaded flight's goodput was a third to a half lower in both pairs, which
 
 ## Open
 
-- Over HTTP/1.1 at 15,000 holds/s, the generator opened 18,000 connections and the run did not end. The cause is not established. Client
-  connections are now limited to three quarters of the node's file descriptors; the run was not repeated.
+- Over HTTP/1.1 an open-loop overload needs a connection per call, and the first such runs never ended. The generator was the cause: its
+  pool scanned all waiting calls at each cancellation, and without file descriptors it retried without suspending. Meanwhile its 15,000
+  idle connections kept every new client out of the node, so idle ones are now closed at the limit. At 30,000 holds/s the run now ends and
+  verifies, with a cold p99 of 94 ms. The generator lags by 26 s in it, so the node's goodput under such a flood is not known.
 - A page-in uses threads of normal priority, for the sake of failovers. On one core it raises cold p99 to 59 ms (floor 30).

@@ -87,3 +87,20 @@ async fn a_flood_of_refused_calls_is_shed_while_other_calls_succeed() {
     assert!(min_count > 0 && expected.contains(&entry_count), "{entry_count} entries, expected {expected:?}");
     assert_eq!(entity.get_location().await.unwrap().epoch, location.epoch);
 }
+
+#[tokio::test]
+async fn idle_connections_do_not_keep_new_clients_out() {
+    let arguments = "--nodes 4 --sites 4 --set http.max_connections=32 --set http.idle_timeout_ms=3600000";
+    let cluster = TestCluster::start(&arguments.split(' ').collect::<Vec<_>>()).await;
+    let connect = async || {
+        let client = reqwest::Client::builder().no_proxy().pool_idle_timeout(None).build().unwrap();
+        let request = cluster.build_request("node-1", Method::GET, "/healthz").build().unwrap();
+        client.execute(request).await.ok()?.bytes().await.ok().map(|_| client)
+    };
+    let mut idle_clients = Vec::new();
+    while let Some(client) = connect().await {
+        idle_clients.push(client);
+        assert!(idle_clients.len() <= 32);
+    }
+    wait_until("the node accepts a connection", connect).await;
+}

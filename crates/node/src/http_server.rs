@@ -23,6 +23,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -52,6 +53,8 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+/// Replaces `http.idle_timeout_ms` while connections are refused.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A refusal costs about 25 µs. These are a twentieth of a core, and most of one HTTP thread.
 const REFUSALS_PER_CORE_SECOND: usize = 2_000;
@@ -64,6 +67,7 @@ pub(crate) struct HttpServer {
     builder: auto::Builder<TokioExecutor>,
     connections: TaskTracker,
     max_connections: usize,
+    connection_refused: Notify,
     connection_threads: ConnectionThreads,
     polling_thread: Option<Arc<PollingThread>>,
     backpressure: Arc<Backpressure>,
@@ -142,6 +146,7 @@ impl HttpServer {
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let server = Arc::new(Self {
             max_connections: node.config.http.max_connections.min(descriptor_limit / 4 * 3),
+            connection_refused: Notify::new(),
             router,
             node,
             tls_acceptor,
@@ -180,6 +185,7 @@ impl HttpServer {
     ) -> std::io::Result<()> {
         if self.connections.len() >= self.max_connections {
             metrics::counter!("pindb_http_refused_connections_total").increment(1);
+            self.connection_refused.notify_waiters();
             return Ok(());
         }
         let runtime = threads.select_runtime()?;
@@ -266,9 +272,20 @@ impl HttpServer {
     ) {
         let service = hyper::service::service_fn(|request| self.serve_request(request, state.clone()));
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        let count_requests = || state.observer.request_count.load(Ordering::Relaxed);
         let first_request_timeout = async {
             tokio::time::sleep(read_timeout).await;
-            state.observer.request_count.load(Ordering::Relaxed) > 0
+            count_requests() > 0
+        };
+        let eviction = async {
+            loop {
+                self.connection_refused.notified().await;
+                let request_count = count_requests();
+                tokio::time::sleep(SHORT_IDLE_TIMEOUT).await;
+                if count_requests() == request_count {
+                    break;
+                }
+            }
         };
         // A child token has its own lock, which every poll of this task takes.
         let shutdown = self.shutdown.child_token();
@@ -277,6 +294,7 @@ impl HttpServer {
             _ = &mut connection => return,
             false = first_request_timeout => return,
             () = shutdown.cancelled() => {}
+            () = eviction => {}
         }
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
