@@ -6,7 +6,8 @@ import "./sparse-arrays.ts";
 import { formatStackTrace } from "./errors.ts";
 import { trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
-import { guardPromise, linkWaiter } from "./propagation.ts";
+import { getResumedGenerator } from "./promises.ts";
+import { forwardException, forwardIteration, guardPromise, linkWaiter } from "./propagation.ts";
 import {
   continueJob,
   finishAwait,
@@ -55,6 +56,13 @@ defineGlobal("__pindbGetJob", getCurrentJob);
 defineGlobal("__pindbContinueJob", continueJob);
 defineGlobal("__pindbLink", linkWaiter);
 defineGlobal("__pindbGuard", guardPromise);
+defineGlobal("__pindbForward", forwardException);
+defineGlobal("__pindbForwardIteration", forwardIteration);
+defineGlobal("__pindbGetGenerator", getResumedGenerator);
+defineGlobal("__pindbRestorePromise", (promise: unknown, value: unknown) => {
+  Reflect.set(globalThis, "__pindbLatestPromise", promise);
+  return value;
+});
 defineGlobal("__pindbRecordCatch", recordCatch);
 defineGlobal("__pindbFinishAwait", finishAwait);
 defineGlobal("__pindbRecordPropagation", recordPropagation);

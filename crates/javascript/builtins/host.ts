@@ -13,6 +13,8 @@ export interface Host {
   isRejected(promise: Promise<unknown>): boolean;
   isPending(promise: Promise<unknown>): boolean;
   getClassId(value: unknown): number;
+  /** Returns the promise that `reject`, a promise's own function, rejects. */
+  getRejectTarget(reject: object): Promise<unknown>;
   runJob(): boolean;
 
   // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.

@@ -1,13 +1,22 @@
 // Gives promise callbacks the tracking that `src/instrumentation/` gives async functions.
 
+import { hasExceptions, setCaught, setDiscarded } from "./exceptions.ts";
 import { host } from "./host.ts";
-import { guardPromise, linkRace, linkWaiter } from "./propagation.ts";
+import {
+  asyncGeneratorPrototype,
+  findPendingTarget,
+  forwardException,
+  guardPromise,
+  isGuarded,
+  linkGeneratorResult,
+  linkWaiter,
+} from "./propagation.ts";
 import { finishAwait, getCurrentJob, type Job, recordCatch, recordThrow } from "./transaction.ts";
 
 export const nativeThen = Reflect.get(Promise.prototype, "then");
 const nativeFinally = Reflect.get(Promise.prototype, "finally");
 const nativeAll = Reflect.get(Promise, "all") as (values: unknown) => Promise<unknown>;
-const nativeRace = Reflect.get(Promise, "race") as typeof nativeAll;
+const nativeNext = Reflect.get(asyncGeneratorPrototype, "next");
 const nativeFromAsync = Reflect.get(Array, "fromAsync") as (...parameters: unknown[]) => Promise<never>;
 
 /** A promise's own `reject` function passes an exception on, and does not catch it. */
@@ -28,19 +37,32 @@ function trackCallback<T>(callback: T, origin: Job, catches = false): T {
   }) as T;
 }
 
+/** Wraps a promise's own `reject` function, which discards the exception if that promise is already settled. */
+function trackReject(reject: (error: unknown) => unknown, origin: Job): (error: unknown) => unknown {
+  return (error) => {
+    if (hasExceptions) {
+      const target = findPendingTarget(reject);
+      if (target === undefined) setDiscarded(error);
+      else if (isGuarded(target)) setCaught(error, true);
+    }
+    return reject(finishAwait(origin, error));
+  };
+}
+
 // `catch`, `finally` and the combinators call this too.
 Promise.prototype.then = function then(this: Promise<unknown>, onFulfilled, onRejected) {
   const origin = getCurrentJob();
-  const catches =
-    typeof onRejected === "function" && !isAddingFinalizer && host.getClassId(onRejected) !== REJECT_CLASS_ID;
+  const rejects = typeof onRejected === "function" && host.getClassId(onRejected) === REJECT_CLASS_ID;
+  const catches = typeof onRejected === "function" && !isAddingFinalizer && !rejects;
   const result = nativeThen.call(
     this,
     trackCallback(onFulfilled, origin),
-    trackCallback(onRejected, origin, catches),
+    rejects ? trackReject(onRejected, origin) : trackCallback(onRejected, origin, catches),
   );
   origin.promise = result;
   if (catches) void guardPromise(this);
-  else if (typeof onRejected !== "function" || isAddingFinalizer) void linkWaiter(origin, this);
+  else if (rejects) void forwardException(onRejected, this);
+  else void linkWaiter(origin, this);
   return result as Promise<never>;
 };
 
@@ -60,10 +82,20 @@ Promise.all = function all(this: PromiseConstructor, values: unknown) {
   return origin.promise as Promise<never>;
 };
 
-Promise.race = function race(this: PromiseConstructor, values: unknown) {
-  const result = nativeRace.call(this, values);
-  if (Array.isArray(values)) values.forEach((value: unknown) => linkRace(result, value));
-  return result as Promise<never>;
+let resumedGenerator: object | undefined;
+
+/** Returns the async generator whose body starts now. */
+export function getResumedGenerator(): object | undefined {
+  return resumedGenerator;
+}
+
+asyncGeneratorPrototype.next = function next(this: AsyncGenerator, value?: unknown) {
+  // eslint-disable-next-line @typescript-eslint/no-this-alias -- the generator's body reads it
+  resumedGenerator = this;
+  const result = nativeNext.call(this, value);
+  resumedGenerator = undefined;
+  linkGeneratorResult(Object(this) as object, result);
+  return result;
 };
 
 Reflect.set(

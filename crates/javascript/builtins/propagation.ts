@@ -51,11 +51,41 @@ export function findFailingHandler(thrower: Waiter): Link | undefined {
   return link?.expectFailure && link.handlerId === thrower.handlerId ? link : undefined;
 }
 
-/** The promises whose rejection reaches a `catch` block or a rejection callback. */
-const guardedPromises = new WeakSet<Promise<unknown>>();
+export const asyncGeneratorPrototype = Reflect.get(
+  Object.getPrototypeOf(async function* () {}) as object,
+  "prototype",
+) as AsyncGenerator;
 
-/** The result of the latest `Promise.race` that each promise entered. */
-const races = new WeakMap<Promise<unknown>, Promise<unknown>>();
+/** Stands for any `catch` block or rejection callback. */
+const CATCHER = {};
+
+/** The promises whose rejection reaches a `catch` block or a rejection callback. */
+const guardedPromises = new WeakSet<object>([CATCHER]);
+
+/** Where a rejection goes besides its link: to a promise, a promise's `reject` function or an async generator. */
+const targets = new WeakMap<object, object>();
+
+/** The target of the loop or `yield*` that takes each async generator's values. */
+const consumers = new WeakMap<object, object>();
+
+/** Records that an exception of `value`, if it is a promise or an async generator, reaches `target`. Returns `value`. */
+export function forwardException<T>(target: object | undefined, value: T): T {
+  if (target === undefined || typeof value !== "object" || value === null) return value;
+  if (value instanceof Promise) targets.set(value, target);
+  else if (Object.prototype.isPrototypeOf.call(asyncGeneratorPrototype, value)) consumers.set(value, target);
+  return value;
+}
+
+/** The same for the operand of `for await` or `yield*`, which may also be an array of promises. */
+export function forwardIteration<T>(values: T, target: object = CATCHER): T {
+  if (Array.isArray(values)) values.forEach((value: unknown) => forwardException(target, value));
+  return forwardException(target, values);
+}
+
+/** Records that an exception of `generator` rejects `result`, which its `next` method returned. */
+export function linkGeneratorResult(generator: object, result: Promise<unknown>): void {
+  targets.set(generator, forwardException(consumers.get(generator), result));
+}
 
 /** Records that the rejection of `value`, if it is a promise, will be caught. Returns `value`. */
 export function guardPromise<T>(value: T): T {
@@ -63,16 +93,22 @@ export function guardPromise<T>(value: T): T {
   return value;
 }
 
-export function linkRace(race: Promise<unknown>, value: unknown): void {
-  if (value instanceof Promise) races.set(value, race);
+/** Returns the promise that `reject` would reject now. A race that has ended has none. */
+export function findPendingTarget(reject: object): Promise<unknown> | undefined {
+  const promise = host.getRejectTarget(reject);
+  return host.isPending(promise) ? promise : undefined;
 }
 
-/** Returns whether a `catch` is known to wait for the rejection of `promise`. */
-export function isGuarded(promise: Promise<unknown> | undefined): boolean {
-  for (let linkCount = 0; promise !== undefined && linkCount < MAX_LINK_COUNT; linkCount++) {
-    if (guardedPromises.has(promise)) return true;
-    const race = races.get(promise);
-    promise = links.get(promise)?.promise ?? (race && host.isPending(race) ? race : undefined);
+/** Returns whether a `catch` is known to wait for the exception of `source`, a promise or an async generator. */
+export function isGuarded(source: object | undefined): boolean {
+  const reached = new Set([source]);
+  for (const node of reached) {
+    if (node === undefined) continue;
+    if (guardedPromises.has(node)) return true;
+    if (reached.size > MAX_LINK_COUNT) break;
+    const target = targets.get(node);
+    reached.add(links.get(node as Promise<unknown>)?.promise);
+    reached.add(typeof target === "function" ? findPendingTarget(target) : target);
   }
   return false;
 }

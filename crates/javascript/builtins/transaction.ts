@@ -16,9 +16,11 @@ import {
   endSavepointExceptions,
   findUncaughtException,
   hasExceptions,
+  isDiscarded,
   listUnguardedExceptions,
   removeGuardedExceptions,
   setCaught,
+  setDiscarded,
 } from "./exceptions.ts";
 import { host } from "./host.ts";
 import { findFailingHandler, isGuarded, unlinkWaiter, type Waiter } from "./propagation.ts";
@@ -44,8 +46,17 @@ let lastHandlerId = NO_HANDLER;
 /** The handler whose work the current job continues. */
 let currentHandlerId = NO_HANDLER;
 
+interface Thrown {
+  error: unknown;
+  handlerId: number;
+  origin: Job;
+  endedJob: boolean;
+  /** The first job that caught `error` and did not throw it again. */
+  catchJobIndex?: number | undefined;
+}
+
 /** The latest exception that left an async function or a promise callback in the open transaction's job. */
-let thrown: { error: unknown; handlerId: number; origin: Job; endedJob: boolean } | undefined;
+let thrown: Thrown | undefined;
 
 /** Set if later jobs have joined the open transaction because of `error`, or responded while it was open. */
 let joined: { error: unknown; hasOtherHandler: boolean } | undefined;
@@ -76,13 +87,14 @@ export function finishAwait<T>(origin: Job, value: T): T {
 }
 
 /** Records that `error` leaves a function that started in `origin` (by default the current job), and returns it. */
-export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unknown {
+export function recordThrow(error: unknown, origin: Job = getCurrentJob(), generator?: object): unknown {
   continueJob(origin);
+  recordRethrow(error);
   if (transactionJobIndex === jobIndex) {
     thrown = { error, handlerId: currentHandlerId, origin, endedJob: origin.index !== jobIndex };
     const { promise } = origin;
     if ((promise && host.hasWrittenSince(promise)) ?? host.hasJobWritten())
-      holdTransaction(error, promise, thrown.endedJob);
+      holdTransaction(error, promise ?? generator, thrown.endedJob);
     rollBackIfHandlerWillFail();
   }
   return recordPropagation(error, origin);
@@ -90,6 +102,7 @@ export function recordThrow(error: unknown, origin: Job = getCurrentJob()): unkn
 
 /** Records a rejection that has no handler yet. A built-in such as `new Promise` reports an exception only thus. */
 export function recordRejection(error: unknown, promise: Promise<unknown>): void {
+  recordRethrow(error);
   if (transactionJobIndex !== jobIndex || !host.hasWrittenSince(promise)) return;
   if (thrown === undefined || !Object.is(thrown.error, error)) recordThrow(error, getCurrentJob(promise));
   else if (thrown.origin.promise !== promise) holdTransaction(error, promise, false);
@@ -98,13 +111,18 @@ export function recordRejection(error: unknown, promise: Promise<unknown>): void
 /** Records that `error` has reached a `catch` block or a rejection callback, and returns it. */
 export function recordCatch(error: unknown): unknown {
   setCaught(error, true);
+  if (thrown !== undefined && Object.is(thrown.error, error)) thrown.catchJobIndex ??= jobIndex;
   return error;
 }
 
+function recordRethrow(error: unknown): void {
+  if (thrown?.catchJobIndex === jobIndex && Object.is(thrown.error, error)) thrown.catchJobIndex = undefined;
+}
+
 /** Keeps the open transaction of an `Entity` from committing until `error` is caught. */
-function holdTransaction(error: unknown, promise: Promise<unknown> | undefined, endedJob: boolean): void {
+function holdTransaction(error: unknown, source: object | undefined, endedJob: boolean): void {
   if (!currentSession?.entityClass.isDurableObject)
-    addException({ error, handlerId: currentHandlerId, promise, endedJob, savepointCount });
+    addException({ error, handlerId: currentHandlerId, source, endedJob, savepointCount });
 }
 
 /** If an uncaught exception holds the transaction open, makes the current job a part of it and returns true. */
@@ -169,10 +187,8 @@ export function endTransaction(): void {
 
 function rollBackUncaughtExceptions(): void {
   const exceptions = listUnguardedExceptions();
-  // A function whose promise is still pending waits in a `finally` block, and would go on after the rollback.
-  const fatal = exceptions.find(
-    ({ endedJob, promise }) => joined ?? (!endedJob || (promise && host.isPending(promise))),
-  );
+  // An exception that is not discarded yet waits in a `finally` block, and may be caught after the rollback.
+  const fatal = exceptions.find(({ endedJob, error }) => joined ?? (!endedJob || !isDiscarded(error)));
   if (fatal !== undefined) abortInstance(fatal.error);
   else if (exceptions.length > 0) rollBackTransaction();
   forgetExceptions();
@@ -191,12 +207,16 @@ export function rollBackCurrentJob(): void {
 
 /** Rolls back the open transaction of an `Entity`, if its job threw `error` for the handler that now fails. */
 export function rollBackJobThatThrew(error: unknown, handlerId: number): void {
+  setDiscarded(error);
   if (thrown?.handlerId === handlerId && Object.is(thrown.error, error)) rollBackTransaction();
 }
 
 /** The same for a rejection that nothing handles. If other code has gone on since, `endTransaction` decides. */
 export function rollBackJobThatEnded(error: unknown, handlerId: number): void {
+  // A caught exception also rejects the other promises that wait for it, such as an unused result of `finally`.
+  if (thrown?.catchJobIndex !== undefined && Object.is(thrown.error, error)) return;
   setCaught(error, false);
+  setDiscarded(error);
   if (thrown?.endedJob && joined === undefined) rollBackJobThatThrew(error, handlerId);
 }
 

@@ -23,6 +23,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTab
     host.define("isPending", |promise: Promise<'js>| promise.state() == PromiseState::Pending)?;
     // SAFETY: this only reads the class of a live value.
     host.define("getClassId", |value: Value<'js>| unsafe { qjs::JS_GetClassID(value.as_raw()) })?;
+    host.define("getRejectTarget", get_reject_target)?;
     host.define_native(c"runJob", run_next_job)?;
     let table = modules.clone();
     host.define("resolveImport", move |ctx: Ctx<'js>, importer: String, specifier: String| {
@@ -34,6 +35,20 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTab
     host.define("mapPosition", move |name: String, line: f64, column: f64| {
         table.map_position(&name, line as u32, column as u32)
     })
+}
+
+/// Returns the promise whose own `reject` function is `reject`.
+fn get_reject_target<'js>(ctx: Ctx<'js>, reject: Value<'js>) -> Result<Value<'js>> {
+    let (_, _, reference_reject) = ctx.promise()?;
+    // SAFETY: the data of a function of that class is a `JSPromiseFunctionData`, whose first field is the promise.
+    unsafe {
+        let data = qjs::JS_GetOpaque(reject.as_raw(), qjs::JS_GetClassID(reference_reject.as_raw()));
+        let Some(promise) = data.cast::<qjs::JSValue>().as_ref() else {
+            return Err(Exception::throw_type(&ctx, "reject is not the reject function of a promise"));
+        };
+        let promise = qjs::JS_DupValue(ctx.as_raw().as_ptr(), *promise);
+        Ok(Value::from_raw(ctx, promise))
+    }
 }
 
 /// Evaluates the module `name` if this isolate has not yet done so, and returns its namespace.

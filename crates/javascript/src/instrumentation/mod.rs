@@ -8,8 +8,8 @@ mod control_flow;
 
 use oxc::allocator::{Allocator, Vec as ArenaVec};
 use oxc::ast::ast::{
-    ArrowFunctionBody, ArrowFunctionExpression, AwaitExpression, BlockStatement, ForOfStatement,
-    FormalParameters, Function, ReturnStatement, Statement, TryStatement,
+    ArrowFunctionBody, ArrowFunctionExpression, AwaitExpression, BlockStatement, Expression, ForOfStatement,
+    FormalParameters, Function, ReturnStatement, Statement, TryStatement, YieldExpression,
 };
 use oxc::ast_visit::{Visit, walk};
 use oxc::semantic::ScopeFlags;
@@ -22,15 +22,19 @@ use crate::bundler::parse_script;
 use crate::nesting::check_compilation;
 
 const BODY_PREFIX: &str = "const __pindbJob=__pindbGetJob(__pindbLatestPromise);try{";
-const BODY_PREFIX_WITHOUT_PROMISE: &str = "const __pindbJob=__pindbGetJob();try{";
+const GENERATOR_BODY_PREFIX: &str =
+    "const __pindbJob=__pindbGetJob(),__pindbGenerator=__pindbGetGenerator();try{";
 const BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error,__pindbJob)}";
 /// A generator may run inside its consumer's job, so its exception does not show that a job has ended.
-const GENERATOR_BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error)}";
+const GENERATOR_BODY_SUFFIX: &str = "}catch(error){throw __pindbRecordThrow(error,void 0,__pindbGenerator)}";
 const CATCH_SUFFIX: &str = "}catch(error){throw __pindbRecordCatch(error)}";
 const PROPAGATION_SUFFIX: &str = "}catch(error){throw __pindbRecordPropagation(error,__pindbJob)}";
 const AWAIT_PREFIX: &str = "__pindbFinishAwait(__pindbJob,";
 const LINK_AFFIXES: [&str; 2] = [" __pindbLink(__pindbJob,(", "))"];
 const GUARD_AFFIXES: [&str; 2] = [" __pindbGuard((", "))"];
+const FORWARD_AFFIXES: [&str; 2] = [" __pindbForward(__pindbGenerator,(", "))"];
+/// A call in a parameter's default value may create a promise after the function's own.
+const PARAMETER_AFFIXES: [&str; 2] = [" __pindbRestorePromise(__pindbLatestPromise,(", "))"];
 const CONTINUE_STATEMENT: &str = ";__pindbContinueJob(__pindbJob);";
 
 /// A range of inserted bytes within one line of the new source.
@@ -76,6 +80,8 @@ struct Instrumenter {
     edits: Vec<(u32, &'static str)>,
     position: Position,
     await_loop_count: usize,
+    /// Set in the parameters of an async function, outside their expressions.
+    is_in_parameters: bool,
 }
 
 /// What happens to an exception at the code that is being visited.
@@ -89,12 +95,6 @@ enum Position {
     UnguardedInGenerator,
     /// It reaches a `catch` block, or a `finally` block with a jump.
     Guarded,
-}
-
-/// A call in a parameter's default value may create a promise after the function's own.
-fn choose_body_prefix(parameters: &FormalParameters<'_>) -> &'static str {
-    let has_call = ControlFlow::analyze_code(|flow| flow.visit_formal_parameters(parameters)).has_call;
-    if has_call { BODY_PREFIX_WITHOUT_PROMISE } else { BODY_PREFIX }
 }
 
 impl Instrumenter {
@@ -114,17 +114,24 @@ impl Instrumenter {
         self.position != Position::OutsideAsyncFunction
     }
 
-    /// Wraps `span` in `affixes` only if its exception is certain to reject the function's promise.
-    fn wrap_if_unguarded(
-        &mut self,
-        span: Span,
-        affixes: [&'static str; 2],
-        visit_children: impl FnOnce(&mut Self),
-    ) {
+    /// Links the promise in `span` to the function, only if its rejection is certain to leave that.
+    fn link_if_unguarded(&mut self, span: Span, visit_children: impl FnOnce(&mut Self)) {
         match self.position {
-            Position::Unguarded => self.wrap_span(span, affixes, visit_children),
+            Position::Unguarded => self.wrap_span(span, LINK_AFFIXES, visit_children),
+            Position::UnguardedInGenerator => self.wrap_span(span, FORWARD_AFFIXES, visit_children),
             _ => visit_children(self),
         }
+    }
+
+    /// Makes the operand of `for await` or `yield*` in `span` report where its exceptions go.
+    fn wrap_iterable(&mut self, span: Span, visit_children: impl FnOnce(&mut Self)) {
+        let suffix = match self.position {
+            Position::OutsideAsyncFunction => return visit_children(self),
+            Position::Unguarded => "),__pindbJob.promise)",
+            Position::UnguardedInGenerator => "),__pindbGenerator)",
+            Position::Guarded => "))",
+        };
+        self.wrap_span(span, [" __pindbForwardIteration((", suffix], visit_children);
     }
 
     /// Makes the statements in `span` report their exception. If it `precedes_await`, its job ends before it
@@ -153,8 +160,8 @@ impl<'a> Visit<'a> for Instrumenter {
             return self.visit_in_position(Position::OutsideAsyncFunction, visit_children);
         };
         let (position, affixes) = match function.generator {
-            true => (Position::UnguardedInGenerator, [BODY_PREFIX_WITHOUT_PROMISE, GENERATOR_BODY_SUFFIX]),
-            false => (Position::Unguarded, [choose_body_prefix(&function.params), BODY_SUFFIX]),
+            true => (Position::UnguardedInGenerator, [GENERATOR_BODY_PREFIX, GENERATOR_BODY_SUFFIX]),
+            false => (Position::Unguarded, [BODY_PREFIX, BODY_SUFFIX]),
         };
         self.visit_in_position(position, |visitor| {
             visitor.wrap_span(body.span.shrink(1), affixes, visit_children)
@@ -170,20 +177,42 @@ impl<'a> Visit<'a> for Instrumenter {
         match &arrow.body {
             _ if !arrow.r#async => visit_children(self),
             ArrowFunctionBody::FunctionBody(body) => {
-                self.wrap_span(
-                    body.span.shrink(1),
-                    [choose_body_prefix(&arrow.params), BODY_SUFFIX],
-                    visit_children,
-                );
+                self.wrap_span(body.span.shrink(1), [BODY_PREFIX, BODY_SUFFIX], visit_children);
             }
             expression => {
                 let span = expression.span();
-                self.edits.extend(
-                    ["{", choose_body_prefix(&arrow.params), "return"].map(|text| (span.start, text)),
-                );
+                self.edits.extend(["{", BODY_PREFIX, "return"].map(|text| (span.start, text)));
                 self.wrap_span(span, LINK_AFFIXES, visit_children);
                 self.edits.extend([BODY_SUFFIX, "}"].map(|text| (span.end, text)));
             }
+        }
+    }
+
+    fn visit_formal_parameters(&mut self, parameters: &FormalParameters<'a>) {
+        self.is_in_parameters = self.position == Position::Unguarded;
+        walk::walk_formal_parameters(self, parameters);
+        self.is_in_parameters = false;
+    }
+
+    fn visit_expression(&mut self, expression: &Expression<'a>) {
+        let is_in_parameters = std::mem::take(&mut self.is_in_parameters);
+        let has_call =
+            is_in_parameters && ControlFlow::analyze_code(|flow| flow.visit_expression(expression)).has_call;
+        let visit_children = |visitor: &mut Self| walk::walk_expression(visitor, expression);
+        match has_call {
+            true => self.wrap_span(expression.span(), PARAMETER_AFFIXES, visit_children),
+            false => visit_children(self),
+        }
+        self.is_in_parameters = is_in_parameters;
+    }
+
+    fn visit_yield_expression(&mut self, expression: &YieldExpression<'a>) {
+        let Some(argument) = &expression.argument else { return };
+        let visit_children = |visitor: &mut Self| visitor.visit_expression(argument);
+        match (expression.delegate, self.position) {
+            (true, _) => self.wrap_iterable(argument.span(), visit_children),
+            (false, Position::Guarded) => self.wrap_span(argument.span(), GUARD_AFFIXES, visit_children),
+            (false, _) => self.link_if_unguarded(argument.span(), visit_children),
         }
     }
 
@@ -196,16 +225,14 @@ impl<'a> Visit<'a> for Instrumenter {
             let span = expression.argument.span();
             match visitor.position {
                 Position::Guarded => visitor.wrap_span(span, GUARD_AFFIXES, visit_children),
-                _ => visitor.wrap_if_unguarded(span, LINK_AFFIXES, visit_children),
+                _ => visitor.link_if_unguarded(span, visit_children),
             }
         });
     }
 
     fn visit_return_statement(&mut self, statement: &ReturnStatement<'a>) {
         if let Some(argument) = &statement.argument {
-            self.wrap_if_unguarded(argument.span(), LINK_AFFIXES, |visitor| {
-                visitor.visit_expression(argument)
-            });
+            self.link_if_unguarded(argument.span(), |visitor| visitor.visit_expression(argument));
         }
     }
 
@@ -245,7 +272,9 @@ impl<'a> Visit<'a> for Instrumenter {
         let span = statement.body.span();
         self.edits.extend([(span.start, "{"), (span.start, CONTINUE_STATEMENT)]);
         // The loop awaits the end of its iterator before an exception leaves it.
-        self.report_exceptions(span, true, |visitor| walk::walk_for_of_statement(visitor, statement));
+        self.wrap_iterable(statement.right.span(), |visitor| {
+            visitor.report_exceptions(span, true, |visitor| walk::walk_for_of_statement(visitor, statement))
+        });
         self.edits.push((span.end, "}"));
     }
 

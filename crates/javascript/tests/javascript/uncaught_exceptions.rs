@@ -17,7 +17,7 @@ const HELPERS: &str = "failed = Promise.withResolvers();
 const THROWERS: [&str; 4] = ["fail", "failNow", "failSoon", "failLater"];
 
 /// Expressions whose promise is rejected with the exception of `attempt()`.
-const PATHS: [&str; 17] = [
+const PATHS: [&str; 21] = [
     "(async () => attempt())()",
     "Promise.race([(async () => attempt())(), new Promise(() => {})])",
     "Promise.race([(async () => { try { await attempt(); } finally { this.readLog(); } })()])",
@@ -32,6 +32,10 @@ const PATHS: [&str; 17] = [
     "(async function* () { yield attempt(); })().next()",
     "(async function* () { try { await attempt(); } finally { this.readLog(); } }).call(this).next()",
     "Array.fromAsync((async function* () { yield 1; yield* (async function* () { await attempt(); })(); })())",
+    "Promise.race(new Set([(async () => attempt())()]))",
+    "(async () => { for await (const _ of [(async () => attempt())()]); })()",
+    "(async () => { for await (const _ of (async function* () { yield 1; yield attempt(); })()); })()",
+    "(async function* () { yield* (async function* () { return attempt(); })(); })().next()",
     "(async (_ = Date.now()) => { await attempt(); })()",
     "(async (value = attempt()) => value)()",
     "Promise.resolve({ then: (resolve) => resolve(attempt()) })",
@@ -103,6 +107,40 @@ async fn caught_exception_commits_on_every_path() {
             assert!(intrusion.is_ok() && result.is_ok(), "{result:?}: {body}");
             assert_eq!(read_log_after_failover(&mut host, "a").await, json!(["half", "other"]), "{body}");
         }
+    }
+}
+
+/// Parts of the paths in which a built-in hides the `catch` until the exception arrives.
+const OPAQUE_PATHS: [&str; 3] = ["Array.fromAsync((", "extends Promise", "{ then:"];
+
+#[tokio::test]
+async fn exception_that_is_caught_after_a_waiting_finally_block_commits_or_fails_the_call() {
+    for statement in [
+        "try { await PATH; } finally { await scheduler.wait(1); }",
+        "await PATH.finally(() => scheduler.wait(1));",
+        "await new Promise((resolve, reject) => PATH.finally(() => scheduler.wait(1)).then(resolve, reject));",
+        "for await (const _ of (async function* () { try { yield await PATH; } finally { await scheduler.wait(1); } }).call(this));",
+    ] {
+        for (mut host, body) in start_each_path(&format!("try {{ {statement} }} catch {{}} this.append(1);"))
+        {
+            let result = call_method(&host, "a", "run").await;
+            let log = read_log_after_failover(&mut host, "a").await;
+            assert!(
+                result.is_ok() || OPAQUE_PATHS.iter().any(|path| body.contains(path)),
+                "{result:?}: {body}"
+            );
+            assert_eq!(log, if result.is_ok() { json!(["half", 1]) } else { json!([]) }, "{body}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn caught_exception_commits_although_it_also_rejects_an_unused_promise() {
+    let body = "try { const result = PATH; result.finally(() => {}); await result; } catch {} await scheduler.wait(1);";
+    for (mut host, body) in start_each_path(body) {
+        let result = call_method(&host, "a", "run").await;
+        assert!(result.is_ok(), "{result:?}: {body}");
+        assert_eq!(read_log_after_failover(&mut host, "a").await, json!(["half"]), "{body}");
     }
 }
 
