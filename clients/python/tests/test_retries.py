@@ -1,5 +1,6 @@
 """Retries, routing and outcomes, against scripted nodes."""
 
+import asyncio
 import json
 import math
 import threading
@@ -10,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from pindb import Client, Entity, Outcome, PindbError
+from pindb import AsyncClient, Client, Entity, Outcome, PindbError, RequestOptions
 
 
 @dataclass
@@ -97,6 +98,23 @@ def test_calls_go_to_the_owner_until_it_fails() -> None:
         for _ in range(5):
             seed.entity.call("hold")
     assert (len(seed.requests), len(owner.requests)) == (3, 3)
+
+
+def test_a_stalled_call_delays_the_queued_ones_for_a_limited_time() -> None:
+    async def run_calls(url: str) -> None:
+        async with AsyncClient(url, "token", max_concurrent_attempts=1, attempt_timeout_seconds=30) as client:
+            entity = client.get_entity("Flight", "a")
+            stalled_call = asyncio.create_task(entity.call("wait"))
+            await asyncio.sleep(0.001)
+            with pytest.raises(PindbError, match="client_overloaded, outcome: not_applied"):
+                await entity.call_with_options("expire", [], RequestOptions(timeout_seconds=0.01))
+            assert await entity.call("hold") == 7
+            assert stalled_call.cancel()
+            await asyncio.wait([stalled_call])
+
+    with start_node(Reply(stalls=True), Reply()) as node:
+        asyncio.run(run_calls(node.url))
+    assert [request.path.split("/")[-1] for request in node.requests] == ["wait", "hold"]
 
 
 @pytest.mark.parametrize(("method", "argument"), [("..", 1), ("hold", math.nan), ("hold", {1})])

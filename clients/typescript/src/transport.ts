@@ -1,5 +1,6 @@
 import { v7 as generateUuid } from "uuid";
 
+import { AttemptWindow } from "./attempt-window.ts";
 import { convertFetchError, createInvalidRequestError, decodeError, PindbError } from "./error.ts";
 import { decodeJson, encodeJson } from "./json.ts";
 import { Routes } from "./routes.ts";
@@ -15,6 +16,8 @@ export interface ClientConfig {
   timeoutMs?: number;
   /** How long an attempt waits before another node is tried. The default is 3,000, and it doubles each time. */
   attemptTimeoutMs?: number;
+  /** The number of attempts under a second old at which further ones wait. The default is 256. */
+  maxConcurrentAttempts?: number;
   /** Whether to connect to the owners that nodes name. Set it to false if only `urls` are reachable. */
   useDirectRouting?: boolean;
   /** Replaces the global `fetch`, for example to trust a private certificate authority. */
@@ -49,6 +52,7 @@ export class Transport {
   readonly #config: ClientConfig;
   readonly #authorization: string;
   readonly #routes: Routes;
+  readonly #window: AttemptWindow;
 
   constructor(config: ClientConfig) {
     const urls = [config.urls].flat().map(normalizeUrl);
@@ -56,6 +60,12 @@ export class Transport {
     this.#config = config;
     this.#authorization = `Bearer ${checkHeaderValue("token", config.token.trim())}`;
     this.#routes = new Routes(urls);
+    const { maxConcurrentAttempts = 256 } = config;
+    if (!(maxConcurrentAttempts >= 1))
+      throw createInvalidRequestError(
+        `maxConcurrentAttempts must be at least 1, not ${maxConcurrentAttempts}`,
+      );
+    this.#window = new AttemptWindow(maxConcurrentAttempts);
   }
 
   /** Sends a POST with `body`, or a GET without one. */
@@ -79,18 +89,21 @@ export class Transport {
     let isOutcomeUnknown = false;
 
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const url = this.#routes.selectUrl(entityPath);
-      const remainingMs = Math.max(deadline - performance.now(), 1);
-      // The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
-      headers["pindb-timeout-ms"] = String(Math.ceil(remainingMs - Math.min(remainingMs / 10, 250)));
+      let url = "";
       try {
+        // The last tenth of the time is left for the attempt, or a long queue would start only hopeless ones.
+        const releasePermit = await this.#window.acquirePermit(0.9 * (deadline - performance.now()));
+        url = this.#routes.selectUrl(entityPath);
+        const remainingMs = Math.max(deadline - performance.now(), 1);
+        // The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
+        headers["pindb-timeout-ms"] = String(Math.ceil(remainingMs - Math.min(remainingMs / 10, 250)));
         return await this.#sendAttempt(
           url,
           entityPath,
           suffix,
           request,
           Math.min(attemptTimeoutMs, remainingMs),
-        );
+        ).finally(releasePermit);
       } catch (cause) {
         const error = cause instanceof PindbError ? cause : convertFetchError(cause);
         const hasNodeFailed = error.kind === "connection" || error.kind === "timeout";
@@ -100,7 +113,8 @@ export class Transport {
         // A later refusal says nothing about an earlier attempt that may still be in transit.
         isOutcomeUnknown ||= error.outcome === "unknown";
         const delayMs = (error.retryAfterMs ?? 0) + backoffMs * (0.5 + Math.random() / 2);
-        if (!error.isTransient || performance.now() + delayMs + backoffMs >= deadline) {
+        const canRetry = error.isTransient && error.code !== "client_overloaded";
+        if (!canRetry || performance.now() + delayMs + backoffMs >= deadline) {
           error.outcome = isOutcomeUnknown ? "unknown" : "not_applied";
           error.idempotencyKey = idempotencyKey;
           throw error;

@@ -79,6 +79,31 @@ test("calls go to the owner until it fails", async (context) => {
   assert.deepEqual([seed.requests.length, owner.requests.length], [3, 3]);
 });
 
+test("a burst reuses a few connections", async (context) => {
+  const { url, requests } = await startNode(context, succeed);
+  const entity = new Client({ urls: url, token: "token", maxConcurrentAttempts: 2 }).getEntity("Flight", "a");
+  await Promise.all(Array.from({ length: 200 }, () => entity.call("hold")));
+  assert.ok(new Set(requests.map((request) => request.socket)).size < 50);
+});
+
+test("a slow call delays the others for a limited time", async (context) => {
+  const responses: ServerResponse[] = [];
+  const { url, requests } = await startNode(
+    context,
+    (response) => responses.push(response),
+    (response) => [...responses.splice(0), response].forEach(succeed),
+  );
+  const config = { urls: url, token: "token", maxConcurrentAttempts: 1, attemptTimeoutMs: 30_000 };
+  const entity = new Client(config).getEntity("Flight", "a");
+  const results = Promise.all([entity.call("wait"), entity.call("release")]);
+  await assert.rejects(entity.callWithOptions("hold", [], { timeoutMs: 10 }), {
+    code: "client_overloaded",
+    outcome: "not_applied",
+  });
+  assert.deepEqual(await results, [7, 7]);
+  assert.equal(requests.length, 2);
+});
+
 test("values and names that would change are refused before they are sent", async (context) => {
   const { entity, requests } = await startNode(context, succeed);
   const expected = { kind: "invalid_request", outcome: "not_applied" };

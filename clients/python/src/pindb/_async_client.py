@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any
 
 import httpx
 
+from ._attempt_window import hold_permit
 from ._base_client import BaseClient
 from ._errors import PindbError
 from ._requests import (
@@ -29,9 +31,12 @@ from ._retries import Attempts, RetryContext
 class AsyncEntity:
     """A handle to one entity. Its methods raise ``PindbError``."""
 
-    def __init__(self, http: httpx.AsyncClient, context: RetryContext, path: str) -> None:
+    def __init__(
+        self, http: httpx.AsyncClient, context: RetryContext, permits: asyncio.Semaphore, path: str
+    ) -> None:
         self._http = http
         self._context = context
+        self._permits = permits
         self._path = path
 
     async def call(self, method: str, *arguments: Any) -> Any:
@@ -67,7 +72,8 @@ class AsyncEntity:
         attempts = Attempts(self._context, request)
         while True:
             try:
-                return attempts.handle_response(await self._http.send(attempts.start_attempt()))
+                async with hold_permit(self._permits, attempts.get_max_queue_seconds()):
+                    return attempts.handle_response(await self._http.send(attempts.start_attempt()))
             except (PindbError, httpx.RequestError) as error:
                 await asyncio.sleep(attempts.handle_failure(error))
 
@@ -77,9 +83,13 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
 
     _http_class = httpx.AsyncClient
 
+    @cached_property
+    def _permits(self) -> asyncio.Semaphore:
+        return asyncio.Semaphore(self._max_concurrent_attempts)
+
     def get_entity(self, class_name: str, name: str) -> AsyncEntity:
         """Return a handle without contacting the cluster."""
-        return AsyncEntity(self._http, self._context, format_entity_path(class_name, name))
+        return AsyncEntity(self._http, self._context, self._permits, format_entity_path(class_name, name))
 
     async def aclose(self) -> None:
         await self._http.aclose()

@@ -34,6 +34,7 @@ class BaseClient(Generic[HttpClient]):
         attempt_timeout_seconds: float = 3,
         ca_certificate_path: str | os.PathLike[str] | None = None,
         use_direct_routing: bool = True,
+        max_concurrent_attempts: int = 16,
     ) -> None:
         """Create a connection pool and a route cache for one cluster.
 
@@ -44,10 +45,17 @@ class BaseClient(Generic[HttpClient]):
             attempt_timeout_seconds: The wait before another node is tried. It doubles each time.
             ca_certificate_path: A PEM file with the certificates to trust instead of the system's.
             use_direct_routing: Whether to connect to the owners that nodes name, or only to ``urls``.
+            max_concurrent_attempts: The number of attempts under a second old at which an ``AsyncClient``
+                makes further ones wait. A blocking client has one attempt per thread.
         """
         seed_urls = [_normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         if not seed_urls:
             raise create_invalid_request_error("urls must name at least one host")
+        if max_concurrent_attempts < 1:
+            raise create_invalid_request_error(
+                f"max_concurrent_attempts must be at least 1, not {max_concurrent_attempts}"
+            )
+        self._max_concurrent_attempts = max_concurrent_attempts
         self._context = RetryContext(
             routes=Routes(seed_urls),
             authorization=f"Bearer {check_header_value('token', token.strip())}",

@@ -50,6 +50,10 @@ class Attempts(Generic[Result]):
         self._is_outcome_unknown = False
         self._url = ""
 
+    def get_max_queue_seconds(self) -> float:
+        """Leave a tenth of the time for the attempt, or a long queue would start only hopeless ones."""
+        return 0.9 * (self._deadline - time.monotonic())
+
     def start_attempt(self) -> httpx.Request:
         self._url = self._context.routes.select_url(self._request.entity_path)
         remaining_seconds = max(self._deadline - time.monotonic(), 0.001)
@@ -86,6 +90,7 @@ class Attempts(Generic[Result]):
         delay_seconds = (error.retry_after_seconds or 0) + self._backoff_seconds * random.uniform(0.5, 1)
         if (
             not error.is_transient
+            or error.code == "client_overloaded"
             or time.monotonic() + delay_seconds + self._backoff_seconds >= self._deadline
         ):
             error.outcome = "unknown" if self._is_outcome_unknown else "not_applied"
