@@ -15,6 +15,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
+| | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |

@@ -58,11 +58,12 @@ that we had missed: each claim also prefetched its data, with five reads.
 | Hosts take turns, and each claims the partitions in its previous log's segments | 9.8 s, 45,937 segment reads | 16.5 s |
 | Prefetch waits until the claims are done | 8.4 s, 3,871 segment reads | 12.0 s, after the fault phases |
 
-600 hosts took 26 s before. 2,400 hosts now take 39 s, or 63 s after the fault phases.
+600 hosts took 26 s before. 2,400 hosts then took 39 s, or 63 s after the fault phases.
 In the latter case nine tenths of the partitions have an owner after about 35 s. The rest
 are left to the sweep, where each reads its log's indexes alone. They include the partitions without a record in their host's
-last log, which two writes a second make common. A list of partitions in the node's registration would cover those, at the cost
-of a put after each change of ownership; it was not built. Pacing the sweep at 3,000 claims a second took a first start from
+last log, which two writes a second make common. Since b119fce a list of partitions in the node's registration covers those, at the cost
+of a put after each change of ownership. It gave 10.0 s at 600 hosts, but only 59 s at 2,400: 5% of the partitions still come last, at 170 a
+second, so that guess was at most part of the cause. Pacing the sweep at 3,000 claims a second took a first start from
 33 s to 30 s.
 
 ## Merges in lockstep

@@ -117,7 +117,7 @@ to 10 or 11 ms in all seven later runs. At 5aa78ed:
 | **One (chosen)** | 1,816 and 1,871 | 23 / 18 and 23 / 23 |
 
 Only one worker comes within both targets on a machine that all nodes share. It serves about 4,000 first calls a second, so a
-cluster with three successors would need over 3 s for a full host (calculated).
+cluster with three successors would need over 3 s for a full host (calculated). Such successors now get [more workers](site-loss.md#workers-for-first-calls).
 
 Single runs with two workers: three nodes of one site killed, one of them full, 1.70 s; the host and two relays, 1.84 s; after
 47 s with `log.segment_interval_ms=60`, 1.62 s; the large hot flight of the previous section, now read whole during the lease,

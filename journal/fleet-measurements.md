@@ -26,16 +26,29 @@ machine caused its own faults by the wall clock, and all were within 80 ms of th
 | 88 hosts again | 46,318 writes/s, no failed call | The cut site's main generator missed its start, so that site had a ninth of its load. Preparation now ends 12 s before the start instead of 2 s. |
 | 200 processes on 20 dedicated cores | 998 of 1,000 writes/s, no failed call | |
 | 880 hosts | 506,403 writes/s through all four faults, no failed call | One generator of 80 lost its network links and logged nothing. |
-| 24 hosts | 13,276 of 14,500 writes/s; 16,173 failed calls; 0 violations; no needless failover | Calls backed up from the first fault to the end, as with 16 hosts. Not fixed: see [overload](overload.md#open). | |
+| 24 hosts | 13,276 of 14,500 writes/s; 16,173 failed calls; 0 violations; no needless failover | Calls backed up from the first fault to the end, as with 16 hosts. Fixed in [site loss](site-loss.md). |
 
 The last four runs used 2e54a3c with the client and generator changes of efee696, built without link-time optimization.
 
-## Where the time goes when a site is cut off
+The following runs repeated that load. [Site loss](site-loss.md) has their versions and times.
 
-At 880 hosts, nine tenths of the recoveries ended within 1.9 s. A log's last partition had an owner after 4.3 to 7.9 s, so the time
-is in the 3,500 claims and their index reads. The busiest object store machine had 0.3 of its 2 cores idle. Three successors then
-had no idle time and thousands of waiting calls, and two generators' hot streams needed the remaining 45 s to work off their
-backlog. Successors are chosen by partition count and not by load, and a flight of 300 holds/s is too cool to be moved.
+| Run | Outcome | Cause and response |
+|---|---|---|
+| 24 hosts at 208 holds/s, unbatched | Ran with 44,529 of 720,000 flights | The start time was too early. Repeated below. |
+| The same hosts at 600 holds/s, unbatched, 3,000 flights each | Cold p50 27.0 ms and p99 51.2, beside a floor of 20.1 and 33.5 | Batching by the generator adds 12 ms to the median, and saves each host 0.13 cores. |
+| The same hosts with faults | 14,485 writes/s, no failed call | |
+| 24 hosts at 208 holds/s | Seven of eight generators exited | They started before their hosts had joined. The script now waits. |
+| The same hosts with faults | 14,489 writes/s, no failed call | |
+| 88 hosts | 52,089 writes/s, no failed call | A one-core store machine was saturated after the cut. |
+| 88 hosts, 4-core store machines | 52,094 writes/s, no failed call | |
+| 24 hosts at 208 holds/s, twice | No failed call | One site had a p99 of 103 ms with and without the hot flight. Its cause was not found. |
+
+## The p99 above the floor
+
+The 20 ms were measured on calls that the generator did not batch. In a profile of a host at 208 holds/s, the tunnel's process and kernel threads
+had 18% of two cores and pindb 25%. With the flight of 3,000 holds/s they had 26% and 61%. Reads took a p99 of about 6 ms in the hosts and 22 ms at
+the clients, so most of the tail arises before a request's handler starts or after it ends. That includes the wait for a core. The product's
+known part is the adaptive batch interval, 2.7 ms on the median host. It was left alone, since [shorter ones](overload.md) raised the p99.
 
 ## Slow calls at the start of the first run on 880 hosts
 
@@ -52,9 +65,3 @@ host's log was not collected.
 - The first simulated cold starts looked slow, and an election storm was suspected. The simulation was starting its nodes
   one after another, each after an object store read.
 - A fault schedule that was rehearsed on 104 machines was assumed to keep its timing on 1,000.
-
-## Next
-
-1. Choose successors by load, and move partitions away from a saturated host.
-2. Bound a host's admission by queueing delay.
-3. Find what makes 3,500 simultaneous claims take 4 to 8 s.
