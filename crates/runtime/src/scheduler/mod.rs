@@ -269,7 +269,9 @@ impl WorkerPool {
     /// itself when it takes its task, so a burst of short tasks does not wake a thread for each.
     fn add_worker(self: &Arc<Self>, mut state: MutexGuard<'_, PoolState>) {
         let needs_worker = state.needs_worker();
-        if !needs_worker && state.activation_tasks.is_empty() {
+        // The running workers may never yield, so the monitor must watch a task that waits for them.
+        let is_deferred = !needs_worker && !state.new_tasks.is_empty() && state.can_await_running_workers();
+        if !needs_worker && !is_deferred && state.activation_tasks.is_empty() {
             return;
         }
         if needs_worker && state.foreground.len() < self.foreground_limit {
@@ -413,6 +415,32 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use super::*;
+
+    #[test]
+    fn a_task_runs_beside_two_workers_that_never_yield() {
+        let pool = WorkerPool::start(4, 4, 0).unwrap();
+        let mut state = pool.state.lock();
+        // The monitor clears this flag just before it sleeps.
+        state.is_monitor_armed = true;
+        pool.monitor_wakeup.notify_one();
+        while state.is_monitor_armed {
+            MutexGuard::unlocked(&mut state, thread::yield_now);
+        }
+        for id in [u64::MAX - 1, u64::MAX] {
+            let slice_start_time = Some(Instant::now());
+            state.foreground.push(ForegroundWorker {
+                id,
+                slice_start_time,
+                is_activating: false,
+                has_new_task: true,
+            });
+        }
+        drop(state);
+        let (sender, receiver) = channel();
+        pool.submit_closure(move || sender.send(()).unwrap());
+        receiver.recv_timeout(Duration::from_secs(20)).unwrap();
+        pool.stop();
+    }
 
     #[test]
     fn a_promoted_activation_runs_first_and_once() {
