@@ -10,7 +10,7 @@ use anyhow::Context;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::{HeaderName, HeaderValue, Method, Request, Uri};
+use axum::http::{HeaderName, HeaderValue, Method, Request, Uri, Version};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -244,6 +244,7 @@ impl HttpServer {
         let ready_time = state.observer.wake_timer.get_current_poll().ready_time;
         let is_call = request.method() == Method::POST && uri.path().starts_with("/v1/entities/");
         state.observer.request_count.fetch_add(1, Ordering::Relaxed);
+        state.observer.is_sequential.store(request.version() < Version::HTTP_2, Ordering::Relaxed);
         state.polling.record_request(request.body().size_hint().exact().filter(|_| is_call));
         let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
         let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.config.http.default_timeout_ms));

@@ -36,6 +36,8 @@ pub(super) struct RefusalObserver {
     pub backpressure: Arc<Backpressure>,
     pub wake_timer: Arc<WakeTimer>,
     pub request_count: AtomicU64,
+    /// Set for HTTP/1, where requests run one at a time and so cannot flood the node.
+    pub is_sequential: AtomicBool,
     /// Tells the socket to stop reading.
     pub should_pause: AtomicBool,
     overload: Arc<Notify>,
@@ -52,6 +54,7 @@ impl RefusalObserver {
             backpressure,
             wake_timer: WakeTimer::new(),
             request_count: 0.into(),
+            is_sequential: false.into(),
             should_pause: false.into(),
             overload: Arc::default(),
             waiting_refusals: Arc::default(),

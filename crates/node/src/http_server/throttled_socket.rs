@@ -104,6 +104,7 @@ impl ThrottledSocket {
         if let Probe::Reading { turn_count } = self.probe {
             let has_requests = self.observer.request_count.load(Relaxed) >= PROBE_REQUEST_COUNT;
             self.probe = match (turn_count, has_requests) {
+                _ if self.observer.is_sequential.load(Relaxed) => Probe::Finished,
                 (0, true) | (PROBE_TURN_COUNT, false) => Probe::Finished,
                 (_, true) => Probe::Waiting(tokio::time::sleep(PROBE_WAIT_DURATION).boxed()),
                 (_, false) => {
@@ -243,12 +244,16 @@ mod tests {
     #[tokio::test]
     async fn while_others_are_paused_a_new_connection_with_many_requests_is_closed_but_not_one_with_a_large_body()
      {
-        for (request_count, expected) in [(PROBE_REQUEST_COUNT, None), (1, Some(INPUT_BYTES - 1024))] {
+        let rest = Some(INPUT_BYTES - 1024);
+        for (request_count, is_sequential, expected) in
+            [(PROBE_REQUEST_COUNT, false, None), (1, false, rest), (PROBE_REQUEST_COUNT, true, rest)]
+        {
             let observer = RefusalObserver::new(Backpressure::new(1), 0.0);
             let _other_connection = observer.backpressure.wait_for_resumption();
             let mut socket = open_socket_with_input(&observer).await;
             read_in_one_poll(&mut socket);
             observer.request_count.store(request_count, Relaxed);
+            observer.is_sequential.store(is_sequential, Relaxed);
             let result = observer.wake_timer.time_wake_ups(socket.read_to_end(&mut Vec::new()).boxed()).await;
             assert_eq!(result.ok(), expected);
         }
