@@ -190,3 +190,31 @@ async fn loser_of_a_race_that_throws_is_rolled_back_alone() {
     call_method(&host, "a", "run").await.unwrap();
     assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, 2]));
 }
+
+#[tokio::test]
+async fn call_that_resumes_at_any_step_of_the_propagation_reads_only_what_commits() {
+    const READER: &str = "async appendAndRead(jobCount) {
+        await this.failed.promise; while (jobCount--) await null; this.append('other'); return this.readLog(); }";
+    for path in PATHS {
+        let mut host = start_class(&format!(
+            "{HELPERS} {READER} async run() {{ const attempt = () => this.failSoon(); await {path}; }}"
+        ));
+        for job_count in 0..7 {
+            let name = job_count.to_string();
+            let (read_log, result) = tokio::join!(biased;
+                host.call_method("Test", &name, "appendAndRead", json!([job_count])),
+                call_method(&host, &name, "run"),
+            );
+            let log = read_log_after_failover(&mut host, &name).await;
+            assert_eq!(
+                log,
+                if read_log.is_ok() { json!(["other"]) } else { json!([]) },
+                "{job_count}: {path}"
+            );
+            assert!(
+                result.is_err() && read_log.ok().is_none_or(|read_log| read_log == log),
+                "{job_count}: {path}"
+            );
+        }
+    }
+}
