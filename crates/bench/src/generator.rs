@@ -253,6 +253,10 @@ async fn run_stream(stream: Arc<Stream>, schedule: Schedule) -> anyhow::Result<S
     try_join_all(workers).await?.into_iter().for_each(|worker_report| report.merge(worker_report));
     report.goodput_per_second =
         stream.success_count.load(Ordering::Relaxed) as f64 / (schedule.end - schedule.start).as_secs_f64();
+    let last_success_time =
+        schedule.start + Duration::from_micros(stream.last_success_us.load(Ordering::Relaxed));
+    report.longest_gap_ms =
+        report.longest_gap_ms.max((schedule.end - last_success_time).as_secs_f64() * 1000.0);
     Ok(report)
 }
 
@@ -279,6 +283,15 @@ pub async fn run_streams(streams: Vec<Stream>, schedule: Schedule) -> anyhow::Re
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_gap_that_lasts_until_the_end_of_the_run_is_reported() {
+        let duration = Duration::from_millis(250);
+        let fail = async |_: Rc<()>| Err(Error::from_timeout(Duration::ZERO));
+        let stream = Stream::new("failing", Pace::Open { rate_per_second: 100.0 }, Rc::default, fail);
+        let schedule = Schedule::new(Duration::ZERO, Duration::ZERO, duration, duration);
+        assert_eq!(run_streams(vec![stream], schedule).await.unwrap()[0].longest_gap_ms, 250.0);
+    }
 
     #[tokio::test]
     async fn a_stalled_generator_omits_no_call_and_counts_its_lag() {
