@@ -174,9 +174,8 @@ impl PartitionReader {
     pub async fn record_change(&self, change: PartitionChange) -> MaintenanceResult {
         let result = self.archive.change_versioned_partition(self.partition, &change).await;
         if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage()) {
-            self.archive
-                .save_manifest_copy(&format_partition_path(self.partition), &self.get_view().manifest)
-                .await?;
+            let (path, view) = (format_partition_path(self.partition), self.get_view());
+            self.archive.save_manifest_copy(&path, view.manifest.body.epoch.0, &view.manifest).await?;
         }
         let manifest = result?;
         Ok(self.read_with_reload(|| self.update_view(Some(manifest.clone()), LogSource::Known(&[]))).await?)

@@ -67,7 +67,8 @@ impl Archive {
             && let Some(log) = self.get_known_log(log_id).filter(|log| log.is_local())
         {
             let latest = log.latest.lock().clone();
-            self.save_manifest_copy(&path, &latest).await?;
+            // A log has only one owner.
+            self.save_manifest_copy(&path, 0, &latest).await?;
         }
         let manifest = result?;
         self.register_log_manifest(&manifest);

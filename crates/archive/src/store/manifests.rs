@@ -183,11 +183,12 @@ impl Archive {
 
     /// Stores the owner's copy of a manifest that has become unreadable, for an operator to put in its place.
     ///
-    /// The copy's version exceeds any that a node has seen, and it has no nonces. A put that is still being retried
-    /// therefore ends with an unknown outcome, and is never taken for applied.
+    /// Copies are ordered by `owner_epoch` first, because `known.version` is 0 until a partition's owner has changed
+    /// the manifest. A copy has no nonces, so a put that is still being retried is never taken for applied.
     pub(crate) async fn save_manifest_copy(
         &self,
         path: &str,
+        owner_epoch: u64,
         known: &Versioned<impl Serialize>,
     ) -> Result<()> {
         let body = serialize_body(&known.body)?;
@@ -198,7 +199,7 @@ impl Archive {
             checksum: crc32c::crc32c(body.get().as_bytes()),
             body,
         };
-        let copy_path = format!("{COPY_DIRECTORY}/{path}/{:012}", known.version);
+        let copy_path = format!("{COPY_DIRECTORY}/{path}/{owner_epoch:012}-{:012}", known.version);
         if self.list_paths(&format!("{COPY_DIRECTORY}/{path}")).await?.last() < Some(&copy_path) {
             self.put_object(&copy_path, serde_json::to_vec(&envelope).expect("an envelope is valid JSON"))
                 .await?;

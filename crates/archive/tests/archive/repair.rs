@@ -204,3 +204,20 @@ async fn owner_saves_a_copy_that_replaces_a_damaged_manifest() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn later_owner_saves_its_own_copy_of_a_damaged_manifest() {
+    let mut scenario = Scenario::start(SMALL_PAGE_COUNT).await;
+    let path = scenario.find_object("partitions").await;
+    for owner_count in 1..=2 {
+        scenario.flip_bit(&path, 0).await;
+        scenario.write_healthy_entity(1).await;
+        let copies = scenario.store.list_objects(&format!("manifest-copies/{path}")).await;
+        assert_eq!(copies.len(), owner_count);
+        let copy = scenario.store.read_object(&copies[owner_count - 1].location).await;
+        scenario.store.objects.put(&path, copy.into()).await.unwrap();
+        scenario.write_healthy_entity(6).await;
+        scenario.host = scenario.cluster.fail_over(scenario.host).await;
+    }
+    scenario.assert_repaired().await;
+}
