@@ -54,3 +54,48 @@ and pindb's own `madvise` works in aligned steps of 512 KiB. That comes from rea
   The only new kind is the report of a relay's capacity.
 - One listing of entities answered 503 during the rolling upgrade, as the manual allows while a partition has no owner.
 - Not tried: a downgrade, `scripts/test` on a fresh machine, and a whole run of `scripts/build-release`.
+
+## Second use: an auction house
+
+Another model repeated the check on a clean build of a243028, on the same 12 cores at a load average of 35 to 100. Its times show only
+orders of magnitude. The auction and the generated programs ran on development builds of about that commit.
+
+| Check | Result |
+|---|---|
+| 60 concurrent bids behind a hand-made mutex, with retries, timeouts, calls that are not awaited, an alarm and a WebSocket; a blob of 1 MB | The answers, the rows and the socket's messages had the same 13 bids. |
+| A broken migration, a good one, `UPDATE` without `WHERE`, a restore by time | As documented. |
+| The runbook for a damaged block, partition manifest and log manifest, under writes | All 81, 48 and 96 rows remained, the last two after the owner was killed. Bucket versions were not tried. |
+| Rust client: bursts of 10,000 calls to one entity and 20,000 to 2,000 | All succeeded once, in 2 and 3 s. |
+| 5,000 calls/s for 10 s to an entity that serves about 1,000 | In two runs, 27,041 and 33,782 of 50,000 succeeded within their 30 s, and none was applied twice. |
+| Variants of `pindb.toml`, a module, a token file and a SQL script | The right result or a named cause. |
+
+**A caught exception could lose its writes.** A generator combined 15 ways to write and fail, 29 wrappers (timeouts, mutexes, queues,
+generators) and 6 callers, alone and three at a time. If a `finally` block waited for I/O and a wrapper hid the `catch`, the end of the turn
+took the exception for uncaught. It aborted only if the thrower itself waited. Otherwise it rolled back, and the call then succeeded.
+
+| Of 5,220 cases | Caught, writes lost | Caught, aborted | Call failed with `unknown`, writes kept |
+|---|---|---|---|
+| c32c107 | 0 | 0 | 428 |
+| With c848a11 | 168 | 568 | 196 |
+| **2cfcc0d** | 0 | 0 | 204 |
+
+A rollback without an abort now needs proof that the exception has ended: it failed a call, was unhandled or lost a race. That alone would
+have turned the losses into aborts, so the search for a `catch` also follows `reject` functions, async generators and functions with a call in
+a default parameter. The 204 either reject without throwing, or catch the exception and pass it on; the guide now says that both can commit.
+
+**The clients collapsed under a burst**, because each call opened a connection, and each timeout another.
+
+| Burst | Before | With a bound on attempts in flight |
+|---|---|---|
+| asyncio, 800 calls | 511 failed; 11 s of CPU | None failed; 2 s of CPU |
+| asyncio, 3,000 calls | Not done after 45 s and after 60 s | 7.9 s |
+| TypeScript, 5,000 calls | Not done after 22 s and after 50 s at a load average of 100; done in 10 s in a later run | 7.8 and 8.9 s, at a lower load |
+
+A plain limit was not built: it would deadlock calls that wait for a later call of the same client. An attempt therefore counts for one second.
+
+**A second damaged manifest got no copy.** The copy in the runbook was named `000000000000`, although the manifest had version 1. An owner
+does not know the version until it has changed the manifest, and saved a copy only if its name was the greatest. After an earlier repair
+and a failover, the only copy was thus an outdated one. The name now begins with the owner's epoch.
+
+**Left as it is:** during the overload, calls to other entities through the same Rust client took up to 13 and 14 s. Through a separate
+(TypeScript) client they took at most 68 ms. The manual advises a separate client.
