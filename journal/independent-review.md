@@ -99,6 +99,61 @@ another history than before. The key index's unit test expects 8 to 40 buckets i
 
 ### Left
 
-- A damaged block keeps its partition's checkpoints or compactions failing (from reading, not tested).
+- A damaged block keeps its partition's checkpoints or compactions failing (since addressed: [archive damage](archive-damage.md)).
 - An application's own cyclic garbage can still reach the heap limit.
 - The monitor of CPU pressure lives in `transport`, although it also paces the log's batches.
+
+## Third review: the changes since c32c107
+
+A third model, which wrote none of the code, read the diff of every crate, client and script up to 6d9de61, except the bodies of the
+new archive repair tests and of one client test. It also read the load generator's pacing, statistics, workload, verification and
+usage code, the PostgreSQL peer with the comparison's summary, and the benchmark, soak, release and test scripts. It did not read
+the workerd peer, the sweep, the plots, the text reports, or most changes to the docs and the journal.
+
+### Fixed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A call could wait until the next submission, although workers were free. | Beside two running workers, a new task waits 750 µs for a third, but nothing armed the monitor. With two turns that never yield, the new test's task had not run after 20 s. | The monitor is armed for such a task. The cost in CPU time was not measured. |
+| A well-behaved HTTP/1 client could lose its connection during another client's flood. | Reading: a large body in a new connection's fourth request counted as many unread requests. | HTTP/1 ends the probe. The unit test has a case for it. |
+| The benchmark's longest gap ignored a stall that lasted until the end of the run. | Reading: only a success ended a gap. | The end of the run ends one too, with a test. |
+| A repeated fleet load could count an earlier load's writes. | Reading: the report of a generator that did not run again stayed in the archive, and the summary adds all reports. | Reports are deleted first. Not run on a fleet. |
+| `scripts/measure-targets` understated CPU time if a node's metrics timed out. | Reading. | It prints `inf`. |
+| `scripts/soak` passed `PINDB_URL` on, which would direct its load to that cluster. | Reading. | It clears the `PINDB_` variables. |
+
+### Formats and assumptions
+
+- `Registration.partitions` is a new field of a JSON manifest, with a default. No other stored format changed. The relay's
+  checksum has a new implementation, which a property test compares with the old one.
+- The three new cluster requests are appended to their enum, so the others keep their encoding. An old node drops them without a
+  reply, and so is not offered as a successor or given an optional move. The changelog says so. This is from reading.
+- `base64` and `twox-hash` both detect AVX2 at run time, and no build sets `target-cpu`.
+- In QuickJS, the promise is the first field of `JSPromiseFunctionData`, as `get_reject_target` assumes. The struct is private, so
+  each QuickJS upgrade must check it again. The hook after a thenable's `then` runs while its exception is still pending.
+
+### Wrong guesses
+
+- That a second call which joins a held transaction could be acknowledged and then rolled back. In 17,640 cases (21 paths,
+  4 throwers, 5 callers and 42 timings of the second call), none lost a write or read one that was rolled back. The suite keeps 147.
+- That a timer of a moved connection could outlive its thread's runtime. Those threads last as long as the server.
+
+### Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| Fleet scenarios | Split into files. | The same lines, apart from imports, visibility and comments. |
+| Log model | More actions, flaws and properties. | Stricter. |
+| `idle_instances_are_evicted` | 12 admitted instances replace 50 single calls. | As strict: fewer instances must cause the eviction. It also passes with 50, in 10 s. |
+| The pacer's interval | 1,250 instead of 1,000 µs at 10,000 commits/s. | Follows the new rule that a commit counts as at least 1,000 bytes. The tolerance is the same. |
+| Forwarding limits, refusal delays, lagging threads, thread moves | Rewritten or moved with their code. | Each property is still asserted. |
+| CPU pressure | The quota case moved to `cpu_meter.rs`. | As strict. |
+
+The other edits only add cases or assertions. No fault test's limit, timing, workload or seed changed.
+
+### Left
+
+- Two helpers that throw the same value in one turn share one `catch`. A call that failed with `throw 'x'` through `Promise.race`
+  kept its write, with the outcome `unknown`. Telling them apart needs an identity for each throw.
+- An async generator that throws before it writes still aborts the instance, if its caller has written and nothing catches.
+- An HTTP/2 client's large fourth request on a new connection can still be paused during a flood.
+- In `cluster` and `runtime`, `Reservations`, `SuccessorPlan` and the scheduler each have their own constant for the rate of first calls.
