@@ -41,6 +41,26 @@ function createResult(rows) {
   return { version: VERSION, rows };
 }
 
+async function consumeGenerator(getValue) {
+  async function* generateValues() {
+    yield 0;
+    await scheduler.wait(1);
+    yield getValue();
+  }
+  const values = [];
+  for await (const value of generateValues()) values.push(value);
+  return values;
+}
+
+async function rethrowFailure(promise) {
+  try {
+    await promise;
+  } catch (error) {
+    error.wasRethrown = true;
+    throw error;
+  }
+}
+
 // An append-only table. A row whose id ends in ".never" is always rolled back.
 export class Ledger extends Entity {
   static migrations = MIGRATIONS;
@@ -55,6 +75,11 @@ export class Ledger extends Entity {
 
   append(id, paddingCount) {
     return createResult([insertRow(this.ctx, `${id}.0`, paddingCount), insertRow(this.ctx, `${id}.1`)]);
+  }
+
+  appendAfterLoop(id, iterationCount) {
+    for (let index = 0; index < iterationCount; ) index += 1;
+    return this.append(id, 1);
   }
 
   async appendAroundAwait(id, delayMs) {
@@ -115,6 +140,17 @@ export class Ledger extends Entity {
         } catch (error) {
           if (!firstRow) throw error;
         }
+      },
+      () => Promise.race([writeAndThrow()]).catch(readRows),
+      () => Promise.any([writeAndThrow()]).catch(readRows),
+      () => new Promise((resolve, reject) => writeAndThrow().then(resolve, reject)).catch(readRows),
+      () => consumeGenerator(writeAndThrow).catch(readRows),
+      () => rethrowFailure(writeAndThrow()).catch(readRows),
+      async () => {
+        const failure = writeAndThrow();
+        failure.catch(() => undefined);
+        await scheduler.wait(5);
+        await Promise.allSettled([failure]);
       },
     ];
     await handlers[handlerIndex]();
@@ -181,6 +217,45 @@ export class Ledger extends Entity {
     await Promise.all([failure.finally(() => selectLastRows(this.ctx))]);
   }
 
+  async throwAfterTimerIndirectly(id, target, pathIndex) {
+    insertRow(this.ctx, `${id}.0`);
+    const fail = () => this.#writeAndThrow(id, target);
+    const failLater = async () => {
+      await scheduler.wait(5);
+      fail();
+    };
+    const paths = [
+      () => Promise.race([failLater(), new Promise(() => undefined)]),
+      () => this.#readInFinally(Promise.race([failLater()])),
+      () => new Promise((resolve, reject) => failLater().then(resolve, reject)),
+      () => new Promise((_resolve, reject) => failLater().catch(reject)),
+      () => scheduler.wait(5).then(() => new Promise(fail)),
+      () => consumeGenerator(fail),
+      () => consumeGenerator(failLater),
+      () => rethrowFailure(failLater()),
+    ];
+    await paths[pathIndex]();
+  }
+
+  // Nothing waits for the helper. The call succeeds unless it shares the helper's transaction.
+  async appendAroundUnawaitedFailure(id, target, helperIndex) {
+    const firstRow = insertRow(this.ctx, `${id}.0`);
+    const failAfter = async (promise) => {
+      if (promise) await promise;
+      this.#writeAndThrow(id, target);
+    };
+    const helpers = [
+      () => void failAfter(null),
+      () => void failAfter(Promise.resolve()),
+      () => void failAfter(scheduler.wait(2)),
+      () => void failAfter(scheduler.wait(30)),
+      () => Promise.race([failAfter(scheduler.wait(2)), Promise.resolve()]),
+    ];
+    await helpers[helperIndex]();
+    await scheduler.wait(10);
+    return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
+  }
+
   fetch() {
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
@@ -209,6 +284,28 @@ export class Document extends Entity {
 // A few rows that clients overwrite and delete with SQL.
 export class Table extends Entity {
   static migrations = [SCHEMA];
+}
+
+// One blob, which each call replaces.
+export class Attachment extends Entity {
+  static migrations = ["CREATE TABLE blobs (position INTEGER PRIMARY KEY, content BLOB NOT NULL) STRICT"];
+
+  // The write follows the await, so that a retry never finds the call interrupted.
+  async exchange(nested, content) {
+    const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", content));
+    const { sql } = this.ctx.storage;
+    return {
+      digest: Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join(""),
+      previous: sql.exec("SELECT content FROM blobs").toArray()[0]?.content ?? null,
+      stored: sql.exec("REPLACE INTO blobs VALUES (1, ?) RETURNING content", content).one().content,
+      view: new Uint8Array(content).subarray(1, -1),
+      nested,
+    };
+  }
+
+  readSecret() {
+    return this.env.AUDIT_SECRET ?? null;
+  }
 }
 
 // One alarm, whose handler reports to a Ledger so that the audit sees it without calling the Timer.

@@ -11,14 +11,16 @@ import sys
 import tempfile
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from client import Target
+from cluster_faults import UPGRADES
 from database_file import describe_database
-from faults import FAULTS, inject_faults
 from local_cluster import LocalCluster
 from record import OK, UNKNOWN, Event, Recorder, load_events, save_events
 from report import print_report
+from scenarios import SCENARIOS, run_local_scenarios, run_remote_scenarios
 from workload import run_workload
 
 MAX_UNARCHIVED_MIB = 24
@@ -31,6 +33,8 @@ SETTINGS = [
     "archive.checkpoint_replay_kib=2048",
     "archive.garbage_collection_interval_seconds=30",
 ]
+# These let one Python process overload a host, and make it shed connections. An earlier version may refuse the keys.
+OVERLOAD_SETTINGS = ["host.worker_threads=4", "http.max_refusals_per_second=2000"]
 # A host uploads a segment after 10 s.
 ARCHIVE_WAIT_SECONDS = 13
 
@@ -40,7 +44,7 @@ def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
     last_write_time = max(event.end for event in recorder.events if event.kind == "append")
     time.sleep(max(0, last_write_time + ARCHIVE_WAIT_SECONDS - time.monotonic()))
     cluster.stop_processes(cluster.nodes)
-    config_option = f"--config={cluster.directory / 'config' / cluster.nodes[0]}.toml"
+    config_option = f"--config={cluster.get_config_path(cluster.nodes[0])}"
 
     def run_command(kind: str, *arguments: str) -> None:
         process = subprocess.run(
@@ -69,7 +73,7 @@ def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
 
 def audit_local_cluster(arguments: argparse.Namespace) -> bool:
     directory = Path(tempfile.mkdtemp(prefix="pindb-audit-"))
-    names = (arguments.fault or list(FAULTS)) * arguments.rounds
+    names = (arguments.fault or SCENARIOS) * arguments.rounds
     random.Random(arguments.seed).shuffle(names)
     print(
         f"Seed {arguments.seed}. The record and the logs are in {directory}, which is deleted if the audit passes.",
@@ -77,9 +81,14 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
     )
     # Restarts use a copy, so that a concurrent build cannot change the binary under audit.
     binary = Path(shutil.copy(arguments.binary, directory / "pindb"))
+    if arguments.previous_binary:
+        binary.rename(binary.with_suffix(".next"))
+        shutil.copy(arguments.previous_binary, binary)
+        names.insert(0, arguments.upgrade)
+    settings = SETTINGS + ([] if arguments.previous_binary else OVERLOAD_SETTINGS) + arguments.set
     recorder = Recorder()
-    with closing(LocalCluster(binary, directory / "cluster", SETTINGS + arguments.set)) as cluster:
-        run_workload(cluster.target, recorder, MAX_UNARCHIVED_MIB, lambda: inject_faults(cluster, recorder, names))
+    with closing(LocalCluster(binary, directory / "cluster", settings, arguments.sites, recorder)) as cluster:
+        run_workload(cluster.target, recorder, MAX_UNARCHIVED_MIB, lambda: run_local_scenarios(cluster, names))
         print(f"{time.monotonic():.1f} recorded the final state", flush=True)
         record_archive(cluster, recorder)
         print(f"{time.monotonic():.1f} recorded the archive", flush=True)
@@ -97,7 +106,8 @@ def audit_remote_cluster(arguments: argparse.Namespace) -> bool:
         arguments.binary.resolve(),
     )
     recorder = Recorder()
-    run_workload(target, recorder, arguments.max_unarchived_mib, lambda: time.sleep(arguments.seconds))
+    run_scenarios = partial(run_remote_scenarios, target, recorder, arguments.seconds)
+    run_workload(target, recorder, arguments.max_unarchived_mib, run_scenarios)
     save_events(recorder.events, arguments.record)
     return print_report(recorder.events)
 
@@ -110,7 +120,10 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("binary", type=Path, help="the pindb binary")
     local.add_argument("--seed", type=int, default=random.randrange(10**6), help="selects the order of the faults")
     local.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
-    local.add_argument("--fault", action="append", choices=FAULTS, help="inject only this fault; can be repeated")
+    local.add_argument("--fault", action="append", choices=SCENARIOS, help="run only this scenario; can be repeated")
+    local.add_argument("--sites", type=int, default=9, choices=range(3, 10), help="the number of sites")
+    local.add_argument("--previous-binary", type=Path, help="start on this binary, and upgrade before the first fault")
+    local.add_argument("--upgrade", choices=UPGRADES, default="upgrade_after_crash", help="how to upgrade")
     local.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
     local.set_defaults(run=audit_local_cluster)
 
@@ -121,9 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     remote.add_argument("nodes", nargs="+", metavar="ID=URL", help="each node's id and plain HTTP URL")
     remote.add_argument("--token-file", type=Path, required=True, help="a file with an admin token")
     remote.add_argument("--record", type=Path, required=True, help="the file to write the record to")
-    remote.add_argument(
-        "--seconds", type=float, default=180, help="the duration of the load; all faults must end within it"
-    )
+    remote.add_argument("--seconds", type=float, default=180, help="the duration of the period for faults")
     remote.add_argument("--max-unarchived-mib", type=int, default=256, help="the cluster's log.max_unarchived_mib")
     remote.set_defaults(run=audit_remote_cluster)
 

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -69,6 +70,12 @@ class Client:
             time.sleep(0.1)
         return self.recorder.add_event(event)
 
+    def take_socket(self, node: str) -> socket.socket:
+        """Gives up the connection to `node`, or opens one if there is none."""
+        connection, url = self._connections.pop(node, None), urlsplit(self.target.urls[node])
+        open_socket: socket.socket | None = connection.sock if connection else None
+        return open_socket or socket.create_connection((url.hostname, url.port or 80), timeout=6)
+
     def send_entity_request(self, event: Event, method: str, suffix: str, body: Any = None, **options: Any) -> Event:
         return self.send_request(event, method, f"/v1/entities/{event.entity}{suffix}", body, **options)
 
@@ -89,6 +96,8 @@ def parse_response(event: Event, response: http.client.HTTPResponse, content: by
         event.outcome = error.get("outcome", UNKNOWN)
         event.code = error.get("code", str(response.status))
         event.message = error.get("message", "")[:300]
+        if response.status == 429:
+            event.has_retry_after = response.getheader("Retry-After", "").isdigit()
     elif is_json:
         event.outcome, event.sequence, event.result = OK, document.get("sequence"), document.get("result", document)
     else:

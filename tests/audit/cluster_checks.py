@@ -1,5 +1,6 @@
-"""Checks of quorums, the archive, availability, tokens and deployments."""
+"""Checks of quorums, the archive, availability, tokens, secrets and deployments."""
 
+from blob_workload import SECRET_VALUE
 from history import Assertions, History
 from ledger_checks import WRITES
 from lifecycle_workload import LARGE_PADDING_COUNTS
@@ -14,6 +15,7 @@ PERMANENT_ERRORS = (
     "unknown_class",
     "unknown_method",
     "bad_request",
+    "malformed_response",
 )
 
 
@@ -78,6 +80,13 @@ def check_tokens(history: History) -> Assertions:
             )
         elif (revocation is None or revocation.start > event.end) and is_in_force(history, creations[event.id], event):
             yield event.code != "unauthorized", event, "a valid token was refused"
+
+
+def check_secrets(history: History) -> Assertions:
+    for event in history.select_successes("secret_read"):
+        yield event.result == SECRET_VALUE, event, f"expected the secret {SECRET_VALUE!r}"
+    for event in history.select_events("retired_secret_start"):
+        yield bool(event.result) and "secret" in event.message, event, "the retired cluster secret was not refused"
 
 
 def may_await_entity_call(history: History, request: Event, deployment_time: float) -> bool:

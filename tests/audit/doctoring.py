@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
+from burst_checks import select_bursts_without_fault
 from history import History
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
@@ -87,8 +88,49 @@ class Forger:
         read = self.find_event("document_read", lambda event: event.entity in imports and (event.result or [])[1:])
         return self.change_event(read, result=imports[read.entity].arguments, sequence=(read.sequence or 0) + 9)
 
+    def keep_failed_write(self, kind: str) -> list[Event]:
+        return self.add_row(self.find_event(kind, lambda event: event.start > self.history.upgrade_time), ".never")
+
+    def change_overload(self, **changes: Any) -> list[Event]:
+        burst = select_bursts_without_fault(self.history, is_overload=True)[0]
+        return self.change_event(burst, result=burst.result | changes)
+
+    def change_burst_call(self, is_overload: bool, **changes: Any) -> list[Event]:
+        burst = select_bursts_without_fault(self.history, is_overload)[0]
+        return self.change_event(self.history.events_by_burst[burst.id][0], **changes)
+
+    def remove_goodput(self) -> list[Event]:
+        burst = select_bursts_without_fault(self.history, is_overload=True)[0]
+        return [event for event in self.history.events if event.burst_id != burst.id or event.outcome != OK]
+
+    def list_burst_forgeries(self) -> Iterator[Forgery]:
+        def find_refusal() -> Event:
+            return self.find_event("appendAfterLoop", lambda event: event.code == "overloaded")
+
+        yield "not_applied", "applied 429", lambda: self.add_row(find_refusal(), ".0")
+        yield "P1", "write lost in a burst", lambda: self.lose_returned_row("appendAfterLoop")
+        yield "overload", "429 of unknown outcome", lambda: self.change_event(find_refusal(), outcome=UNKNOWN)
+        yield "overload", "no Retry-After", lambda: self.change_event(find_refusal(), has_retry_after=False)
+        yield "overload", "failover", lambda: self.change_overload(lost_logs=[{"node-1": 0}, {"node-1": 1}])
+        yield "overload", "lasting refusals", lambda: self.change_overload(later_outcomes=[OK, NOT_APPLIED])
+        yield "overload", "no goodput", self.remove_goodput
+        yield "overload", "connection paused for ever", lambda: self.change_burst_call(True, code="unanswered")
+        yield "connections", "broken connection", lambda: self.change_burst_call(False, code="connection")
+        yield "connections", "broken WebSocket", lambda: self.change_burst_call(False, kind="socket_close")
+
+    def change_blob(self, field: str) -> list[Event]:
+        event = self.find_event("blob_exchange")
+        return self.change_event(event, result=event.result | {field: "other"})
+
     def list_forgeries(self) -> Iterator[Forgery]:
         find = self.find_event
+        yield from self.list_burst_forgeries()
+        yield "rollback", "kept indirect write", lambda: self.keep_failed_write("throwAfterTimerIndirectly")
+        yield "rollback", "kept unawaited write", lambda: self.keep_failed_write("appendAroundUnawaitedFailure")
+        yield "blobs", "changed argument", lambda: self.change_blob("digest")
+        yield "blobs", "lost blob", lambda: self.change_blob("previous")
+        yield "secrets", "lost secret", lambda: self.change_event(find("secret_read"), result=None)
+        yield "secrets", "accepted old secret", lambda: self.change_event(find("retired_secret_start"), result=None)
         yield "P1", "lost write", lambda: self.lose_returned_row("append")
         yield "P2", "stale read", lambda: self.repeat_at_end(find("read"))
         yield "P3", "two writes at one position", self.acknowledge_twice

@@ -15,8 +15,7 @@ from urllib.error import HTTPError
 
 from ledger_workload import LEDGER_NAMES
 from lifecycle_workload import DOCUMENTS
-from local_cluster import OBJECT_STORE, LocalCluster, wait_until
-from record import UNKNOWN, Event, Recorder
+from local_cluster import OBJECT_STORE, LocalCluster
 
 FAULT_SECONDS = 3.0
 BUSIEST_ENTITY = f"Ledger/{LEDGER_NAMES[0]}"
@@ -35,6 +34,9 @@ class Victims:
     def choose_two_disks(self) -> list[str]:
         """The owner is a relay of other logs, so a third lost disk would exceed what P1 promises for those."""
         return random.choice([self.relays[:2], self.relays[:2], [self.owner, self.relays[0]]])
+
+
+FaultFunction = Callable[[LocalCluster, Victims], Fault]
 
 
 def kill_owner(cluster: LocalCluster, victims: Victims) -> Fault:
@@ -247,7 +249,7 @@ def kill_owner_during_store_outage(cluster: LocalCluster, victims: Victims) -> F
     cluster.start_processes([OBJECT_STORE])
 
 
-FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
+FAULTS: dict[str, FaultFunction] = {
     fault.__name__: fault
     for fault in (
         kill_owner,
@@ -278,48 +280,3 @@ FAULTS: dict[str, Callable[[LocalCluster, Victims], Fault]] = {
         kill_owner_during_store_outage,
     )
 }
-
-
-def is_healthy(cluster: LocalCluster) -> bool:
-    """Returns whether every node is ready and has five relays, so that two faults never add up to a third lost disk."""
-    try:
-        for url in cluster.target.urls.values():
-            cluster.send_request("GET", f"{url}/readyz")
-        status = cluster.send_request("GET", f"{cluster.target.urls[random.choice(cluster.nodes)]}/v1/status")
-    except OSError:
-        return False
-    return not status["unowned_partition_count"] and all(
-        node["state"] == "active" and len(node["relays"]) == 5 for node in status["nodes"]
-    )
-
-
-def inject_faults(cluster: LocalCluster, recorder: Recorder, names: list[str]) -> None:
-    """Injects the faults of `names` in order. Stops, and records that, if the cluster does not recover from one."""
-    for name in names:
-        time.sleep(1.5)
-        start = time.monotonic()
-        try:
-            location = cluster.send_request(
-                "GET", f"{cluster.target.urls[cluster.nodes[0]]}/v1/entities/{BUSIEST_ENTITY}/location"
-            )
-            victims = Victims(location["owner"], random.sample(location["relays"], len(location["relays"])))
-            for nodes_without_quorum in FAULTS[name](cluster, victims):
-                event = Event(
-                    "fault",
-                    BUSIEST_ENTITY,
-                    name,
-                    start=time.monotonic(),
-                    arguments=vars(victims),
-                    result=nodes_without_quorum,
-                )
-                time.sleep(FAULT_SECONDS)
-                event.end = time.monotonic()
-                recorder.add_event(event)
-            wait_until(lambda: is_healthy(cluster), "a healthy cluster")
-        except OSError as error:
-            message = f"after {name}: {error}; exited nodes: {list(filter(cluster.has_exited, cluster.nodes))}"
-            recorder.add_event(
-                Event("availability", start=start, end=time.monotonic(), outcome=UNKNOWN, message=message)
-            )
-            return
-        print(f"{start:.1f} {name} on {victims.owner}: healthy after {time.monotonic() - start:.1f} s", flush=True)

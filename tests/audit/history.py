@@ -46,6 +46,15 @@ class History:
         return min((event.start for event in self.select_events("settled")), default=float("inf"))
 
     @cached_property
+    def events_by_burst(self) -> dict[str, list[Event]]:
+        return group_events(self.events, lambda event: event.burst_id)
+
+    @cached_property
+    def upgrade_time(self) -> float:
+        """The time from which every node runs the binary under audit."""
+        return max((event.end for event in self.select_events("upgrade")), default=0.0)
+
+    @cached_property
     def final_entries(self) -> dict[str, list[list[Any]]]:
         return {event.entity: event.result["entries"] for event in self.select_successes("final_export")}
 

@@ -7,8 +7,18 @@ from history import Assertions, History, group_events, pair_with_earlier_maximum
 from ledger_workload import THROWING_METHODS
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
-ATOMIC_WRITES = ("append", "appendAroundSavepoint", "sql", "hrana_commit", "socket_write")
-WRITES = (*ATOMIC_WRITES, "appendAroundAwait", "appendAroundCall", "appendAroundCalls", "appendAroundCatch")
+SINGLE_TURN_WRITES = ("append", "appendAfterLoop", "appendAroundSavepoint", "sql", "socket_write")
+WRITES = (
+    *SINGLE_TURN_WRITES,
+    "hrana_commit",
+    "appendAroundAwait",
+    "appendAroundCall",
+    "appendAroundCalls",
+    "appendAroundCatch",
+    "appendAroundUnawaitedFailure",
+)
+# The version that an upgrade starts from does not promise to roll these back.
+INDIRECT_FAILURES = ("throwAfterTimerIndirectly", "appendAroundUnawaitedFailure")
 FAILING_WRITES = (*THROWING_METHODS, "failing_sql", "hrana_rollback")
 READS = ("read", "quorum_read", "query", "readOther", "hrana_begin")
 
@@ -138,7 +148,7 @@ def check_atomicity(history: History, kinds: tuple[str, ...]) -> Assertions:
 
 
 def check_transactions(history: History) -> Assertions:
-    return check_atomicity(history, ("append", "appendAroundSavepoint", "sql", "socket_write"))
+    return check_atomicity(history, SINGLE_TURN_WRITES)
 
 
 def check_hrana(history: History) -> Assertions:
@@ -155,7 +165,9 @@ def check_hrana(history: History) -> Assertions:
 def check_rollback(history: History) -> Assertions:
     row_ids = [entry[1] for entries in history.final_entries.values() for entry in entries]
     leaked_ids = {row_id.split(".")[0] for row_id in row_ids if row_id.endswith(".never")}
-    for event in history.select_events(*FAILING_WRITES, "appendAroundSavepoint"):
+    for event in history.select_events(*FAILING_WRITES, "appendAroundSavepoint", "appendAroundUnawaitedFailure"):
+        if event.kind in INDIRECT_FAILURES and event.start < history.upgrade_time:
+            continue
         yield event.id not in leaked_ids, event, "a write or entity call of a rolled back transaction took effect"
         if event.outcome == UNKNOWN and "deliberate failure" in event.message and event.kind.startswith("throwAfter"):
             yield (

@@ -2,6 +2,7 @@
 
 import json
 import random
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing
@@ -22,6 +23,7 @@ THROWING_METHODS = [
     "throwInHelper",
     "throwAfterTimerThroughFinally",
     "throwAfterTimerThroughPromises",
+    "throwAfterTimerIndirectly",
 ]
 WRITE_KINDS = [
     "append",
@@ -62,7 +64,9 @@ def create_write(client: Client, kind: str, name: str, has_key: bool = False) ->
         "appendAroundAwait": [random.choice([0, 5, 100])],
         "appendAroundCall": [name, choose_name()],
         "appendAroundCalls": [random.choice([LEDGER_NAMES[0], choose_name()]), random.choice([4, 8, 64])],
-        "appendAroundCatch": [random.randrange(3)],
+        "appendAroundCatch": [random.randrange(9)],
+        "appendAroundUnawaitedFailure": [choose_name(), random.randrange(5)],
+        "throwAfterTimerIndirectly": [choose_name(), random.randrange(8)],
     }
     return Event(
         kind,
@@ -156,6 +160,14 @@ def run_ordered_calls(client: Client) -> Worker:
         yield 0.1
 
 
+def run_unawaited_failures(client: Client) -> Worker:
+    """These calls can abort the instance, and with it the unfinished calls of other workers."""
+    while True:
+        write = create_write(client, "appendAroundUnawaitedFailure", choose_name())
+        send_write(client, write, random.choice(client.nodes))
+        yield 0.05
+
+
 def run_hrana_transactions(client: Client) -> Worker:
     while True:
         entity, request_id = f"Ledger/{random.choice(LEDGER_NAMES[1:])}", client.recorder.create_id()
@@ -195,33 +207,34 @@ def send_pipeline(
     ]
 
 
-def run_web_socket(client: Client, name: str) -> Worker:
-    """Writes through a WebSocket, and records every row that the entity broadcasts."""
-    entity = f"Ledger/{name}"
-    while True:
-        node, connection_id, start = random.choice(client.nodes), client.recorder.create_id(), time.monotonic()
-        try:
-            with closing(WebSocket(client.target.urls[node])) as web_socket:
-                web_socket.upgrade_connection(f"/v1/entities/{entity}/websocket", client.target.token)
-                while True:
-                    request_id, now = client.recorder.create_id(), time.monotonic()
-                    write = client.recorder.add_event(
-                        Event("socket_write", entity, request_id, node, now, now, UNKNOWN)
+def write_through_web_socket(client: Client, name: str, node: str, write_count: int = sys.maxsize) -> Worker:
+    """Upgrades the client's connection to `node`, writes through it, and records every row that the entity broadcasts."""
+    entity, connection_id, start = f"Ledger/{name}", client.recorder.create_id(), time.monotonic()
+    try:
+        with closing(WebSocket(client.take_socket(node))) as web_socket:
+            web_socket.upgrade_connection(f"/v1/entities/{entity}/websocket", client.target.token)
+            for _ in range(write_count):
+                request_id, now = client.recorder.create_id(), time.monotonic()
+                write = client.recorder.add_event(Event("socket_write", entity, request_id, node, now, now, UNKNOWN))
+                web_socket.send_text(request_id)
+                own_rows: list[list[Any]] = []
+                while len(own_rows) < 2:
+                    row = json.loads(web_socket.receive_text())
+                    client.recorder.add_event(
+                        Event("socket_message", entity, connection_id, node, start, time.monotonic(), rows=[row])
                     )
-                    web_socket.send_text(request_id)
-                    own_rows: list[list[Any]] = []
-                    while len(own_rows) < 2:
-                        row = json.loads(web_socket.receive_text())
-                        client.recorder.add_event(
-                            Event("socket_message", entity, connection_id, node, start, time.monotonic(), rows=[row])
-                        )
-                        if row[1].startswith(request_id):
-                            own_rows.append(row)
-                        yield 0
-                    write.outcome, write.rows, write.end = OK, own_rows, time.monotonic()
-                    yield 0.05
-        except OSError as error:
-            client.recorder.add_event(
-                Event("socket_close", entity, connection_id, node, start, time.monotonic(), UNKNOWN, message=str(error))
-            )
+                    if row[1].startswith(request_id):
+                        own_rows.append(row)
+                    yield 0
+                write.outcome, write.rows, write.end = OK, own_rows, time.monotonic()
+                yield 0.05
+    except OSError as error:
+        client.recorder.add_event(
+            Event("socket_close", entity, connection_id, node, start, time.monotonic(), UNKNOWN, message=str(error))
+        )
+
+
+def run_web_socket(client: Client, name: str) -> Worker:
+    while True:
+        yield from write_through_web_socket(client, name, random.choice(client.nodes))
         yield 0.1

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from client import Target
+from record import Recorder
 
 OBJECT_STORE = "object-store"
 
@@ -26,12 +27,13 @@ def wait_until(is_done: Callable[[], bool], description: str, timeout_seconds: f
 
 
 class LocalCluster:
-    def __init__(self, binary: Path, directory: Path, settings: list[str]) -> None:
-        self.binary, self.directory = binary, directory
+    def __init__(self, binary: Path, directory: Path, settings: list[str], site_count: int, recorder: Recorder) -> None:
+        self.binary, self.directory, self.recorder = binary, directory, recorder
         directory.mkdir()
         self._children: list[subprocess.Popen[bytes]] = []
         command = [str(binary), "dev", "--port=0", "--site-rtt-ms=4", f"--data-directory={directory}"]
-        self._spawn_process([*command, *(f"--set={setting}" for setting in settings)], directory / "dev.log")
+        command += [f"--sites={site_count}", *(f"--set={setting}" for setting in settings)]
+        self._spawn_process(command, directory / "dev.log")
         cluster_file, supervisor = directory / "cluster.json", self._children[0]
         try:
             wait_until(lambda: cluster_file.exists() or supervisor.poll() is not None, str(cluster_file))
@@ -79,6 +81,21 @@ class LocalCluster:
 
     def get_data_directory(self, node: str) -> Path:
         return Path(self.processes[node]["data_directory"])
+
+    def get_config_path(self, node: str) -> Path:
+        return self.directory / "config" / f"{node}.toml"
+
+    def install_next_binary(self) -> None:
+        """Processes that start from now on run the file that has the binary's name and the suffix `.next`."""
+        self.binary.with_suffix(".next").replace(self.binary)
+
+    def are_nodes_ready(self) -> bool:
+        try:
+            for url in self.target.urls.values():
+                self.send_request("GET", f"{url}/readyz")
+        except OSError:
+            return False
+        return True
 
     def send_request(self, method: str, url: str, body: Any = None) -> Any:
         headers = {"Authorization": f"Bearer {self.target.token}", "Content-Type": "application/json"}

@@ -28,6 +28,9 @@ class Event:
     sequence: int | None = None
     version: int | None = None
     has_key: bool = False
+    # Set only for an HTTP/1.1 response with status 429.
+    has_retry_after: bool | None = None
+    burst_id: str = ""
     arguments: Any = None
     result: Any = None
     rows: list[list[Any]] = field(default_factory=list)
@@ -36,19 +39,24 @@ class Event:
 class Recorder:
     """Collects events from many threads and issues unique request ids."""
 
-    def __init__(self) -> None:
+    def __init__(self, id_prefix: str = "r") -> None:
+        self._id_prefix = id_prefix
         self.events: list[Event] = []
         self._counter = itertools.count(1)
         self._lock = threading.Lock()
 
     def create_id(self) -> str:
         with self._lock:
-            return f"r{next(self._counter):07}"
+            return f"{self._id_prefix}{next(self._counter):07}"
 
     def add_event(self, event: Event) -> Event:
         with self._lock:
             self.events.append(event)
         return event
+
+    def add_events(self, events: list[Event]) -> None:
+        with self._lock:
+            self.events += events
 
 
 def save_events(events: list[Event], path: Path) -> None:

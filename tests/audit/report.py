@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Callable
 from multiprocessing import get_context
 
+import blob_checks
+import burst_checks
 import cluster_checks
 import ledger_checks
 import lifecycle_checks
@@ -43,6 +45,10 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "listing": (lifecycle_checks.check_listings, "A listing is complete and ordered, or fails"),
     "tokens": (cluster_checks.check_tokens, "A token change holds on every node that is not reported as pending"),
     "deployments": (cluster_checks.check_deployments, "A deploy switches every host; each migration runs once"),
+    "secrets": (cluster_checks.check_secrets, "A rotation keeps the application's secrets, and retires the old secret"),
+    "blobs": (blob_checks.check_blobs, "Blobs in arguments, storage and results keep their bytes"),
+    "overload": (burst_checks.check_overload, "An overload causes refusals and no failover, and ends with its load"),
+    "connections": (burst_checks.check_connections, "Connections survive a high call rate, large bodies and upgrades"),
 }
 
 
@@ -63,6 +69,9 @@ def print_traffic(history: History) -> None:
     for event in history.select_events("counters"):
         maxima[event.id] = maxima.get(event.id, Counter[str]()) | Counter[str](event.result)
     print(f"Lower bounds of counters: {dict(sum(maxima.values(), Counter[str]()))}")
+    for burst in history.select_events("burst"):
+        results = Counter(event.code or event.outcome for event in calls if event.burst_id == burst.id)
+        print(f"Burst {burst.arguments}: {dict(results.most_common())}")
     faults = Counter(event.id for event in history.select_events("fault"))
     print(f"Faults injected: {faults.total()} {dict(faults)}")
 

@@ -3,21 +3,19 @@
 import base64
 import os
 import socket
-from urllib.parse import urlsplit
 
 TEXT_FRAME = 0x81
 CLOSE_FRAME = 0x88
 
 
 class WebSocket:
-    def __init__(self, url: str) -> None:
-        self._address = urlsplit(url)
-        self._socket = socket.create_connection((self._address.hostname, self._address.port or 80), timeout=6)
+    def __init__(self, connection: socket.socket) -> None:
+        self._socket = connection
         self._reader = self._socket.makefile("rb")
 
     def upgrade_connection(self, path: str, token: str) -> None:
         self._socket.sendall(
-            f"GET {path} HTTP/1.1\r\nHost: {self._address.netloc}\r\nAuthorization: Bearer {token}\r\n"
+            f"GET {path} HTTP/1.1\r\nHost: audit\r\nAuthorization: Bearer {token}\r\n"
             "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
             f"Sec-WebSocket-Key: {base64.b64encode(os.urandom(16)).decode()}\r\n\r\n".encode()
         )

@@ -10,6 +10,7 @@ from functools import partial
 import admin_workload as admin
 import ledger_workload as ledger
 import lifecycle_workload as lifecycle
+from blob_workload import SECRET_VALUE, run_blob_exchanges, run_secret_reads
 from client import Client, Target
 from record import OK, Event, Recorder
 from table_workload import run_table_writes
@@ -41,7 +42,10 @@ def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) 
         (lifecycle.run_document_calls, 3),
         (lifecycle.run_document_replacements, 5),
         (ledger.run_ordered_calls, 3),
+        (ledger.run_unawaited_failures, 1),
         (run_table_writes, 8),
+        (run_blob_exchanges, 2),
+        (run_secret_reads, 1),
         (lifecycle.run_idempotent_replacements, 4),
         (lifecycle.run_large_commits, 1),
         (lifecycle.run_listings, 3),
@@ -61,6 +65,11 @@ def run_workload(
     deployment = retry_until_ok(partial(admin.deploy_application, Client(target, recorder), 0))
     if deployment.outcome != OK:
         raise RuntimeError(f"the first deployment failed with {deployment.code}: {deployment.message}")
+    client = Client(target, recorder)
+    secret = lifecycle.create_event(client, "secret_put")
+    client.send_request(secret, "PUT", "/v1/secrets/AUDIT_SECRET", {"value": SECRET_VALUE}, timeout_ms=10_000)
+    if secret.outcome != OK or secret.result["pending_nodes"]:
+        raise RuntimeError(f"AUDIT_SECRET was not set on every node: {secret.message or secret.result}")
     stop = threading.Event()
 
     def run_worker(worker: ledger.Worker) -> None:
@@ -98,6 +107,21 @@ def record_availability(recorder: Recorder, event: Event) -> None:
     )
 
 
+def write_to_ledger(client: Client, name: str, nodes: list[str]) -> Event:
+    return retry_until_ok(
+        lambda: ledger.send_write(client, ledger.create_write(client, "append", name), random.choice(nodes))
+    )
+
+
+def write_to_all_ledgers(target: Target, recorder: Recorder, excluded_nodes: list[str]) -> None:
+    nodes, start = [node for node in target.urls if node not in excluded_nodes], time.monotonic()
+    names = ledger.LEDGER_NAMES
+    with ThreadPoolExecutor(len(names)) as executor:
+        for event in executor.map(lambda name: write_to_ledger(Client(target, recorder), name, nodes), names):
+            record_availability(recorder, event)
+    print(f"Writing to every Ledger without {excluded_nodes} took {time.monotonic() - start:.1f} s", flush=True)
+
+
 def fork_earlier_states(target: Target, recorder: Recorder) -> None:
     """A fork may time out during a fault, so only these forks show that earlier states can be restored."""
 
@@ -129,15 +153,13 @@ def record_final_state(target: Target, recorder: Recorder) -> None:
         elif class_name == "Table":
             event = retry_until_ok(partial(lifecycle.export_database, client, "table_export", entity))
         else:
-            event = retry_until_ok(
-                lambda: ledger.send_write(
-                    client, ledger.create_write(client, "append", name), random.choice(client.nodes)
-                )
-            )
+            event = write_to_ledger(client, name, client.nodes)
             retry_until_ok(partial(lifecycle.export_database, client, "final_export", entity))
         record_availability(recorder, event)
 
+    ledgers = {f"Ledger/{name}" for name in ledger.LEDGER_NAMES}
+    ledgers |= {event.entity for event in recorder.events if event.entity.startswith("Ledger/")}
     documents = {event.entity for event in recorder.events if event.entity.startswith("Document/")}
     tables = {event.entity for event in recorder.events if event.kind == "table_write" and event.outcome == OK}
     with ThreadPoolExecutor(24) as executor:
-        list(executor.map(record_entity, [*(f"Ledger/{name}" for name in ledger.LEDGER_NAMES), *documents, *tables]))
+        list(executor.map(record_entity, [*ledgers, *documents, *tables]))
