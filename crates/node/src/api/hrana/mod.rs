@@ -10,10 +10,10 @@ mod responses;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router, middleware};
+use axum::{Json, Router, middleware};
 use pindb_runtime::{Operation, SqlStreamRequest, SqlStreamResponse};
 use serde_json::{Value, json};
 
@@ -42,7 +42,9 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 async fn convert_error_response(response: Response) -> Response {
     let Some(error) = response.extensions().get::<LoggedError>() else { return response };
     let body = responses::encode_error(error.0.clone().into());
-    (response.status(), Extension(error.clone()), Json(body)).into_response()
+    let (mut parts, _) = response.into_parts();
+    parts.headers.remove(header::CONTENT_LENGTH);
+    (parts, Json(body)).into_response()
 }
 
 async fn execute_pipeline(
@@ -88,4 +90,23 @@ async fn run_steps(
     )?;
     pipeline.stream.is_in_transaction = response.is_in_transaction;
     Ok(response.results)
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_runtime::create_overload_error;
+
+    use super::*;
+    use crate::api::error::ApiError;
+
+    #[tokio::test]
+    async fn a_converted_error_keeps_its_status_and_headers() {
+        let refusal = ApiError::from(create_overload_error("full")).into_response();
+        let (parts, body) = convert_error_response(refusal).await.into_parts();
+        assert_eq!(parts.status, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(parts.headers[header::RETRY_AFTER], "1");
+        assert!(parts.extensions.get::<LoggedError>().is_some());
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "OVERLOADED");
+    }
 }
