@@ -78,7 +78,7 @@ export class Ledger extends Entity {
   }
 
   appendAfterLoop(id, iterationCount) {
-    for (let index = 0; index < iterationCount; ) index += 1;
+    for (let index = 0; index < iterationCount;) index += 1;
     return this.append(id, 1);
   }
 
