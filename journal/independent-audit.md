@@ -141,3 +141,74 @@ A claim still has no timeout, so any other hang while a healthy host opens a par
 There are now 21 checks and 32 doctored records, and all 32 are detected. Two were missed at first, because they changed only one of
 several attempts of a keyed fork; they now choose a fork without a key. On a build from before these changes, 23,114 calls gave 109
 violations of rollback, 1,769 of call order and 179 refusals of a key.
+
+## The third audit
+
+A third model that had written none of pindb compared the manual with the checks, and added what was missing.
+
+| Promise | Check |
+|---|---|
+| Overload | Bursts of 6,000 to 8,000 calls a second for 6 s, to 1 or 80 entities, direct or forwarded. A 429 is `not_applied`, has no effect and has `Retry-After`. Without a fault, no log is sealed, writes still succeed in the last 3 s, every call is answered or its connection closed, and service is back 2.5 s later. |
+| Connections that change threads | At over 1,500 calls a second to one host, connections mix small calls and blobs of up to 300 KB, and then become WebSockets. None may break. |
+| The wider rollback rule | 8 paths through `Promise.race`, executors, generators and rethrows, and 5 helpers that nothing awaits, leave no write. 6 more handlers keep it. |
+| Blobs | Digests of arguments, stored copies, views and replayed results; JSON that only resembles a blob |
+| Rotation of the cluster secret | 27 restarts under load. The application's secret stays readable, and a node with the old secret refuses to start. |
+| Loss of a site of two or three hosts | Every `Ledger` accepts a write while the site is still dead or cut off. |
+| Upgrades from c32c107 | After a crash with unarchived tails (0.8 and 1.0 MB on the busiest entity's host), and one node at a time |
+
+The audit's process is CPU-bound, so a burst runs in two further processes, one with a minimal HTTP/2 client. Its calls run a loop,
+which lets one Python process overload a host. They append to `Ledger` entities, so P1 to P4 cover them too.
+
+Still unchecked: a flood over HTTP/1.1, `Retry-After` over HTTP/2, which connections are shed, client TLS during a rotation, and the repair
+of damaged objects. No metric shows that a connection changed threads, so the audit only creates the conditions, and only locally,
+since polling needs four cores. Rotation and upgrades also ran only locally.
+
+Release builds without LTO. The local runs had their data in RAM, and shared 12 busy cores.
+
+| Run | Commit | Calls | Faults | Bursts | Violations |
+|---|---|---|---|---|---|
+| Trial | about 11c9415 | 109,284 | 1 | 3 | 0 |
+| All scenarios | about 11c9415 | | 15 | 4 | Aborted and unchecked: merging a burst's events took a lock for each, and lasted minutes |
+| Upgrade after a crash, site loss, rotation | about 11c9415 | 95,169 | 3 | | 0 |
+| Rolling upgrade, site partition | about 11c9415 | 35,139 | 2 | | 0 |
+| 11 virtual machines, one-core nodes | about 11c9415 | 774,700 | 10 | 16 | 64 of finding 6, 1 of finding 7, and 3 by an error of the checker |
+| Overloads | about 11c9415 | 348,935 | 4 | 7 | 15, finding 6 |
+| **All scenarios** | bb9df23 | 784,177 | 34 | 10 | 0 |
+| **Upgrade after a crash, loss of sites** | bb9df23 | 72,584 | 5 | | 0 |
+| **Rolling upgrade, site loss** | bb9df23 | 95,333 | 2 | | 0 |
+| **11 virtual machines, one-core nodes** | bb9df23 | 720,473 | 10 | 16 | 0 |
+| **11 virtual machines, two-core nodes** | bb9df23 | 812,211 | 10 | 17 | 0 |
+
+The machines were nine nodes at three sites with default settings, the object store and the client. Each run had 6 power losses (3 of
+all nodes, 2 of a site, 1 of the object store; 1 followed by two empty disks, 1 by two old disks), 2 pauses and 2 partitions. No checked
+run lost an acknowledged write, gave a stale read or applied a refused call.
+
+There are now 25 checks and 48 doctored records, and all 48 are detected. As a control, 9,461 calls on c32c107 gave 20 violations of
+the new rollback rule. The checker's error was to count a WebSocket upgrade that a one-core host answered with 429 as a broken connection.
+
+### Finding 6: a 429 on the libSQL routes had no `Retry-After`
+
+Converting the error's body built a new response, without the headers. 53baf41 keeps them.
+
+### Finding 7: a forwarded overload once had no goodput
+
+This is not fixed, and its cause is not established. Two nodes forwarded 6,000 calls a second to the entities of a one-core owner. Of
+36,084 requests, 36,055 timed out with `no_owner` and the outcome `unknown`, and none got 429. There was no failover, and service
+returned about 1.5 s after the load ended.
+
+The owner had detected the overload, since it refused direct calls. But calls between it and all eight other nodes timed out, in
+both directions. A forwarding node starts its windows only on a 429 that arrives in time, so nothing reduced the load. That explains
+why the state lasted, but not how it began. The first guess, that long turns hide an overload from the detector, does not fit those
+refusals. The second is that the workers starved the thread that serves other nodes.
+
+It did not recur in 7 further fault-free bursts on one-core machines, 1 on two-core machines and 4 on a pinned local core, some with four
+times longer calls or with competing processes. In the samples that were read, the owner's I/O threads used at most 15% of the core, and no receive
+queue exceeded 53 KB. With the longer calls, up to 4,000 timed out in the first 3 s. Treating a timeout as a refusal would end such a state, but
+would also refuse calls that should wait for a paused owner's successor. It was not tried, because no reproduction could confirm it.
+
+### Other observations
+
+- When an overloaded host was drained, 2,242 calls with a timeout of 2 s failed with `no_owner`, and 19 in a second run. The manual said
+  that no call fails in a move, although a move waits up to 5 s for unanswered calls. It now says so.
+- After a site's loss, writing to all 48 ledgers took 1.1 to 8.8 s, and mostly 5 to 6 s. In the three cases examined, the slowest ledger
+  had an interactive transaction whose last request had failed, which holds an entity until its idle timeout of 5 s.
