@@ -105,4 +105,5 @@ low-priority busy loops on the cluster's ten cores, it did not. Read p99 in thre
 ## What is left
 
 From admission to response a read now takes 0.08 ms at the median. The rest of its tail is the sleeping generator's: its timer fires
-0.29 ms late at p99, and the response takes 0.5 ms to reach it, against 0.14 when it is awake. The server cannot shorten either.
+0.29 ms late at p99, and the response takes 0.5 ms to reach it, against 0.14 when it is awake. We found no way for the server to shorten either.
+With the full size mix at `bb9df23`, the read p99 was 1.45, 1.24 and 1.44 ms, and 0.47, 0.40 and 0.40 with `--busy-poll`.
