@@ -3,7 +3,7 @@
 ## Problem
 
 Every node needs routes for 76,800 partitions. No node's traffic may grow with the fleet, and a failover must not wait for a
-coordinator. The figures here are from `crates/fleet-simulation` unless they name real processes.
+coordinator. The figures here are from `testing/fleet-simulation` unless they name real processes.
 
 ## Choices
 

@@ -2,7 +2,7 @@
 
 `pindb chaos` and the simulation were written together with the code that they test, and they check only plain calls and
 reads. A model that had written none of pindb therefore listed the promises of the manual, and wrote its own client,
-application and checker without reading the project's: [tests/audit](../tests/audit/README.md).
+application and checker without reading the project's: [testing/audit](../testing/audit/README.md).
 
 ## Design
 
@@ -131,7 +131,7 @@ The audit had accepted every restore that timed out as a request of unknown outc
 Now 48 forks of earlier states must succeed after the faults. This fails without the fix:
 
 ```sh
-tests/audit/audit.py local BINARY --fault skew_clocks --rounds 12 --set log.segment_interval_ms=300
+testing/audit/audit.py local BINARY --fault skew_clocks --rounds 12 --set log.segment_interval_ms=300
 ```
 
 A claim still has no timeout, so any other hang while a healthy host opens a partition would have the same effect.

@@ -10,9 +10,9 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
 use pindb_archive::{Archive, connect_object_store};
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PartitionId};
-use pindb_transport::{SystemEnvironment, TaskScope};
 use serde_json::json;
 
 const LOCAL_NODE_CONFIG: &str = ".pindb/config/node-1.toml";

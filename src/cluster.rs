@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pindb_archive::{Archive, ArchiveConfig, ObjectStoreConfig, connect_object_store};
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::{NodeConfig, Secret, initialize_bucket};
-use pindb_transport::{ClusterAuthority, SystemEnvironment, TaskScope};
+use pindb_transport::ClusterAuthority;
 
 const FILE_NAMES: [&str; 3] = ["node.toml", "admin-token", "ca.pem"];
 const OBJECT_STORE_TIMEOUT: Duration = Duration::from_secs(60);

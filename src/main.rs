@@ -121,7 +121,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Logs(arguments) => run_async(logs::run(arguments)),
         Command::ObjectStore(arguments) => {
             // A local cluster's nodes share its cores.
-            pindb_transport::lengthen_time_slice();
+            pindb_executor::lengthen_time_slice();
             run_async(object_store::run(arguments))
         }
         Command::Bench(arguments) => run_async(bench::run(*arguments)),

@@ -47,7 +47,7 @@ fn catalog_has_exactly_the_recorded_metrics() {
     let differences: Vec<_> = recorded.symmetric_difference(&described).collect();
     assert!(
         differences.is_empty(),
-        "add or remove these in crates/node/src/metric_catalog.rs: {differences:?}"
+        "add or remove these in crates/api/src/metric_catalog.rs: {differences:?}"
     );
 }
 

@@ -104,7 +104,7 @@ async function checkOperation<T>(
 }
 
 test("the description has exactly the server's API routes", () => {
-  const directory = "crates/node/src/api";
+  const directory = "crates/api/src/routes";
   const fileNames = readdirSync(join(REPOSITORY_ROOT, directory), { recursive: true, encoding: "utf8" });
   const sources = fileNames
     .filter((name) => name.endsWith(".rs"))

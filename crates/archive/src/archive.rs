@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
-use pindb_transport::{Environment, TaskScope};
+use pindb_executor::{Environment, TaskScope};
 use tokio::sync::{Mutex, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 

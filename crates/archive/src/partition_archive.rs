@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{
     EntityFilter, EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError,
     RestoredEntity,
 };
-use pindb_transport::TaskScope;
 
 use crate::Archive;
 use crate::error::Result;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 pub use tikv_jemallocator::Jemalloc as Allocator;
 
 use crate::NodeConfig;
-use crate::process_metrics::{read_cpu_seconds, read_resident_bytes};
+use pindb_api::{read_cpu_seconds, read_resident_bytes};
 
 #[repr(transparent)]
 struct OptionString(*const c_char);

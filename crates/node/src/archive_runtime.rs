@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pindb_transport::{TaskScope, lengthen_time_slice};
+use pindb_executor::{TaskScope, lengthen_time_slice};
 
 const THREAD_COUNT: usize = 2;
 

@@ -10,9 +10,10 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
+use pindb_executor::SystemEnvironment;
 use pindb_protocol::NodeId;
 use pindb_relay::LocalDisk;
-use pindb_transport::{NetworkFaults, SimulatedConditions, SystemEnvironment};
+use pindb_transport::{NetworkFaults, SimulatedConditions};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::watch;
 

@@ -10,8 +10,8 @@ use anyhow::{Context, bail, ensure};
 use pindb_archive::{Archive, UpdateError};
 use serde::{Deserialize, Serialize};
 
-use crate::tokens::{Permissions, Scope, create_token};
 use crate::{NodeConfig, Secret};
+use pindb_api::{Permissions, Scope, create_token};
 
 /// The version of the layout of the bucket and of the data directory.
 const FORMAT_VERSION: u32 = 1;

@@ -8,7 +8,7 @@ use anyhow::bail;
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::node::Node;
+use crate::startup::start_node;
 use crate::{NodeConfig, identity};
 
 const MAX_DEFAULT_IO_THREADS: usize = 4;
@@ -52,12 +52,12 @@ async fn serve_until_signal(
         }
     };
     let (node, server) = tokio::select! {
-        started = Node::start(config, native_application) => started?,
+        started = start_node(config, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
     tokio::select! {
         () = wait_for_signal() => {}
-        () = node.cluster.wait_until_superseded() => bail!("another process has started as node {}", node.config.node.id),
+        () = node.cluster.wait_until_superseded() => bail!("another process has started as node {}", node.context.instance.node_id),
     }
     tracing::info!("handing off partitions; a second signal stops the node at once");
     node.is_shutting_down.store(true, Ordering::Relaxed);

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use pindb_executor::Environment;
 use pindb_protocol::BootId;
-use pindb_transport::Environment;
 
 use crate::catalog::{Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name};
 use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use pindb_transport::TaskScope;
+use pindb_executor::TaskScope;
 
 /// A power loss during a write may damage the sectors that it covers, and no others.
 pub const SECTOR_BYTES: usize = 512;

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use pindb_executor::{Environment, TaskScope};
 use pindb_protocol::{BatchIndex, BootId, LogId};
-use pindb_transport::{Environment, TaskScope};
 use tokio::sync::{Notify, oneshot};
 
 use crate::allocator::Allocator;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pindb_transport::TaskScope;
+use pindb_executor::TaskScope;
 
 use crate::{Disk, DiskFile, SECTOR_BYTES};
 

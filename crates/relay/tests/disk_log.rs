@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::{BatchIndex, BootId, LogId};
 use pindb_relay::{
     Disk, DiskContents, DiskLimits, DiskLog, DiskLogListener, LocalDisk, MAX_PAYLOAD_BYTES, MemoryDisk,
     StoredBatch,
 };
-use pindb_transport::{SystemEnvironment, TaskScope};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;

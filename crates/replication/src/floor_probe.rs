@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
+use pindb_executor::TaskScope;
 use pindb_protocol::{NodeId, WRITE_QUORUM, WireMessage};
 use pindb_relay::Disk;
-use pindb_transport::{NodeContext, Responder, TaskScope};
+use pindb_transport::{NodeContext, Responder};
 use tokio::sync::mpsc;
 
 use crate::probe_messages::{ProbeReply, ProbeRequest, send_probes};

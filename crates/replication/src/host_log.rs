@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
+use pindb_executor::Environment;
 use pindb_protocol::{
     AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LogEnded, LogId, LogManifest,
     LogRecord, LogWriter, NodeInstance, WriterAction,
 };
-use pindb_transport::{Environment, NodeContext, Service};
+use pindb_transport::{NodeContext, Service};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::action_queue::ActionQueue;

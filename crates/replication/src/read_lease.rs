@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
-use pindb_transport::Environment;
+use pindb_executor::Environment;
 
 pub(crate) struct ReadLease {
     /// Monotonic time.

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::Archive;
+use pindb_executor::Timer;
 use pindb_protocol::{
     Batch, BatchIndex, DiskContents, LogId, LogManifest, NodeInstance, RecoveryReply, RecoveryRequest,
     RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
-use pindb_transport::{NodeContext, Responder, Service, Timer};
+use pindb_transport::{NodeContext, Responder, Service};
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::action_queue::ActionQueue;

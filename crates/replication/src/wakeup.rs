@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_transport::{Environment, Timer};
+use pindb_executor::{Environment, Timer};
 use tokio::sync::Notify;
 
 #[derive(Default)]

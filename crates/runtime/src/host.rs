@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwapOption;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use pindb_executor::{Environment, TaskScope};
 use pindb_protocol::CpuUsage;
 use pindb_storage::Storage;
-use pindb_transport::{Environment, TaskScope};
 
 use crate::activation::BackgroundActivation;
 use crate::admission::HostLoad;

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use pindb_executor::CpuMeter;
 use pindb_protocol::EntityKey;
-use pindb_transport::CpuMeter;
 
 use crate::Runtime;
 use crate::partition::Partition;

@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use pindb_executor::TaskScope;
 use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
-use pindb_transport::TaskScope;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;

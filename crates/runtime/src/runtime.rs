@@ -44,8 +44,8 @@ impl Runtime {
     pub(crate) fn start_with_environment(
         config: HostConfig,
         cache_directory: &Path,
-        environment: Arc<dyn pindb_transport::Environment>,
-        tasks: &pindb_transport::TaskScope,
+        environment: Arc<dyn pindb_executor::Environment>,
+        tasks: &pindb_executor::TaskScope,
     ) -> io::Result<Arc<Self>> {
         let storage_config = StorageConfig {
             directory: cache_directory.into(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
 
-use crate::timer::arm_timer;
+use pindb_executor::arm_timer;
 
 type Action = Box<dyn FnOnce() + Send>;
 

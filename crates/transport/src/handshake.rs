@@ -22,7 +22,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::network::LANES;
-use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, SimulatedConditions, TaskScope};
+use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, SimulatedConditions};
+use pindb_executor::TaskScope;
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;

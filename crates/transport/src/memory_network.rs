@@ -11,7 +11,8 @@ use pindb_protocol::{NodeId, NodeInstance, SiteId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::{Lane, MessageHandler, Network, PeerAddress, RequestError, Responder, Service, TaskScope};
+use crate::{Lane, MessageHandler, Network, PeerAddress, RequestError, Responder, Service};
+use pindb_executor::TaskScope;
 
 /// One message, request or reply that is about to be sent.
 pub struct Transmission<'a> {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pindb_protocol::{NodeInstance, SiteId};
 
-use crate::{Environment, Network, TaskScope};
+use crate::Network;
+use pindb_executor::{Environment, TaskScope};
 
 #[derive(Clone)]
 pub struct NodeContext {

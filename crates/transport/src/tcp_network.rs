@@ -23,8 +23,9 @@ use crate::network::LANES;
 use crate::send_queue::SendQueue;
 use crate::{
     CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder,
-    Service, SimulatedConditions, TaskScope, TlsMode,
+    Service, SimulatedConditions, TlsMode,
 };
+use pindb_executor::TaskScope;
 
 mod cpu_pressure;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use pindb_executor::TaskScope;
 use pindb_protocol::{BootId, NodeInstance};
 use pindb_transport::*;
 use tokio::net::TcpListener;

@@ -210,7 +210,7 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
-    use pindb_transport::{SeededEnvironment, TaskScope};
+    use pindb_executor::{SeededEnvironment, TaskScope};
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
-use pindb_transport::Environment;
+use pindb_executor::Environment;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 

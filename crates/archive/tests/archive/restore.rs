@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
+use pindb_executor::TaskScope;
 use pindb_protocol::{EntityMetadata, PartitionSource, RestoredPages, Sequence};
-use pindb_transport::TaskScope;
 
 use crate::faulty_store::{FaultyStore, StoreState};
 use crate::host::{LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
+use pindb_executor::TaskScope;
 use pindb_protocol::{NodeId, NodeInstance};
-use pindb_transport::TaskScope;
 
 use super::Membership;
 use super::change_feed::ChangeFeed;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
+use pindb_executor::TaskScope;
 use pindb_protocol::{NodeId, SiteId};
-use pindb_transport::TaskScope;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Membership;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::PartitionArchive;
+use pindb_executor::TaskScope;
 use pindb_protocol::{CommitLog, Epoch, LogId, OwnedPartition, PartitionHost, PartitionId};
 use pindb_replication::HostLog;
-use pindb_transport::TaskScope;
 
 /// A partition that is not `Serving` is locked: only one task acts on its manifest.
 enum PartitionState {

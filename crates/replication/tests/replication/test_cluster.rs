@@ -7,10 +7,11 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveConfig};
+use pindb_executor::{Environment, SeededEnvironment, TaskScope};
 use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{HostLog, LogConfig, RelayConfig, RelaySelector, RelayService};
-use pindb_transport::{Environment, MemoryNetwork, NodeContext, PeerAddress, SeededEnvironment, TaskScope};
+use pindb_transport::{MemoryNetwork, NodeContext, PeerAddress};
 
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(5);
 pub const STORE_LATENCY: Duration = Duration::from_millis(40);

@@ -9,10 +9,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use memory_log::MemoryLog;
 pub use memory_source::MemorySource;
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::{
     CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup,
 };
-use pindb_transport::{SystemEnvironment, TaskScope};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

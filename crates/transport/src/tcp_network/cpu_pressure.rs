@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pindb_protocol::CpuUsage;
 
-use crate::CpuMeter;
+use pindb_executor::CpuMeter;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);

@@ -1,0 +1,79 @@
+//! The `http` and `security` sections of a node's configuration.
+
+use std::path::PathBuf;
+
+use pindb_transport::{CertificateError, ClusterAuthority, TlsMode};
+use serde::{Deserialize, Serialize};
+
+use crate::Secret;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HttpConfig {
+    /// The largest request body, database imports aside.
+    pub max_body_mib: usize,
+    /// The total size of the requests in progress, past which new ones get 429.
+    pub max_buffered_mib: usize,
+    /// Past this rate of `overloaded` responses, the connections that get them are paused, and may be closed. 0 selects
+    /// 2,000 per core, and at most 25,000 per `node.io_threads`.
+    pub max_refusals_per_second: u32,
+    /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files.
+    pub max_connections: usize,
+    /// The time in which a client must send its first request, and each request's body.
+    pub read_timeout_ms: u64,
+    /// The time after which an unused connection is closed.
+    pub idle_timeout_ms: u64,
+    /// The deadline of a request without a `Pindb-Timeout-Ms` header.
+    pub default_timeout_ms: u64,
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        Self {
+            max_body_mib: 16,
+            max_buffered_mib: 256,
+            max_refusals_per_second: 0,
+            max_connections: 50_000,
+            read_timeout_ms: 20_000,
+            idle_timeout_ms: 300_000,
+            default_timeout_ms: 30_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SecurityConfig {
+    /// Authenticates nodes to each other, and encrypts the application's secrets.
+    pub cluster_secret: Secret,
+    /// Another cluster secret that the node accepts. It is set only while the cluster secret is being rotated.
+    pub secondary_cluster_secret: Secret,
+    /// A bearer token with every permission. It is revoked by changing or removing it on every node.
+    pub admin_token: Secret,
+    /// Whether clients use TLS: `auto` (unless `node.listen` is a loopback address), `always` or `never`.
+    pub client_tls: TlsMode,
+    /// Whether traffic between nodes is encrypted: `auto` (except on loopback), `always` or `never`.
+    pub peer_tls: TlsMode,
+    /// A PEM certificate chain for the HTTP API. By default the cluster's own authority issues one.
+    pub certificate_file: Option<PathBuf>,
+    /// The PEM private key of `certificate_file`.
+    pub private_key_file: Option<PathBuf>,
+}
+
+impl SecurityConfig {
+    pub fn get_secondary_secret(&self) -> Option<&Secret> {
+        Some(&self.secondary_cluster_secret).filter(|secret| !secret.expose().is_empty())
+    }
+
+    pub fn list_cluster_secrets(&self) -> impl Iterator<Item = &Secret> {
+        std::iter::once(&self.cluster_secret).chain(self.get_secondary_secret())
+    }
+
+    pub fn create_authority(&self) -> Result<ClusterAuthority, CertificateError> {
+        let authority = ClusterAuthority::from_secret(self.cluster_secret.expose())?;
+        match self.get_secondary_secret() {
+            Some(secret) => authority.with_secondary_secret(secret.expose()),
+            None => Ok(authority),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! A node's HTTP API, Hrana, console, tokens and forwarding.
+
+mod application_logs;
+mod call_router;
+mod config;
+mod deployments;
+mod draining_body;
+mod http_server;
+mod http_threads;
+mod metric_catalog;
+mod metric_history;
+mod node;
+mod node_queries;
+mod owner_proxy;
+mod process_metrics;
+mod routes;
+mod secrets;
+mod shared_manifest;
+mod tokens;
+
+pub use application_logs::create_application_log_layer;
+pub use config::{HttpConfig, SecurityConfig};
+pub use deployments::Deployments;
+pub use http_server::{HttpServer, create_tls_acceptor};
+pub use metric_catalog::{METRIC_CATALOG, MetricDescription, MetricKind};
+pub use metric_history::ActivitySample;
+pub use node::{FaultReloader, Node, NodeOptions};
+pub use owner_proxy::OwnerProxy;
+pub use process_metrics::{install_recorder, read_cpu_seconds, read_resident_bytes};
+pub use routes::ClusterActivity;
+pub use secrets::Secret;
+pub use tokens::{Permissions, Scope, TokenCache, create_token};

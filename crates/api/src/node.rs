@@ -1,0 +1,115 @@
+//! The layers of a running node, as the HTTP API uses them.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use axum::Router;
+use metrics_exporter_prometheus::PrometheusHandle;
+use pindb_archive::Archive;
+use pindb_cluster::Cluster;
+use pindb_runtime::{HostConfig, Runtime};
+use pindb_transport::NodeContext;
+use tokio::sync::Semaphore;
+
+use crate::call_router::CallRouter;
+use crate::metric_history::{MetricHistory, record_samples};
+use crate::node_queries::QueryHandlers;
+use crate::shared_manifest::SharedManifest;
+use crate::{Deployments, HttpConfig, OwnerProxy, TokenCache, routes};
+
+/// Reads the fault file of a local cluster's node again.
+pub type FaultReloader = Box<dyn Fn() -> anyhow::Result<()> + Send + Sync>;
+
+pub struct NodeOptions {
+    pub http_config: HttpConfig,
+    pub host_config: HostConfig,
+    pub context: NodeContext,
+    pub url: Arc<str>,
+    pub archive: Archive,
+    pub cluster: Arc<Cluster>,
+    pub runtime: Option<Arc<Runtime>>,
+    pub owner_proxy: OwnerProxy,
+    pub deployments: Arc<Deployments>,
+    pub tokens: TokenCache,
+    pub metrics: PrometheusHandle,
+    pub reload_faults: Option<FaultReloader>,
+}
+
+pub struct Node {
+    pub(crate) http_config: HttpConfig,
+    pub(crate) host_config: HostConfig,
+    pub context: NodeContext,
+    /// The URL that clients are given for this node.
+    pub(crate) url: Arc<str>,
+    pub(crate) archive: Archive,
+    pub cluster: Arc<Cluster>,
+    /// Present if the node has the `host` role.
+    pub(crate) runtime: Option<Arc<Runtime>>,
+    pub(crate) router: Arc<CallRouter>,
+    pub(crate) owner_proxy: OwnerProxy,
+    pub(crate) deployments: Arc<Deployments>,
+    pub(crate) tokens: TokenCache,
+    pub(crate) query_handlers: QueryHandlers,
+    /// One permit for each byte of `http.max_buffered_mib`.
+    pub(crate) request_memory: Arc<Semaphore>,
+    pub(crate) metrics: PrometheusHandle,
+    pub(crate) metric_history: MetricHistory,
+    pub(crate) reload_faults: Option<FaultReloader>,
+    pub(crate) was_ready: AtomicBool,
+    pub is_shutting_down: AtomicBool,
+}
+
+impl Node {
+    /// Starts the services of the API, and returns the node with its routes.
+    pub fn start(options: NodeOptions) -> (Arc<Self>, Router) {
+        let NodeOptions {
+            http_config,
+            host_config,
+            context,
+            url,
+            archive,
+            cluster,
+            runtime,
+            owner_proxy,
+            deployments,
+            tokens,
+            metrics,
+            reload_faults,
+        } = options;
+        let router = CallRouter::start(
+            context.clone(),
+            cluster.clone(),
+            runtime.clone(),
+            deployments.clone(),
+            http_config.default_timeout_ms,
+        );
+        let node = Arc::new(Self {
+            request_memory: Arc::new(Semaphore::new(http_config.max_buffered_mib << 20)),
+            owner_proxy,
+            runtime,
+            http_config,
+            host_config,
+            context,
+            url,
+            archive,
+            cluster,
+            router,
+            deployments,
+            tokens,
+            query_handlers: QueryHandlers::default(),
+            metrics,
+            metric_history: MetricHistory::default(),
+            reload_faults,
+            was_ready: AtomicBool::new(false),
+            is_shutting_down: AtomicBool::new(false),
+        });
+        let routes = routes::create_router(&node);
+        node.register_query::<SharedManifest>();
+        node.serve_queries();
+        node.context.tasks.spawn(record_samples(node.clone()));
+        for manifest in [SharedManifest::Deployments, SharedManifest::Tokens] {
+            node.context.tasks.spawn(manifest.follow_changes(node.clone()));
+        }
+        (node, routes)
+    }
+}

@@ -1,0 +1,113 @@
+//! Forwards whole HTTP exchanges to an entity's owner. It serves the routes whose bodies are streams, which
+//! do not fit into the messages of [`crate::call_router`].
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use http_body_util::BodyExt;
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Client, Error as ClientError};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use pindb_runtime::{CallError, ErrorCode, Outcome};
+use pindb_transport::ClusterAuthority;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::Verifier;
+
+use crate::SecurityConfig;
+
+const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
+pub struct OwnerProxy(Client<HttpsConnector<HttpConnector>, Body>);
+
+/// Trusts the cluster's authority and, with a `security.certificate_file`, its authorities and the system's.
+fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<ClientConfig> {
+    let cluster_certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(authority.get_certificate_pem().as_bytes())
+            .collect::<Result<_, _>>()?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+    let Some(path) = &config.certificate_file else {
+        let mut roots = RootCertStore::empty();
+        cluster_certificates.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+        return Ok(builder.with_root_certificates(roots).with_no_client_auth());
+    };
+    let mut certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .context("cannot read security.certificate_file")?;
+    certificates.extend(cluster_certificates);
+    let verifier = Arc::new(Verifier::new_with_extra_roots(certificates, provider)?);
+    Ok(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
+}
+
+impl OwnerProxy {
+    pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
+        let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = HttpsConnector::from((connector, create_tls_config(config, authority)?));
+        // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
+        Ok(Self(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector)))
+    }
+
+    /// The exchange is cut off when `replacement` completes, since a paused owner would never end it.
+    pub async fn forward_exchange(
+        &self,
+        owner_url: &str,
+        mut request: Request,
+        replacement: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<Response, CallError> {
+        let client_upgrade = hyper::upgrade::on(&mut request);
+        let (mut parts, body) = request.into_parts();
+        for name in [header::HOST, header::EXPECT, header::TRANSFER_ENCODING] {
+            parts.headers.remove(name);
+        }
+        parts.headers.insert("pindb-forward", HeaderValue::from_static("false"));
+        let url = format!("{owner_url}{}", parts.uri.path_and_query().map_or("/", |path| path.as_str()));
+        parts.uri = url.parse().map_err(|error| {
+            CallError::not_applied(
+                ErrorCode::NoOwner,
+                format!("the owner's URL {owner_url:?} is invalid: {error}"),
+            )
+        })?;
+        parts.version = Version::HTTP_11;
+        let mut replacement = Box::pin(replacement);
+        let reply = tokio::select! {
+            reply = self.0.request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
+            () = &mut replacement => return Err(CallError::unknown(ErrorCode::NoOwner, "the owner did not reply")),
+        };
+        let head = (reply.status(), reply.headers().clone());
+        if reply.status() != StatusCode::SWITCHING_PROTOCOLS {
+            // The client detects a truncated body by its Content-Length.
+            return Ok((
+                head.0,
+                head.1,
+                Body::from_stream(reply.into_body().into_data_stream().take_until(replacement)),
+            )
+                .into_response());
+        }
+        let copy_bytes = async move {
+            let (mut client, mut owner) =
+                (TokioIo::new(client_upgrade.await?), TokioIo::new(hyper::upgrade::on(reply).await?));
+            anyhow::Ok(tokio::io::copy_bidirectional(&mut client, &mut owner).await?)
+        };
+        tokio::spawn(futures::future::select(Box::pin(copy_bytes), replacement));
+        Ok(head.into_response())
+    }
+}
+
+fn convert_error(error: ClientError) -> CallError {
+    let outcome = if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
+    let message = format!("cannot forward the request to the owner: {:#}", anyhow::Error::from(error));
+    CallError { outcome, ..CallError::unknown(ErrorCode::NoOwner, message) }
+}

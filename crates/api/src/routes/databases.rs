@@ -1,0 +1,210 @@
+//! Export, import, point-in-time restore and fork.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use futures::{TryStreamExt, stream};
+use pindb_archive::{ArchiveError, RestoreTarget};
+use pindb_protocol::{EntityKey, PartitionId, RestoredEntity, Sequence};
+use pindb_runtime::{CallError, ErrorCode, Fingerprint, ImportOptions, Operation, Request};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::entities::encode_response;
+use super::error::{ApiError, ApiResult};
+use super::extractors::{EntityTarget, QueryParameters};
+use super::owner_routes::get_runtime;
+use super::request_body::JsonBody;
+use crate::Scope;
+use crate::call_router::{Forwarding, create_not_owner_error};
+use crate::node::Node;
+use crate::node_queries::NodeQuery;
+use crate::shared_manifest::convert_read_error;
+
+pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
+    node.register_query::<ArchiveEntity>();
+    Router::new()
+        .route("/v1/entities/{class}/{name}/database", get(export_database).put(import_database))
+        .route("/v1/entities/{class}/{name}/restore", post(restore_database))
+        .route("/v1/entities/{class}/{name}/fork", post(fork_database))
+}
+
+async fn export_database(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::SqlRead)?;
+    let export =
+        get_runtime(&node, &target)?.export_database(&target.create_request(Operation::Inspect)).await?;
+    let headers = [
+        ("content-type", "application/vnd.sqlite3".into()),
+        ("content-length", export.size_bytes.to_string()),
+        ("pindb-sequence", export.metadata.sequence.to_string()),
+    ];
+    Ok((headers, Body::from_stream(export.chunks)).into_response())
+}
+
+/// A hash of `description` is stored, so its form must not change.
+fn compute_fingerprint(target: &EntityTarget, description: Value) -> Result<Option<Fingerprint>, CallError> {
+    let key = target.idempotency_key.as_deref();
+    key.map(|key| Fingerprint::from_description(key, &description.to_string())).transpose()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ImportParameters {
+    applied_migrations: Option<u32>,
+    #[serde(default)]
+    if_absent: bool,
+}
+
+async fn import_database(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    QueryParameters(parameters): QueryParameters<ImportParameters>,
+    body: Body,
+) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Sql)?;
+    let read_timeout = Duration::from_millis(node.http_config.read_timeout_ms);
+    let chunks = stream::try_unfold(body.into_data_stream(), move |mut chunks| async move {
+        let reason = match tokio::time::timeout(read_timeout, chunks.try_next()).await {
+            Ok(Ok(chunk)) => return Ok(chunk.map(|chunk| (chunk, chunks))),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no data arrived for {read_timeout:?}"),
+        };
+        Err(CallError::not_applied(ErrorCode::BadRequest, format!("cannot read the uploaded file: {reason}")))
+    });
+    let options = ImportOptions {
+        applied_migration_count: parameters.applied_migrations,
+        requires_new_entity: parameters.if_absent,
+        fingerprint: compute_fingerprint(
+            &target,
+            json!(["import", parameters.applied_migrations, parameters.if_absent]),
+        )?,
+        ..ImportOptions::default()
+    };
+    Ok(encode_response(
+        "result",
+        get_runtime(&node, &target)?.import_database(&target.key, chunks, options).await?,
+    ))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SourceBody {
+    /// For a fork, the name of the entity of the same class to copy.
+    from: Option<String>,
+    sequence: Option<Sequence>,
+    time_ms: Option<u64>,
+}
+
+impl SourceBody {
+    fn get_restore_target(&self) -> ApiResult<RestoreTarget> {
+        match (self.sequence, self.time_ms) {
+            (None, None) => Ok(RestoreTarget::Latest),
+            (Some(sequence), None) => Ok(RestoreTarget::Sequence(sequence)),
+            (None, Some(time_ms)) => Ok(RestoreTarget::TimeMs(time_ms)),
+            (Some(_), Some(_)) => {
+                Err(ApiError::new(ErrorCode::BadRequest, "sequence and time_ms exclude each other"))
+            }
+        }
+    }
+}
+
+async fn restore_database(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    JsonBody(body): JsonBody<SourceBody>,
+) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Sql)?;
+    let restore_target = body.get_restore_target()?;
+    if body.from.is_some() || matches!(restore_target, RestoreTarget::Latest) {
+        return Err(ApiError::new(
+            ErrorCode::BadRequest,
+            "a restore takes either sequence or time_ms, and nothing else",
+        ));
+    }
+    let fingerprint = compute_fingerprint(&target, json!(["restore", body.sequence, body.time_ms]))?;
+    let source = read_archived_entity(&node, &target.key, restore_target).await;
+    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.alarm_time_ms);
+    let options =
+        ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
+    replace_database(&node, &target, source, options).await
+}
+
+async fn fork_database(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    JsonBody(body): JsonBody<SourceBody>,
+) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Sql)?;
+    let source_key =
+        EntityKey::new(target.key.class(), body.from.as_deref().unwrap_or_default()).map_err(|error| {
+            ApiError::new(ErrorCode::BadRequest, format!("from must name the entity to copy: {error}"))
+        })?;
+    target.permissions.require_entity(&source_key)?;
+    let fingerprint = compute_fingerprint(&target, json!(["fork", body.from, body.sequence, body.time_ms]))?;
+    let source = read_archived_entity(&node, &source_key, body.get_restore_target()?).await;
+    let options = ImportOptions { requires_new_entity: true, fingerprint, ..ImportOptions::default() };
+    replace_database(&node, &target, source, options).await
+}
+
+async fn replace_database(
+    node: &Node,
+    target: &EntityTarget,
+    source: ApiResult<RestoredEntity>,
+    options: ImportOptions,
+) -> ApiResult<Response> {
+    let runtime = get_runtime(node, target)?;
+    let response = match source {
+        Ok(restored) => runtime.restore_database(&target.key, restored, options).await?,
+        Err(error) => runtime.fail_replacement(&target.key, error.error, options).await?,
+    };
+    Ok(encode_response("result", response))
+}
+
+async fn read_archived_entity(
+    node: &Node,
+    key: &EntityKey,
+    target: RestoreTarget,
+) -> ApiResult<RestoredEntity> {
+    let owner = match node.router.wait_for_route(key, node.router.compute_deadline(None)).await? {
+        pindb_cluster::Route::Remote { node_id, .. } => node_id,
+        _ => node.context.instance.node_id.clone(),
+    };
+    let result = node.query_groups(&ArchiveEntity(key.clone()), vec![vec![owner.clone()]]).await;
+    let Some(&partition) = result.replies.get(&owner) else {
+        let message = format!("cannot archive the recent commits of {key}: {}", result.failures[&owner]);
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    };
+    match node.archive.restore_entity_at(partition, key, target).await {
+        Ok(restored) if restored.metadata.page_count > 0 => Ok(restored),
+        Ok(_) => Err(ApiError::new(ErrorCode::NotFound, format!("{key} did not exist at that point"))),
+        Err(ArchiveError::Invalid(message)) => Err(ApiError::new(ErrorCode::BadRequest, message)),
+        Err(error) => Err(convert_read_error(error).into()),
+    }
+}
+
+/// Asks an entity's owner to archive every acknowledged commit. The reply is the entity's partition.
+#[derive(Serialize, Deserialize)]
+struct ArchiveEntity(EntityKey);
+
+impl NodeQuery for ArchiveEntity {
+    const NAME: &str = "archive-entity";
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    type Reply = PartitionId;
+
+    async fn answer(self, node: Arc<Node>) -> Result<PartitionId, CallError> {
+        // A local read proves that this node is the owner, so that every earlier owner's log is archived.
+        node.router
+            .route_request(Request::new(self.0.clone(), Operation::Inspect), Forwarding::Disabled)
+            .await?;
+        let is_archived = node.cluster.archive_log().await.is_ok();
+        node.cluster
+            .get_partition(&self.0)
+            .filter(|_| is_archived)
+            .ok_or_else(|| create_not_owner_error(&self.0))
+    }
+}

@@ -1,0 +1,68 @@
+//! The state of this node, the list of nodes, and the routes for measurement and simulation.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use pindb_runtime::ErrorCode;
+use serde_json::{Value, json};
+
+use super::error::{ApiError, ApiResult};
+use super::extractors::{Administrator, Caller};
+use crate::node::Node;
+use crate::process_metrics::render_metrics;
+
+pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
+    let routes = Router::new()
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(check_readiness))
+        .route("/metrics", get(get_metrics))
+        .route("/v1/nodes", get(list_nodes))
+        .route("/v1/probe", post(probe_floor));
+    if node.reload_faults.is_some() {
+        routes.route("/simulation/reload", post(reload_faults))
+    } else {
+        routes
+    }
+}
+
+async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
+    let reason = if node.is_shutting_down.load(Ordering::Relaxed) {
+        "the node is shutting down"
+    } else if !node.deployments.has_application() {
+        "no application is deployed"
+    } else if !node.was_ready.load(Ordering::Relaxed) && !node.cluster.is_ready() {
+        "some partitions have no serving owner"
+    } else {
+        // A later failover anywhere in the cluster must not take every node out of a load balancer.
+        node.was_ready.store(true, Ordering::Relaxed);
+        return (StatusCode::OK, "ready\n".into());
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}
+
+async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let recorder = node.metrics.clone();
+    let text = node.context.tasks.run_blocking(move || render_metrics(&recorder)).await;
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+async fn list_nodes(State(node): State<Arc<Node>>, _: Caller) -> Json<Value> {
+    Json(json!({ "nodes": node.cluster.list_nodes() }))
+}
+
+async fn probe_floor(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
+    let result = pindb_replication::probe_floor(&node.context, &node.cluster.get_relays()).await;
+    let elapsed = result.map_err(|error| ApiError::new(ErrorCode::NoQuorum, error.to_string()))?;
+    Ok(Json(json!({ "elapsed_us": elapsed.as_micros() as u64 })))
+}
+
+async fn reload_faults(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
+    let result = node.reload_faults.iter().try_for_each(|reload| reload());
+    result.map_err(|error| ApiError::new(ErrorCode::BadRequest, format!("{error:#}")))?;
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,112 @@
+//! Hrana over HTTP, versions 2 and 3 with JSON: the protocol of the libSQL clients.
+//!
+//! A pipeline becomes one request to the entity's owner. The baton holds the stream's state, so any node can
+//! serve the next pipeline.
+
+mod pipeline;
+mod requests;
+mod responses;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+use pindb_runtime::{Operation, SqlStreamRequest, SqlStreamResponse};
+use serde_json::{Value, json};
+
+use self::pipeline::Pipeline;
+use self::requests::{CursorBody, PipelineBody, StreamRequest};
+use self::responses::StepResult;
+use super::entities::execute_operation;
+use super::error::{ApiResult, LoggedError};
+use super::extractors::EntityTarget;
+use super::request_body::JsonBody;
+use crate::Scope;
+use crate::node::Node;
+
+pub(super) fn create_routes() -> Router<Arc<Node>> {
+    let report_version_support = async |_: EntityTarget| StatusCode::OK;
+    Router::new()
+        .route("/v1/entities/{class}/{name}/v2", get(report_version_support))
+        .route("/v1/entities/{class}/{name}/v3", get(report_version_support))
+        .route("/v1/entities/{class}/{name}/v2/pipeline", post(execute_pipeline))
+        .route("/v1/entities/{class}/{name}/v3/pipeline", post(execute_pipeline))
+        .route("/v1/entities/{class}/{name}/v3/cursor", post(execute_cursor))
+        .route_layer(middleware::map_response(convert_error_response))
+}
+
+/// Hrana clients expect `message` and `code` at the top level of an error body.
+async fn convert_error_response(response: Response) -> Response {
+    let Some(error) = response.extensions().get::<LoggedError>() else { return response };
+    let body = responses::encode_error(error.0.clone().into());
+    let (mut parts, _) = response.into_parts();
+    parts.headers.remove(header::CONTENT_LENGTH);
+    (parts, Json(body)).into_response()
+}
+
+async fn execute_pipeline(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    JsonBody(body): JsonBody<PipelineBody>,
+) -> ApiResult<Json<Value>> {
+    let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
+    let kinds: Vec<_> =
+        body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
+    let mut step_results = run_steps(&node, &target, &mut pipeline).await?.into_iter();
+    let results: Vec<_> =
+        kinds.into_iter().map(|kind| responses::encode_stream_result(kind, &mut step_results)).collect();
+    Ok(Json(json!({ "baton": pipeline.encode_baton(), "base_url": null, "results": results })))
+}
+
+async fn execute_cursor(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    JsonBody(body): JsonBody<CursorBody>,
+) -> ApiResult<String> {
+    let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
+    pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
+    let entries = responses::encode_cursor_entries(run_steps(&node, &target, &mut pipeline).await?);
+    let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
+    Ok(std::iter::once(head).chain(entries).map(|line| line.to_string() + "\n").collect())
+}
+
+async fn run_steps(
+    node: &Node,
+    target: &EntityTarget,
+    pipeline: &mut Pipeline,
+) -> ApiResult<Vec<StepResult>> {
+    target.permissions.require_scope(Scope::SqlRead)?;
+    let request = SqlStreamRequest {
+        stream_id: pipeline.stream.id,
+        is_in_transaction: pipeline.stream.is_in_transaction,
+        read_only: !target.permissions.has_scope(Scope::Sql),
+        steps: std::mem::take(&mut pipeline.steps),
+    };
+    let response = SqlStreamResponse::decode(
+        &execute_operation(node, target, Operation::SqlStream(request.into())).await?,
+    )?;
+    pipeline.stream.is_in_transaction = response.is_in_transaction;
+    Ok(response.results)
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_runtime::create_overload_error;
+
+    use super::*;
+    use crate::routes::error::ApiError;
+
+    #[tokio::test]
+    async fn a_converted_error_keeps_its_status_and_headers() {
+        let refusal = ApiError::from(create_overload_error("full")).into_response();
+        let (parts, body) = convert_error_response(refusal).await.into_parts();
+        assert_eq!(parts.status, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(parts.headers[header::RETRY_AFTER], "1");
+        assert!(parts.extensions.get::<LoggedError>().is_some());
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "OVERLOADED");
+    }
+}

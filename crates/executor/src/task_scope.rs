@@ -1,0 +1,159 @@
+//! Groups of tasks that stop together.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::background_runtime::{has_low_priority, start_background_runtime};
+use crate::start_runtime_thread;
+
+/// Called before each poll of a task. While it returns `Pending`, the task does not run.
+pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
+
+/// Spawns tasks that are dropped when the scope, or a scope above it, is cancelled.
+#[derive(Clone)]
+pub struct TaskScope {
+    runtime: Handle,
+    replication_runtime: Handle,
+    background_runtime: Handle,
+    cancellation: CancellationToken,
+    is_single_threaded: bool,
+    gate: Option<TaskGate>,
+}
+
+impl TaskScope {
+    /// Creates a scope on the current tokio runtime.
+    #[expect(clippy::new_without_default, reason = "it panics outside of a runtime")]
+    pub fn new() -> Self {
+        Self {
+            runtime: Handle::current(),
+            replication_runtime: Handle::current(),
+            background_runtime: Handle::current(),
+            cancellation: CancellationToken::new(),
+            is_single_threaded: false,
+            gate: None,
+        }
+    }
+
+    /// Creates a scope whose `run_blocking` uses the calling thread, which keeps a simulation deterministic.
+    pub fn new_single_threaded() -> Self {
+        Self { is_single_threaded: true, ..Self::new() }
+    }
+
+    /// Gives replication a thread of its own, so that appends and heartbeats never wait for other tasks.
+    pub fn with_replication_thread(self) -> std::io::Result<Self> {
+        Ok(Self { replication_runtime: start_runtime_thread("replication", &self)?, ..self })
+    }
+
+    /// The same scope, spawning on the replication thread if there is one. Its tasks must be brief.
+    #[must_use]
+    pub fn to_replication_scope(&self) -> Self {
+        self.to_runtime_scope(self.replication_runtime.clone())
+    }
+
+    /// Gives bulk work threads of its own, with a low CPU priority.
+    pub fn with_background_threads(self) -> std::io::Result<Self> {
+        Ok(Self { background_runtime: start_background_runtime(&self)?, ..self })
+    }
+
+    /// The same scope, spawning on the background threads if there are any. Other threads can preempt these for
+    /// many milliseconds, so their tasks must hold shared locks only briefly.
+    #[must_use]
+    pub fn to_background_scope(&self) -> Self {
+        self.to_runtime_scope(self.background_runtime.clone())
+    }
+
+    /// The same scope, spawning on `runtime`.
+    #[must_use]
+    pub fn to_runtime_scope(&self, runtime: Handle) -> Self {
+        Self { runtime, ..self.clone() }
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
+    /// Lets a simulation pause the tasks of this scope and of its children.
+    #[must_use]
+    pub fn with_gate(self, gate: TaskGate) -> Self {
+        Self { gate: Some(gate), ..self }
+    }
+
+    #[must_use]
+    pub fn child(&self) -> Self {
+        Self { cancellation: self.cancellation.child_token(), ..self.clone() }
+    }
+
+    /// Spawns `future` from any thread. The handle yields `None` if the scope was cancelled first.
+    pub fn spawn<F>(&self, future: F) -> JoinHandle<Option<F::Output>>
+    where
+        F: Future + Send + 'static,
+        F::Output: Send + 'static,
+    {
+        let (cancellation, gate) = (self.cancellation.clone(), self.gate.clone());
+        self.runtime.spawn(async move {
+            let mut future = std::pin::pin!(future);
+            let future = std::future::poll_fn(|context| {
+                if let Some(gate) = &gate {
+                    ready!(gate(context));
+                }
+                future.as_mut().poll(context)
+            });
+            tokio::select! {
+                biased;
+                () = cancellation.cancelled() => None,
+                output = future => Some(output),
+            }
+        })
+    }
+
+    /// Runs CPU-bound or blocking work off the async threads.
+    pub async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.is_single_threaded {
+            return work();
+        }
+        // A new thread of the blocking pool inherits the priority of the thread that submits the work, for good.
+        let result = if has_low_priority() {
+            self.runtime.spawn(async { tokio::task::spawn_blocking(work).await }).await.flatten()
+        } else {
+            self.runtime.spawn_blocking(work).await
+        };
+        match result {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down and is about to drop the calling task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub fn cancel(&self) {
+        self.cancellation.cancel();
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_cancelled()
+    }
+
+    pub async fn wait_until_cancelled(&self) {
+        self.cancellation.cancelled().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_work_has_the_priority_of_its_scope_and_not_of_its_caller() {
+        let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+        let tasks = TaskScope::new().with_background_threads().unwrap();
+        let background = tasks.to_background_scope();
+        let task =
+            background.spawn(async move { (get_nice_value(), tasks.run_blocking(get_nice_value).await) });
+        assert_eq!(task.await.unwrap(), Some((get_nice_value().max(10), get_nice_value())));
+        background.cancel();
+    }
+}

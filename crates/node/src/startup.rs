@@ -1,0 +1,198 @@
+//! Starts a node's layers from the bottom up.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use pindb_api::{
+    Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
+    install_recorder,
+};
+use pindb_archive::{Archive, ArchiveError};
+use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role};
+use pindb_executor::{Environment, SystemEnvironment, TaskScope};
+use pindb_protocol::{BootId, NodeInstance, PartitionHost};
+use pindb_relay::LocalDisk;
+use pindb_replication::RelayService;
+use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
+use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::faults::FaultInjector;
+use crate::{NodeConfig, identity};
+
+const LISTEN_BACKLOG: u32 = 8192;
+const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) async fn start_node(
+    config: NodeConfig,
+    native_application: Option<Arc<dyn Application>>,
+) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
+    let tasks = TaskScope::new().with_replication_thread()?.with_background_threads()?;
+    let metrics = install_recorder(&tasks)?;
+    let environment = Arc::new(SystemEnvironment::default());
+    let has_role = |role| config.node.roles.contains(&role);
+    let data_directory = &config.node.data_directory;
+
+    let client_listener = bind_listener(config.node.listen, "node.listen")?;
+    let peer_listener = bind_listener(config.node.peer_listen, "node.peer_listen")?;
+    let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
+    let description =
+        describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
+    let authority = config.security.create_authority()?;
+    let tls_acceptor =
+        uses_tls.then(|| create_tls_acceptor(&config.security, &authority, &description.url)).transpose()?;
+
+    let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
+
+    let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
+    let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
+    let faults = config
+        .simulation
+        .as_ref()
+        .map(|simulation| FaultInjector::new(simulation, environment.clone(), relay_disk.clone()));
+    let faults = faults.transpose()?;
+
+    let mut store_builder = config.object_store.create_builder()?;
+    if let Some(faults) = &faults {
+        store_builder = store_builder.with_http_connector(faults.create_object_store_connector());
+    }
+    let store = config.object_store.connect_with(store_builder.clone())?;
+    let background_store = config.object_store.connect_with(store_builder)?;
+    let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
+    let archive = Archive::with_background_store(
+        store,
+        background_store,
+        config.archive.clone(),
+        environment.clone(),
+        archive_tasks,
+    );
+    wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
+    wait_for_object_store(|| identity::verify_identity(&archive, &config)).await?;
+
+    let instance = NodeInstance {
+        node_id: config.node.id.as_str().into(),
+        boot_id: BootId(environment.generate_random()),
+    };
+    let address =
+        PeerAddress { site: config.node.site.as_str().into(), address: description.peer_address.clone() };
+    let network = TcpNetwork::start(TcpNetworkOptions {
+        instance: instance.clone(),
+        address: address.clone(),
+        listener: peer_listener,
+        authority: &authority,
+        tls_mode: config.security.peer_tls,
+        conditions: faults.as_ref().map(|faults| faults.network_conditions.clone()),
+        tasks: tasks.clone(),
+    })?;
+    let context = NodeContext { instance, site: address.site, network, environment, tasks };
+
+    let mut relay = None;
+    if let Some(disk) = relay_disk {
+        let start_relay = || async {
+            Ok(RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone())
+                .await?)
+        };
+        relay = Some(wait_for_object_store(start_relay).await.context("cannot start the relay")?);
+    }
+    let runtime = has_role(Role::Host)
+        .then(|| Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone()));
+    let runtime = runtime.transpose().context("cannot start the host")?;
+    let deployments = Arc::new(Deployments::new(
+        context.clone(),
+        archive.clone(),
+        config.javascript.clone(),
+        config.security.clone(),
+        data_directory.clone(),
+        runtime.clone(),
+        native_application,
+    ));
+    if config.security.get_secondary_secret().is_some() {
+        // The fingerprint changes last, since it lets nodes start without the former secret.
+        wait_for_object_store(|| async { Ok(deployments.reencrypt_secrets().await?) }).await?;
+        wait_for_object_store(|| identity::record_cluster_secret(&archive, &config.security.cluster_secret))
+            .await?;
+    }
+    let tokens = TokenCache::new(&config.security.admin_token);
+    // A host must not claim partitions before it can serve them.
+    wait_for_object_store(|| async {
+        Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive))?)
+    })
+    .await?;
+
+    tracing::info!(node_id = config.node.id, boot_id = %context.instance.boot_id, url = description.url, "the node has started");
+    let url = description.url.as_str().into();
+    let cluster = Cluster::start(ClusterOptions {
+        context: context.clone(),
+        archive: archive.clone(),
+        description,
+        host: runtime.clone().map(|runtime| runtime as Arc<dyn PartitionHost>),
+        relay,
+        config: config.cluster.clone(),
+        log_config: config.log.clone(),
+    });
+    let (node, routes) = Node::start(NodeOptions {
+        http_config: config.http,
+        host_config: config.host,
+        context,
+        url,
+        archive,
+        cluster,
+        runtime,
+        owner_proxy,
+        deployments,
+        tokens,
+        metrics,
+        reload_faults: faults.map(|faults| Box::new(move || faults.load_fault_file()) as FaultReloader),
+    });
+    let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
+    Ok((node, server))
+}
+
+fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address} ({config_key})"))
+}
+
+fn describe_node(
+    config: &NodeConfig,
+    uses_tls: bool,
+    client_address: SocketAddr,
+    peer_address: SocketAddr,
+) -> NodeDescription {
+    let node = &config.node;
+    let scheme = if uses_tls { "https" } else { "http" };
+    let default_url = || format!("{scheme}://{}", node.format_advertised_address(client_address));
+    NodeDescription {
+        roles: node.roles.clone(),
+        url: node.advertise_url.clone().unwrap_or_else(default_url),
+        peer_address: node
+            .peer_advertise_address
+            .clone()
+            .unwrap_or_else(|| node.format_advertised_address(peer_address)),
+    }
+}
+
+/// Repeats a start-up step for as long as the object store is unavailable.
+async fn wait_for_object_store<T, F: Future<Output = anyhow::Result<T>>>(
+    mut run_step: impl FnMut() -> F,
+) -> anyhow::Result<T> {
+    let is_transient = |error: &anyhow::Error| {
+        let wrapped =
+            error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        matches!(error.downcast_ref().or(wrapped), Some(ArchiveError::Unavailable(_)))
+            || matches!(error.downcast_ref(), Some(CallError { code: ErrorCode::Unavailable, .. }))
+    };
+    loop {
+        match run_step().await {
+            Err(error) if is_transient(&error) => {
+                tracing::error!(%error, "waiting for the object store; check the object_store settings")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(STARTUP_RETRY_INTERVAL).await;
+    }
+}

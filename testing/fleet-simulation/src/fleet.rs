@@ -1,0 +1,296 @@
+//! Starts, stops and observes simulated nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use pindb_archive::{Archive, ArchiveConfig};
+use pindb_cluster::{Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, Route};
+use pindb_executor::{Environment, SeededEnvironment, TaskScope};
+use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, SiteId};
+use pindb_relay::MemoryDisk;
+use pindb_replication::{LogConfig, RelayConfig, RelayService};
+use pindb_transport::{MemoryNetwork, NodeContext};
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::host::{EntityRegistry, SimulatedHost};
+use crate::store::{Bucket, NodeStore};
+use crate::topology::{NodeUsage, Topology, format_node_id, format_site, parse_node_id};
+
+const DISK_BYTES: u64 = 1 << 30;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct FleetConfig {
+    pub host_count: usize,
+    pub site_count: usize,
+    /// In the default group, and again in the sites' groups.
+    pub entities_per_host: usize,
+    pub writes_per_host_per_second: u32,
+    pub seed: u64,
+}
+
+struct Process {
+    cluster: Arc<Cluster>,
+    host: Arc<SimulatedHost>,
+    tasks: TaskScope,
+}
+
+struct Node {
+    roles: Vec<Role>,
+    disk: Arc<MemoryDisk>,
+    store_request_count: Arc<AtomicU64>,
+    process: Option<Process>,
+}
+
+/// Nodes are addressed by index. Node `i` is in site `i % site_count`.
+pub struct Fleet {
+    config: FleetConfig,
+    environment: Arc<dyn Environment>,
+    network: Arc<MemoryNetwork>,
+    topology: Arc<Mutex<Topology>>,
+    bucket: Arc<Bucket>,
+    registry: Arc<Mutex<EntityRegistry>>,
+    nodes: Vec<Node>,
+}
+
+/// Runs `scenario` on a clock that advances whenever every task waits. `RUST_LOG` enables the nodes' logs.
+pub fn run_in_virtual_time<T>(scenario: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime without I/O needs no resources").block_on(async {
+        let subscriber = tracing_subscriber::fmt()
+            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+            .with_timer(VirtualTimer(Instant::now()))
+            .with_writer(std::io::stderr);
+        let _guard = subscriber.set_default();
+        scenario.await
+    })
+}
+
+struct VirtualTimer(Instant);
+
+impl FormatTime for VirtualTimer {
+    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
+        write!(writer, "{:8.3}", self.0.elapsed().as_secs_f64())
+    }
+}
+
+impl Fleet {
+    /// Creates a fleet without nodes.
+    pub fn new(config: FleetConfig) -> Self {
+        let environment: Arc<dyn Environment> = Arc::new(SeededEnvironment::new(config.seed));
+        let topology = Arc::new(Mutex::new(Topology::new(config.site_count)));
+        let network = MemoryNetwork::new();
+        let (policy_topology, policy_environment) = (topology.clone(), environment.clone());
+        network.set_delivery_policy(move |message| {
+            policy_topology.lock().route_message(message, &*policy_environment)
+        });
+        let mut registry = EntityRegistry::default();
+        for index in 0..config.host_count * config.entities_per_host {
+            let site = format_site(index % config.site_count.min(config.host_count));
+            for name in [index.to_string(), format!("site:{site}:{index}")] {
+                registry.add_entity(EntityKey::new("Flight", &name).expect("the name is valid"));
+            }
+        }
+        let (bucket, registry) = (Arc::new(Bucket::new(environment.clone())), Arc::new(Mutex::new(registry)));
+        Self { config, environment, network, topology, bucket, registry, nodes: Vec::new() }
+    }
+
+    /// Creates a fleet, and starts `config.host_count` nodes with both roles.
+    pub async fn start(config: FleetConfig) -> Self {
+        let mut fleet = Self::new(config);
+        fleet.add_nodes(fleet.config.host_count, &[Role::Host, Role::Relay]).await;
+        fleet
+    }
+
+    pub async fn add_nodes(&mut self, count: usize, roles: &[Role]) {
+        for _ in 0..count {
+            let disk = MemoryDisk::new(DISK_BYTES);
+            self.nodes.push(Node {
+                roles: roles.to_vec(),
+                disk,
+                store_request_count: Arc::default(),
+                process: None,
+            });
+            self.topology.lock().usage.push(NodeUsage::default());
+        }
+        self.start_nodes(self.nodes.len() - count..self.nodes.len()).await;
+    }
+
+    /// Starts a process for the node. One that is already running keeps running, with its own copy of the disk.
+    pub async fn start_node(&mut self, index: usize) {
+        self.start_nodes([index]).await;
+    }
+
+    /// Starts the nodes' processes at the same time.
+    pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
+        for index in indexes.clone() {
+            self.nodes[index].disk = self.nodes[index].disk.copy_disk();
+        }
+        let processes = join_all(indexes.clone().into_iter().map(|index| self.start_process(index))).await;
+        for (index, process) in indexes.into_iter().zip(processes) {
+            self.nodes[index].process = Some(process);
+        }
+    }
+
+    async fn start_process(&self, index: usize) -> Process {
+        let (environment, tasks, site) = (self.environment.clone(), TaskScope::new(), self.get_site(index));
+        let instance =
+            NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
+        let network = self.network.connect(instance.clone(), site.clone(), &tasks);
+        let node = &self.nodes[index];
+        let store =
+            NodeStore { bucket: self.bucket.clone(), request_count: node.store_request_count.clone() };
+        let archive =
+            Archive::new(Arc::new(store), ArchiveConfig::default(), environment.clone(), tasks.clone());
+        let peer_address = instance.node_id.to_string();
+        let context =
+            NodeContext { instance, site, network, environment: environment.clone(), tasks: tasks.clone() };
+        let mut relay = None;
+        // The start fails if the object store refuses the relay's read.
+        while node.roles.contains(&Role::Relay) && relay.is_none() {
+            let start = RelayService::start(
+                context.clone(),
+                archive.clone(),
+                node.disk.clone(),
+                RelayConfig::default(),
+            );
+            relay = start.await.ok();
+        }
+        let host = Arc::new(SimulatedHost::new(index, self.registry.clone()));
+        let url = format!("https://{peer_address}.example.com:7001");
+        let cluster = Cluster::start(ClusterOptions {
+            context,
+            archive,
+            description: NodeDescription { roles: node.roles.clone(), url, peer_address },
+            host: node.roles.contains(&Role::Host).then(|| host.clone() as Arc<dyn PartitionHost>),
+            relay,
+            config: ClusterConfig {
+                initial_hosts: self.config.host_count,
+                initial_site_hosts: self.config.host_count.div_ceil(self.config.site_count),
+                ..ClusterConfig::default()
+            },
+            log_config: LogConfig::default(),
+        });
+        let (writer, write_interval) =
+            (host.clone(), Duration::from_secs(1) / self.config.writes_per_host_per_second);
+        tasks.spawn(async move {
+            loop {
+                tokio::time::sleep(write_interval).await;
+                writer.write_entity(environment.generate_random());
+            }
+        });
+        Process { cluster, host, tasks }
+    }
+
+    /// The node falls silent. Its peers get no connection reset.
+    pub fn crash_node(&mut self, index: usize) {
+        if let Some(process) = self.nodes[index].process.take() {
+            process.tasks.cancel();
+            process.host.crash();
+        }
+    }
+
+    pub fn erase_disk(&mut self, index: usize) {
+        self.nodes[index].disk = MemoryDisk::new(DISK_BYTES);
+    }
+
+    /// Drops the messages for which `is_blocked(sender, recipient)` holds.
+    pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool + Send + 'static) {
+        self.topology.lock().is_blocked = Box::new(is_blocked);
+    }
+
+    /// Delays each message by a random time of up to `max_jitter`, as overloaded machines do.
+    pub fn set_jitter(&self, max_jitter: Duration) {
+        self.topology.lock().max_jitter = max_jitter;
+    }
+
+    pub fn set_store_latency(&self, median_latency: Duration) {
+        *self.bucket.median_latency.lock() = median_latency;
+    }
+
+    pub fn get_node_id(&self, index: usize) -> NodeId {
+        format_node_id(index)
+    }
+
+    pub fn get_site(&self, index: usize) -> SiteId {
+        format_site(index % self.config.site_count)
+    }
+
+    pub fn get_cluster(&self, index: usize) -> &Arc<Cluster> {
+        &self.nodes[index].process.as_ref().expect("the node is running").cluster
+    }
+
+    pub fn iter_running_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].process.is_some())
+    }
+
+    pub fn get_relays(&self, index: usize) -> Vec<usize> {
+        self.get_cluster(index).get_relays().iter().map(parse_node_id).collect()
+    }
+
+    /// The coordinators, as the running node `observer` knows them.
+    pub fn list_coordinators(&self, observer: usize) -> Vec<usize> {
+        let nodes = self.get_cluster(observer).list_nodes();
+        nodes.iter().filter(|node| node.is_coordinator).map(|node| parse_node_id(&node.id)).collect()
+    }
+
+    /// Every entity with the node that serves it.
+    pub fn list_entities(&self) -> Vec<(EntityKey, Option<usize>)> {
+        self.registry.lock().entities.values().map(|entity| (entity.key.clone(), entity.owner)).collect()
+    }
+
+    pub fn get_owner(&self, key: &EntityKey) -> Option<usize> {
+        self.registry.lock().get_entity(key).owner
+    }
+
+    /// Sets the rate that the entity's host reports for it.
+    pub fn set_call_rate(&self, key: &EntityKey, calls_per_second: f64) {
+        self.registry.lock().get_entity(key).calls_per_second = calls_per_second;
+    }
+
+    pub fn count_acknowledged_writes(&self) -> u64 {
+        self.registry.lock().acknowledged_write_count
+    }
+
+    /// Whether the entity is served, and the running node `observer` routes it to its owner from memory.
+    pub fn is_route_correct(&self, observer: usize, key: &EntityKey) -> bool {
+        let routed_node = match self.get_cluster(observer).get_route(key) {
+            Route::Local { .. } => observer,
+            Route::Remote { node_id, .. } => parse_node_id(&node_id),
+            Route::Unknown => return false,
+        };
+        self.get_owner(key) == Some(routed_node)
+    }
+
+    /// Returns the virtual time until `condition` held, or `None` if that exceeds `timeout`.
+    pub async fn wait_until(
+        &self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Option<Duration> {
+        let start_time = Instant::now();
+        while !condition(self) {
+            if start_time.elapsed() > timeout {
+                return None;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Some(start_time.elapsed())
+    }
+
+    /// Returns each node's usage since the previous call.
+    pub fn take_usage(&self) -> Vec<NodeUsage> {
+        let mut topology = self.topology.lock();
+        let take = |(usage, node): (&mut NodeUsage, &Node)| NodeUsage {
+            store_request_count: node.store_request_count.swap(0, Ordering::Relaxed),
+            ..std::mem::take(usage)
+        };
+        topology.usage.iter_mut().zip(&self.nodes).map(take).collect()
+    }
+}

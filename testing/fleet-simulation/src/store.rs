@@ -1,0 +1,148 @@
+//! An in-memory object store with the latency and request limits of a cloud service.
+
+use std::f64::consts::TAU;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use pindb_executor::Environment;
+
+const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
+/// Of a log-normal distribution whose 99th percentile is five times its median.
+const LATENCY_SIGMA: f64 = 0.692;
+const MAX_GETS_PER_SECOND: u32 = 5_500;
+const MAX_PUTS_PER_SECOND: u32 = 3_500;
+
+pub(crate) struct Bucket {
+    objects: InMemory,
+    environment: Arc<dyn Environment>,
+    pub median_latency: Mutex<Duration>,
+    gets: RateLimit,
+    puts: RateLimit,
+}
+
+/// Refuses requests beyond the rate, after a burst of one second's worth.
+struct RateLimit {
+    interval: Duration,
+    next_time: Mutex<Duration>,
+}
+
+impl RateLimit {
+    fn new(requests_per_second: u32) -> Self {
+        Self { interval: Duration::from_secs(1) / requests_per_second, next_time: Mutex::default() }
+    }
+
+    fn try_admit(&self, now: Duration) -> bool {
+        let mut next_time = self.next_time.lock();
+        let is_admitted = *next_time < now + Duration::from_secs(1);
+        if is_admitted {
+            *next_time = now.max(*next_time) + self.interval;
+        }
+        is_admitted
+    }
+}
+
+impl Bucket {
+    pub fn new(environment: Arc<dyn Environment>) -> Self {
+        let (gets, puts) = (RateLimit::new(MAX_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
+        Self { objects: InMemory::new(), environment, median_latency: MEDIAN_LATENCY.into(), gets, puts }
+    }
+
+    fn sample_latency(&self) -> Duration {
+        let sample_uniform = || (self.environment.generate_random() as f64 + 1.0) / u64::MAX as f64;
+        let normal = (-2.0 * sample_uniform().ln()).sqrt() * (TAU * sample_uniform()).cos();
+        self.median_latency.lock().mul_f64((LATENCY_SIGMA * normal).exp())
+    }
+}
+
+/// One node's connection to the bucket.
+#[derive(Clone)]
+pub(crate) struct NodeStore {
+    pub bucket: Arc<Bucket>,
+    pub request_count: Arc<AtomicU64>,
+}
+
+impl NodeStore {
+    /// The request takes effect halfway through its latency.
+    async fn run_request<T>(&self, limit: &RateLimit, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let half_latency = self.bucket.sample_latency() / 2;
+        tokio::time::sleep(half_latency).await;
+        if !limit.try_admit(self.bucket.environment.get_monotonic_time()) {
+            return Err(object_store::Error::Generic { store: "simulated", source: "503 SlowDown".into() });
+        }
+        let response = request.await;
+        tokio::time::sleep(half_latency).await;
+        response
+    }
+
+    fn delay_listing(
+        &self,
+        listing: BoxStream<'static, Result<ObjectMeta>>,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let store = self.clone();
+        let request = async move { store.run_request(&store.bucket.gets, async { Ok(listing) }).await };
+        futures::stream::once(request).try_flatten().boxed()
+    }
+}
+
+impl fmt::Debug for NodeStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl fmt::Display for NodeStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("simulated object store")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for NodeStore {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        tracing::trace!(%path, "put");
+        self.run_request(&self.bucket.puts, self.bucket.objects.put_opts(path, payload, options)).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.run_request(&self.bucket.puts, self.bucket.objects.put_multipart_opts(path, options)).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        tracing::trace!(%path, "get");
+        self.run_request(&self.bucket.gets, self.bucket.objects.get_opts(path, options)).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.bucket.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        tracing::trace!(path = prefix.map(Path::as_ref), "list");
+        self.delay_listing(self.bucket.objects.list(prefix))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.run_request(&self.bucket.gets, self.bucket.objects.list_with_delimiter(prefix)).await
+    }
+
+    async fn copy_opts(&self, source: &Path, destination: &Path, options: CopyOptions) -> Result<()> {
+        self.run_request(&self.bucket.puts, self.bucket.objects.copy_opts(source, destination, options)).await
+    }
+}

@@ -1,0 +1,85 @@
+//! Delays and partitions between nodes, and a count of what each node sends and receives.
+
+use std::f64::consts::TAU;
+use std::time::Duration;
+
+use pindb_executor::Environment;
+use pindb_protocol::{NodeId, SiteId};
+use pindb_transport::{Service, Transmission};
+use rustc_hash::FxHashSet;
+
+/// What one node used since its usage was last taken.
+#[derive(Clone, Debug, Default)]
+pub struct NodeUsage {
+    /// Messages of the cluster service, sent and received.
+    pub message_count: u64,
+    pub message_bytes: u64,
+    /// The nodes that it exchanged messages of any service with.
+    pub peers: FxHashSet<usize>,
+    pub store_request_count: u64,
+}
+
+/// Whether messages from the first node index to the second are lost.
+pub(crate) type LinkFilter = Box<dyn Fn(usize, usize) -> bool + Send>;
+
+/// Node `i` is in site `i % site_count`.
+pub(crate) struct Topology {
+    site_count: usize,
+    pub is_blocked: LinkFilter,
+    /// The upper bound of a random delay that is added to each message.
+    pub max_jitter: Duration,
+    pub usage: Vec<NodeUsage>,
+}
+
+pub(crate) fn format_node_id(index: usize) -> NodeId {
+    format!("node-{index:04}").as_str().into()
+}
+
+pub(crate) fn parse_node_id(node_id: &NodeId) -> usize {
+    node_id.as_str()["node-".len()..].parse().expect("the id comes from format_node_id")
+}
+
+pub(crate) fn format_site(index: usize) -> SiteId {
+    format!("site-{index:02}").as_str().into()
+}
+
+impl Topology {
+    pub fn new(site_count: usize) -> Self {
+        Self { site_count, is_blocked: Box::new(|_, _| false), max_jitter: Duration::ZERO, usage: Vec::new() }
+    }
+
+    /// Sites lie on a circle, 10 ms from their neighbours. Of 40 sites, opposite ones are 127 ms apart.
+    fn compute_round_trip(&self, sender: usize, recipient: usize) -> Duration {
+        let step_count = (sender % self.site_count).abs_diff(recipient % self.site_count);
+        let compute_chord =
+            |step_count: usize| (TAU / 2.0 * step_count as f64 / self.site_count as f64).sin();
+        match step_count {
+            0 => Duration::from_millis(1),
+            _ => Duration::from_millis(10).mul_f64(compute_chord(step_count) / compute_chord(1)),
+        }
+    }
+
+    pub fn route_message(
+        &mut self,
+        message: &Transmission<'_>,
+        environment: &dyn Environment,
+    ) -> Vec<Duration> {
+        let (sender, recipient) = (parse_node_id(message.sender), parse_node_id(message.recipient));
+        if (self.is_blocked)(sender, recipient) {
+            return Vec::new();
+        }
+        for (node, peer) in [(sender, recipient), (recipient, sender)] {
+            let usage = &mut self.usage[node];
+            usage.peers.insert(peer);
+            if message.service == Service::Cluster {
+                usage.message_count += 1;
+                usage.message_bytes += message.payload.len() as u64;
+            }
+        }
+        let mut delay = self.compute_round_trip(sender, recipient) / 2;
+        if !self.max_jitter.is_zero() {
+            delay += self.max_jitter.mul_f64(environment.generate_random() as f64 / u64::MAX as f64);
+        }
+        vec![delay]
+    }
+}

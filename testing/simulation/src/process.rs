@@ -1,0 +1,154 @@
+//! One run of one node: the production services, wired as in `pindb node`.
+
+use std::sync::{Arc, OnceLock};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_archive::Archive;
+use pindb_cluster::{Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role};
+use pindb_executor::{Environment, TaskScope};
+use pindb_protocol::{BootId, NodeId, NodeInstance};
+use pindb_relay::MemoryDisk;
+use pindb_replication::RelayService;
+use pindb_transport::NodeContext;
+
+use crate::clock::SimulatedClock;
+use crate::host::SimulatedHost;
+use crate::{Settings, World};
+
+pub(crate) fn format_node_id(node_index: usize) -> NodeId {
+    format!("node-{node_index}").as_str().into()
+}
+
+pub(crate) fn parse_node_index(node_id: &NodeId) -> usize {
+    node_id.as_str()["node-".len()..].parse().expect("the id was made by format_node_id")
+}
+
+pub struct Process {
+    pub node_index: usize,
+    pub context: NodeContext,
+    pub archive: Archive,
+    pub(crate) clock: Arc<SimulatedClock>,
+    pub(crate) host: Arc<SimulatedHost>,
+    services: OnceLock<(RelayService, Arc<Cluster>)>,
+    /// The tasks that wait, while the process is paused.
+    paused_tasks: Arc<Mutex<Option<Vec<Waker>>>>,
+}
+
+impl Process {
+    pub(crate) fn start(world: &World, node_index: usize, disk: Arc<MemoryDisk>) -> Arc<Self> {
+        let paused_tasks = Arc::<Mutex<Option<Vec<Waker>>>>::default();
+        let (simulator, gate_tasks) = (world.simulator.clone(), paused_tasks.clone());
+        let tasks = TaskScope::new_single_threaded().with_gate(Arc::new(move |context| {
+            if let Some(wakers) = gate_tasks.lock().as_mut() {
+                wakers.push(context.waker().clone());
+            } else if simulator.record_poll(node_index) {
+                return Poll::Ready(());
+            }
+            Poll::Pending
+        }));
+        let settings = &world.settings;
+        let clock = Arc::new(SimulatedClock::new(&world.simulator, settings));
+        let instance =
+            NodeInstance { node_id: format_node_id(node_index), boot_id: BootId(clock.generate_random()) };
+        let site = settings.get_site(node_index);
+        let network = world.network.connect(instance.clone(), site.clone(), &tasks);
+        let context =
+            NodeContext { instance, site, network, environment: clock.clone(), tasks: tasks.clone() };
+        let process = Arc::new(Self {
+            node_index,
+            archive: Archive::new(
+                world.connect_object_store(node_index),
+                settings.archive.clone(),
+                clock.clone(),
+                tasks.clone(),
+            ),
+            host: Arc::new(SimulatedHost::new(world.simulator.clone(), settings.clone(), context.clone())),
+            context,
+            clock,
+            services: OnceLock::new(),
+            paused_tasks,
+        });
+        world.simulator.processes.lock().push(Arc::downgrade(&process));
+        tasks.spawn(process.clone().run_services(settings.clone(), disk));
+        process
+    }
+
+    async fn run_services(self: Arc<Self>, settings: Arc<Settings>, disk: Arc<MemoryDisk>) {
+        match RelayService::start(self.context.clone(), self.archive.clone(), disk, settings.relay.clone())
+            .await
+        {
+            Ok(relay) => {
+                let name = self.context.instance.node_id.to_string();
+                let cluster = Cluster::start(ClusterOptions {
+                    context: self.context.clone(),
+                    archive: self.archive.clone(),
+                    description: NodeDescription {
+                        roles: vec![Role::Host, Role::Relay],
+                        url: name.clone(),
+                        peer_address: name,
+                    },
+                    host: Some(self.host.clone()),
+                    relay: Some(relay.clone()),
+                    config: ClusterConfig {
+                        initial_hosts: settings.node_count,
+                        initial_site_hosts: settings.list_site_nodes(self.node_index).len(),
+                        ..settings.cluster.clone()
+                    },
+                    log_config: settings.log.clone(),
+                });
+                self.services.get_or_init(|| (relay, cluster)).1.wait_until_superseded().await;
+            }
+            Err(error) => tracing::warn!(%error, "the relay did not start"),
+        }
+        self.kill();
+    }
+
+    /// `None` until the relay has started.
+    pub fn get_cluster(&self) -> Option<Arc<Cluster>> {
+        self.services.get().map(|(_, cluster)| cluster.clone())
+    }
+
+    pub fn has_relay_failed(&self) -> bool {
+        self.services.get().is_some_and(|(relay, _)| !relay.is_running())
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.context.tasks.is_cancelled()
+    }
+
+    /// Ends the process. Its unsynced writes stay in the operating system's cache.
+    pub fn kill(&self) {
+        self.context.tasks.cancel();
+        self.set_paused(false);
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        let mut paused_tasks = self.paused_tasks.lock();
+        if is_paused {
+            paused_tasks.get_or_insert_default();
+        } else {
+            paused_tasks.take().into_iter().flatten().for_each(Waker::wake);
+        }
+    }
+
+    pub async fn pause_for(&self, duration: Duration) {
+        self.set_paused(true);
+        tokio::time::sleep(duration).await;
+        self.set_paused(false);
+    }
+
+    /// Stops the process's clocks for `duration`, which breaks the assumption of lease reads.
+    pub fn stop_clocks(&self, duration: Duration) {
+        self.clock.stop_for(duration);
+    }
+
+    /// Runs `operation` in this process. Returns `None` if the process has not started or ends first.
+    pub async fn run_on_cluster<F>(&self, operation: impl FnOnce(Arc<Cluster>) -> F) -> Option<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.context.tasks.spawn(operation(self.get_cluster()?)).await.ok()?
+    }
+}
