@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::allocator::{Allocator, RustAllocator};
-
-use crate::interrupt_counter::lower_counter;
+use rquickjs::qjs::JSContext;
 
 /// QuickJS polls for interrupts every 10,000 calls or loop iterations, however long each takes. Those that work
 /// on large values usually allocate one, so the allocator polls too.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
+/// About how many bytes built-ins may scan between two polls.
+const BYTES_PER_POLL: usize = 1 << 30;
 
 /// Only the thread that runs the isolate writes these, so a load and a store suffice for an update.
 #[derive(Default)]
@@ -21,8 +22,8 @@ pub(crate) struct HeapUsage {
     is_exhausted: AtomicBool,
     reserve_bytes: AtomicUsize,
     largest_block_bytes: AtomicUsize,
-    /// Null, or the interrupt counter of the isolate's live context.
-    interrupt_counter: AtomicPtr<i32>,
+    /// Null, or the isolate's live context.
+    context: AtomicPtr<JSContext>,
 }
 
 impl HeapUsage {
@@ -35,16 +36,20 @@ impl HeapUsage {
     }
 
     /// # Safety
-    /// `counter` must be null, or stay valid until it is replaced.
-    pub unsafe fn set_interrupt_counter(&self, counter: *mut i32) {
-        self.interrupt_counter.store(counter, Relaxed);
+    /// `context` must be null, or stay valid until it is replaced.
+    pub unsafe fn set_context(&self, context: *mut JSContext) {
+        self.context.store(context, Relaxed);
     }
 
     /// Brings the next poll forward if the heap may hold a value that a built-in takes long to scan.
     pub fn shorten_poll_interval(&self) {
-        // SAFETY: see `set_interrupt_counter`. QuickJS uses the counter only on this thread.
-        if let Some(counter) = unsafe { self.interrupt_counter.load(Relaxed).as_mut() } {
-            lower_counter(counter, self.largest_block_bytes.load(Relaxed).min(self.get_byte_count()));
+        let context = self.context.load(Relaxed);
+        if !context.is_null() {
+            let bytes_per_step = self.largest_block_bytes.load(Relaxed).min(self.get_byte_count()).max(1);
+            // SAFETY: see `set_context`. Only the thread that runs the isolate calls this.
+            unsafe {
+                pindb_quickjs::JS_LimitInterruptCounter(context, (BYTES_PER_POLL / bytes_per_step) as i32)
+            };
         }
     }
 

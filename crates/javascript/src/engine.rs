@@ -10,7 +10,6 @@ use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, V
 use crate::allocator::{HeapUsage, LimitedAllocator};
 use crate::dispatch::call_export;
 use crate::host::{self, Activity};
-use crate::interrupt_counter::locate_counter;
 use crate::module_table::ModuleTable;
 
 pub(crate) const MAX_STACK_BYTES: usize = 1 << 20;
@@ -32,7 +31,7 @@ impl Engine {
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
         // SAFETY: `drop` clears the pointer before the context is freed.
-        unsafe { usage.set_interrupt_counter(locate_counter(context.as_raw())) };
+        unsafe { usage.set_context(context.as_raw().as_ptr()) };
         Ok(Self { context, usage })
     }
 
@@ -59,7 +58,7 @@ impl Engine {
 impl Drop for Engine {
     fn drop(&mut self) {
         // SAFETY: the pointer is null.
-        unsafe { self.usage.set_interrupt_counter(std::ptr::null_mut()) };
+        unsafe { self.usage.set_context(std::ptr::null_mut()) };
     }
 }
 

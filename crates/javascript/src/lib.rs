@@ -14,7 +14,6 @@ mod dispatch;
 mod engine;
 mod host;
 mod instrumentation;
-mod interrupt_counter;
 mod isolate;
 mod module_table;
 mod nesting;

@@ -1,0 +1,42 @@
+//! QuickJS with pindb's patches. Linking this crate replaces the engine beneath `rquickjs`; see `build.rs`.
+//!
+//! These are the functions that `patches/` adds. Each requires a live `context` whose runtime no other thread is
+//! using. Values in arguments are borrowed, and the caller owns a returned value.
+
+use std::ffi::c_int;
+
+use rquickjs_sys::{JSContext, JSValue};
+
+unsafe extern "C" {
+    /// Makes the interrupt handler run after at most `max_step_count` further calls and loop iterations.
+    pub fn JS_LimitInterruptCounter(context: *mut JSContext, max_step_count: c_int);
+
+    /// Returns the current async context. It is initially `undefined`, and each job sets it to its own.
+    pub fn JS_GetAsyncContext(context: *mut JSContext) -> JSValue;
+
+    /// Sets the async context, which the jobs and promise reactions that are created from now on inherit.
+    pub fn JS_SetAsyncContext(context: *mut JSContext, async_context: JSValue);
+
+    /// Returns the async context of the first pending job, or `null` if there is no job.
+    pub fn JS_GetNextAsyncContext(context: *mut JSContext) -> JSValue;
+
+    /// Returns the number of jobs that were enqueued since the runtime was created.
+    pub fn JS_GetEnqueuedJobCount(context: *mut JSContext) -> u64;
+
+    /// Returns an array with the async contexts of up to `job_count` pending jobs, the most recent first.
+    pub fn JS_GetLastAsyncContexts(context: *mut JSContext, job_count: u64) -> JSValue;
+
+    /// Frees the first pending job without running it. Each promise that thereby loses its last resolving function
+    /// is rejected with `reason`, and counts as handled.
+    pub fn JS_DiscardPendingJob(context: *mut JSContext, reason: JSValue);
+
+    /// Removes the first pending job, and returns a function that runs it in the caller's async context. That
+    /// function must be called at most once.
+    pub fn JS_TakePendingJob(context: *mut JSContext) -> JSValue;
+
+    /// Makes [`JS_GetUnresolvedPromiseCount`] ignore the promises that exist now.
+    pub fn JS_ResetUnresolvedPromiseCount(context: *mut JSContext);
+
+    /// Returns the number of promises that were created since the last reset and can still be resolved.
+    pub fn JS_GetUnresolvedPromiseCount(context: *mut JSContext) -> u32;
+}
