@@ -22,6 +22,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
       requestBody:
         required: true
@@ -54,6 +55,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
       requestBody:
         required: true
@@ -796,6 +798,11 @@ components:
       in: header
       schema: { type: boolean, default: true }
       description: If false, a node that is not the owner answers 421.
+    ReadOnly:
+      name: Pindb-Read-Only
+      in: header
+      schema: { type: boolean, default: false }
+      description: If true, the request fails with 403 when it attempts a write or another effect.
     Read:
       name: Pindb-Read
       in: header

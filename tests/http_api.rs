@@ -167,3 +167,35 @@ async fn connections_that_stall_are_closed() {
         responses.2
     );
 }
+
+#[tokio::test]
+async fn read_only_requests_cannot_write_through_any_node() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let notebook = cluster.get_entity("Notebook", "a");
+    notebook.call::<u32>("addNote", ["first"]).await.unwrap();
+    let errors = [
+        notebook.read::<u32>("addNote", ["second"]).await.unwrap_err(),
+        notebook.query_sql(&[pindb_client::Statement::new("DELETE FROM notes")]).await.unwrap_err(),
+    ];
+    for error in errors {
+        assert_eq!((error.code.as_str(), error.outcome), ("forbidden", pindb_client::Outcome::NotApplied));
+    }
+    for node in &cluster.file.nodes {
+        for (method, suffix, body, expected_status) in [
+            (Method::POST, "/call/addNote", json!(["second"]), 403),
+            (Method::POST, "/sql", json!({ "statements": [{ "sql": "DELETE FROM notes" }] }), 403),
+            (Method::POST, "/restore", json!({ "sequence": 1 }), 403),
+            (Method::DELETE, "", json!(null), 403),
+            (Method::POST, "/call/countNotes", json!([]), 200),
+        ] {
+            let request =
+                cluster.build_request(&node.id, method, &format!("/v1/entities/Notebook/a{suffix}"));
+            let request = request.header("Pindb-Read-Only", "true").header("Idempotency-Key", "key");
+            let (status, body) = send_request(request.json(&body)).await;
+            assert_eq!(status, expected_status, "{suffix}: {body}");
+            if status == 200 {
+                assert_eq!(body, json!({ "result": 1, "sequence": 1 }));
+            }
+        }
+    }
+}

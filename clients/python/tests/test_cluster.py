@@ -55,6 +55,10 @@ def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cl
         )
         with pytest.raises(PindbError, match="code: sql_error, outcome: not_applied"):
             entity.execute_sql("DELETE FROM items", "SELEC")
+        with pytest.raises(PindbError, match="code: forbidden, outcome: not_applied"):
+            entity.query_sql("DELETE FROM items")
+        with pytest.raises(PindbError, match="code: forbidden, outcome: not_applied"):
+            entity.read("addSeats", 1)
         [result] = entity.query_sql("SELECT value FROM items ORDER BY rowid")
     assert repr([value for [value] in result.rows]) == repr(values)
 

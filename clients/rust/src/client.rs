@@ -55,7 +55,7 @@ pub enum Idempotency {
     GeneratedKey,
     /// Every attempt carries this key.
     Key(String),
-    /// The caller states that the request does not write. It needs no key, and so causes no commit.
+    /// The server refuses the request if it attempts any effect. It needs no key, and so causes no commit.
     ReadOnly,
     /// Nothing does: the request has no key, and is repeated only after a `not_applied` error.
     None,
@@ -81,6 +81,7 @@ pub(crate) struct Request<'a> {
     pub path: &'a str,
     pub entity_path: Option<&'a str>,
     pub body: Option<Bytes>,
+    pub is_read_only: bool,
 }
 
 /// A connection pool and a route cache for one cluster. Clones share both.
@@ -147,8 +148,13 @@ impl Client {
         body: Option<&serde_json::Value>,
     ) -> Result<T, Error> {
         let idempotency = if method.is_safe() { Idempotency::ReadOnly } else { Idempotency::None };
-        let request =
-            Request { method, path, entity_path: None, body: body.map(|body| body.to_string().into()) };
+        let request = Request {
+            method,
+            path,
+            entity_path: None,
+            body: body.map(|body| body.to_string().into()),
+            is_read_only: false,
+        };
         self.send_with_retries(request, &idempotency.into()).await
     }
 
@@ -209,6 +215,9 @@ impl Client {
             builder = builder.header("pindb-timeout-ms", server_timeout.as_millis().max(1).to_string());
             if let Some(key) = &idempotency_key {
                 builder = builder.header("idempotency-key", key);
+            }
+            if request.is_read_only {
+                builder = builder.header("pindb-read-only", "true");
             }
             if options.is_quorum_read {
                 builder = builder.header("pindb-read", "quorum");

@@ -66,7 +66,7 @@ impl Entity {
         Ok(self.call_with_options(method, arguments, &RequestOptions::default()).await?.result)
     }
 
-    /// Calls a `method` that does not write. The owner answers without a commit, and a retry runs it again.
+    /// Calls `method` without a commit. It fails with `forbidden` if it tries to write, and a retry runs it again.
     pub async fn read<T: DeserializeOwned>(
         &self,
         method: &str,
@@ -101,7 +101,8 @@ impl Entity {
         statements: &[Statement],
         options: &RequestOptions,
     ) -> Result<SqlResponse, Error> {
-        self.send(Method::POST, "sql", Some(Statement::encode_request(statements)?), options).await
+        let suffix = if options.idempotency == Idempotency::ReadOnly { "query" } else { "sql" };
+        self.send(Method::POST, suffix, Some(Statement::encode_request(statements)?), options).await
     }
 
     pub async fn get_location(&self) -> Result<Location, Error> {
@@ -124,8 +125,15 @@ impl Entity {
         options: &RequestOptions,
     ) -> Result<T, Error> {
         let path = format!("{}/{suffix}", self.path);
-        let request =
-            Request { method, path: &path, entity_path: Some(&self.path), body: body.map(Into::into) };
+        // Only calls and SQL have a body, and only they can be restricted.
+        let is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
+        let request = Request {
+            method,
+            path: &path,
+            entity_path: Some(&self.path),
+            body: body.map(Into::into),
+            is_read_only,
+        };
         self.client.send_with_retries(request, options).await
     }
 }

@@ -97,7 +97,7 @@ export class Entity<Class = Methods> {
     return (await this.callWithOptions(method, args, {})).result;
   }
 
-  /** Calls a `method` that does not write. The owner answers without a commit, and a retry runs it again. */
+  /** Calls `method` without a commit. It fails with `forbidden` if it tries to write, and a retry runs it again. */
   async read<Name extends keyof Class & string>(
     method: Name,
     ...args: Arguments<Class[Name]>
@@ -137,7 +137,8 @@ export class Entity<Class = Methods> {
     options: RequestOptions,
   ): Promise<SqlResponse> {
     const body = { statements: statements.map(encodeStatement) };
-    const { results, sequence } = (await this.#transport.send(this.#path, "sql", body, options)) as {
+    const suffix = options.isReadOnly ? "query" : "sql";
+    const { results, sequence } = (await this.#transport.send(this.#path, suffix, body, options)) as {
       results: { columns: string[]; rows: EncodedRow[]; rows_affected: number }[];
       sequence: number;
     };

@@ -27,7 +27,7 @@ export interface ClientConfig {
 export interface RequestOptions {
   /** The key that every attempt carries. The default is a new one. */
   idempotencyKey?: string;
-  /** States that the request does not write. It then needs no key, and so causes no commit. */
+  /** Makes the server refuse any effect. The request then needs no key, and so causes no commit. */
   isReadOnly?: boolean;
   /** Confirms a read with the relays instead of the owner's lease. */
   isQuorumRead?: boolean;
@@ -82,6 +82,7 @@ export class Transport {
     };
     if (idempotencyKey !== undefined)
       headers["idempotency-key"] = checkHeaderValue("idempotencyKey", idempotencyKey);
+    if (options.isReadOnly) headers["pindb-read-only"] = "true";
     if (options.isQuorumRead) headers["pindb-read"] = "quorum";
     const request: RequestInit = { method: body ? "POST" : "GET", headers, body: body && encodeJson(body) };
     const deadline = performance.now() + (options.timeoutMs ?? this.#config.timeoutMs ?? 30_000);

@@ -50,6 +50,9 @@ test("SQL values are exact, and a failed transaction has no effect", async () =>
     code: "sql_error",
     outcome: "not_applied",
   });
+  const refusal = { code: "forbidden", outcome: "not_applied" };
+  await assert.rejects(entity.querySql("DELETE FROM items"), refusal);
+  await assert.rejects(entity.read("addSeats", 1), refusal);
   const [{ rows }] = await entity.querySql("SELECT value FROM items ORDER BY rowid");
   assert.deepEqual(rows.flat(), values);
   await assert.rejects(entity.call("missing"), { kind: "not_found", outcome: "not_applied" });

@@ -22,6 +22,9 @@ const MESSAGE_VERSION: u8 = 1;
 /// outcome, which the forwarding node does not.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
 
+/// The start of a node's error for an operation that its release lacks. Released nodes send this exact text.
+const UNDECODABLE_REQUEST_MESSAGE: &str = "invalid forwarded request";
+
 type CallResult = Result<Response, CallError>;
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +109,9 @@ impl CallRouter {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };
-            if earlier_outcome == Outcome::Unknown {
+            if request.operation.is_read_only() {
+                error.outcome = Outcome::NotApplied;
+            } else if earlier_outcome == Outcome::Unknown {
                 error.outcome = Outcome::Unknown;
             }
             earlier_outcome = error.outcome;
@@ -212,7 +217,14 @@ impl CallRouter {
         })?;
         let is_refusal = result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
         self.limits.record_reply(owner, &request.key, permit, is_refusal);
-        result
+        result.map_err(|error| {
+            if error.code != ErrorCode::Internal || !error.message.starts_with(UNDECODABLE_REQUEST_MESSAGE) {
+                return error;
+            }
+            let message =
+                format!("the owner {owner} runs an earlier release, which cannot serve this request");
+            CallError::not_applied(ErrorCode::Unavailable, message)
+        })
     }
 
     async fn send_payload(
@@ -229,7 +241,7 @@ impl CallRouter {
         let result = match decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload) {
             Err(error) => Err(CallError::not_applied(
                 ErrorCode::Internal,
-                format!("invalid forwarded request: {error}"),
+                format!("{UNDECODABLE_REQUEST_MESSAGE}: {error}"),
             )),
             Ok(ForwardedRequest { owner, request }) if owner == self.context.instance.node_id => {
                 self.execute_locally(request).await

@@ -37,13 +37,22 @@ function runEvent(
   parameters?: unknown,
 ): boolean {
   const session = getSession();
+  let readOnlyCallId: number | undefined;
   if (session.instance === undefined) {
+    // The constructor belongs to no call, so it may write before a read-only one.
+    readOnlyCallId = host.getReadOnlyCall();
+    host.setReadOnlyCall(undefined);
     session.instance = new session.entityClass.construct(new EntityState(session), env);
     recordConstruction(session);
+    if (closedGate === undefined) host.setReadOnlyCall(readOnlyCallId);
   }
   const instance = session.instance;
   if (closedGate === undefined) runHandler(callId, handler, respond, instance, method, parameters);
-  else void closedGate.promise.then(() => runHandler(callId, handler, respond, instance, method, parameters));
+  else
+    void closedGate.promise.then(() => {
+      host.setReadOnlyCall(readOnlyCallId);
+      runHandler(callId, handler, respond, instance, method, parameters);
+    });
   return finishTurn();
 }
 

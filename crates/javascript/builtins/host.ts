@@ -57,6 +57,8 @@ export interface Host {
   startTimer(delayMs: number): number;
   cancelOperation(operationId: number): void;
   setEventsBlocked(isBlocked: boolean): void;
+  getReadOnlyCall(): number | undefined;
+  setReadOnlyCall(callId: number | undefined): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
 
   // writes.rs. `hasWrittenSince` returns `undefined` for a promise that an earlier job created.

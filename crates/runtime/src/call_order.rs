@@ -84,12 +84,17 @@ impl OutgoingCall {
         method: String,
         arguments: Bytes,
         call_depth: u32,
+        is_read_only: bool,
     ) -> CallResult {
         let start_time = Instant::now();
         while let Some(timeout) = self.timeout.checked_sub(start_time.elapsed()) {
             let (method, arguments, order) = (method.clone(), arguments.clone(), Box::new(self.get_order()));
-            let mut request =
-                Request::new(self.key.clone(), Operation::OrderedCall { method, arguments, order });
+            let operation = if is_read_only {
+                Operation::ReadOnlyCall { method, arguments, order: Some(order) }
+            } else {
+                Operation::OrderedCall { method, arguments, order }
+            };
+            let mut request = Request::new(self.key.clone(), operation);
             (request.call_depth, request.timeout_ms) = (call_depth, Some(timeout.as_millis() as u64));
             match router.route_request(request).await {
                 Err(error)

@@ -96,6 +96,15 @@ pub trait Turn {
 
     fn get_interrupt(&self) -> &Interrupt;
 
+    /// The read-only call that the running code belongs to. While there is one, a statement that can write, an alarm
+    /// change, a task or a WebSocket message is refused and fails that call, and entity calls are read-only.
+    ///
+    /// A turn begins with its event's call, or with the value at the start of the operation that has completed.
+    fn get_read_only_call(&self) -> Option<CallId>;
+
+    /// Needed only where a turn also runs other code, such as a constructor or another call's continuation.
+    fn set_read_only_call(&mut self, call_id: Option<CallId>);
+
     /// Begins a transaction if none is open. Call it for each statement, and leave no statement unfinished.
     /// Transactions are controlled through the turn, never through the session.
     fn get_session(&mut self) -> Result<&Session, EntityError>;
@@ -140,6 +149,9 @@ pub trait Turn {
     /// Runs outside I/O, such as an HTTP request. `task` is first polled, on the async runtime, once the open
     /// transaction is durable.
     fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError>;
+
+    /// [`Turn::start_task`] for I/O that has no effect, which a read-only call may start.
+    fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError>;
 
     /// Suppresses the operation's completion event, and stops it if it is a timer or a task.
     fn cancel_operation(&mut self, operation_id: OperationId);

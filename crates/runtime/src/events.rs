@@ -15,10 +15,18 @@ use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
-use crate::{CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, WebSocketEvent, migrations};
+use crate::{
+    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Turn, WebSocketEvent, migrations,
+};
 
 /// The time for a handler that no caller waits for, such as an alarm's.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+pub(crate) struct CallOptions<'a> {
+    pub idempotency_key: Option<&'a str>,
+    pub call_depth: u32,
+    pub is_read_only: bool,
+}
 
 fn create_instance(slot: &Slot, class: &Arc<Class>, deadline: Instant) -> Result<Box<Instance>, CallError> {
     slot.get_host().metrics.created_instances.increment(1);
@@ -55,8 +63,7 @@ impl EntityState {
         slot: &Arc<Slot>,
         method: &str,
         arguments: &[u8],
-        idempotency_key: Option<&str>,
-        call_depth: u32,
+        CallOptions { idempotency_key, call_depth, is_read_only }: CallOptions<'_>,
         responder: Responder,
     ) {
         let checked = self.select_class(slot).and_then(|class| {
@@ -80,7 +87,13 @@ impl EntityState {
                 Err(error) => self.send_response(slot, responder, Err(error)),
             };
         }
-        let call = PendingCall { call_depth, responder: Some(responder), fingerprint, ..Default::default() };
+        let call = PendingCall {
+            call_depth,
+            responder: Some(responder),
+            fingerprint,
+            is_read_only,
+            ..Default::default()
+        };
         self.start_call(slot, &class, call, |call_id| Event::Call { call_id, method, arguments });
     }
 
@@ -199,8 +212,10 @@ impl EntityState {
             let _drain_token = slot.partition.unfinished_work.token();
             activity.running_alarm = Some(RunningAlarm { is_superseded: false, _drain_token });
         }
+        let read_only_call_id = call.is_read_only.then_some(call_id);
         activity.calls.insert(call_id, call);
         let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
+        turn.set_read_only_call(read_only_call_id);
         let result = catch_entity_panic(|| instance.entity.handle_event(create_event(call_id), &mut turn));
         turn.finish(result).map(|()| None)
     }
@@ -222,6 +237,8 @@ impl EntityState {
                 operation.call_depth,
                 None,
             );
+            turn.set_read_only_call(operation.read_only_call_id);
+            turn.check_callee_refusal(&output);
             let event = Event::OperationCompleted { operation_id, output };
             let result = catch_entity_panic(|| instance.entity.handle_event(event, &mut turn));
             turn.finish(result)

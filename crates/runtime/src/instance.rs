@@ -13,7 +13,7 @@ use crate::idempotency::Fingerprint;
 use crate::job::Job;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::{CallId, Entity, OperationId, WebSocketId};
+use crate::{CallId, Entity, EntityError, OperationId, WebSocketId};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CallKind {
@@ -34,10 +34,15 @@ pub(crate) struct PendingCall {
     pub fingerprint: Option<Fingerprint>,
     /// The instance's `effect_count` when the call began.
     pub initial_effect_count: u64,
+    pub is_read_only: bool,
+    /// The first effect that a read-only call attempted. It replaces the call's result.
+    pub read_only_error: Option<Box<EntityError>>,
 }
 
 pub(crate) struct PendingOperation {
     pub call_depth: u32,
+    /// The read-only call whose code started the operation.
+    pub read_only_call_id: Option<CallId>,
     pub abort_handle: AbortHandle,
     pub kind: OperationKind,
 }

@@ -32,6 +32,7 @@ mod native;
 mod overload;
 mod panic_guard;
 mod partition;
+mod read_only;
 mod request;
 mod request_origin;
 mod responder;

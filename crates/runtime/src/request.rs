@@ -26,13 +26,21 @@ pub enum Operation {
     Delete,
     /// A `Call` from another entity.
     OrderedCall { method: String, arguments: Bytes, order: Box<CallOrder> },
+    /// A `Call`, or with `order` an `OrderedCall`, that fails with `forbidden` if its code attempts an effect.
+    ReadOnlyCall { method: String, arguments: Bytes, order: Option<Box<CallOrder>> },
 }
 
 impl Operation {
+    /// Whether this is a call or an SQL batch that the owner keeps from having any effect, so that it can be repeated.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Self::ReadOnlyCall { .. } | Self::Sql { read_only: true, .. })
+    }
+
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Call { arguments: body, .. }
             | Self::OrderedCall { arguments: body, .. }
+            | Self::ReadOnlyCall { arguments: body, .. }
             | Self::Sql { body, .. } => body.len(),
             Self::SqlStream(request) => request.get_payload_bytes(),
             Self::Inspect | Self::Migrate | Self::Delete => 0,
@@ -45,7 +53,7 @@ impl Operation {
 pub struct Request {
     pub key: EntityKey,
     pub operation: Operation,
-    /// Only `Call` and `Sql` accept one.
+    /// Only calls and `Sql` accept one, and the read-only ones ignore it.
     pub idempotency_key: Option<String>,
     /// The time from arrival to the deadline. `None` selects the host's default.
     pub timeout_ms: Option<u64>,

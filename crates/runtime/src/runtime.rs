@@ -104,12 +104,22 @@ impl Runtime {
             call_depth,
         } = request;
         idempotency_key.as_deref().map(check_key_length).transpose()?;
-        if idempotency_key.is_some() && !matches!(operation, Operation::Call { .. } | Operation::Sql { .. }) {
+        if idempotency_key.is_some()
+            && !matches!(
+                operation,
+                Operation::Call { .. } | Operation::ReadOnlyCall { .. } | Operation::Sql { .. }
+            )
+        {
             return Err(CallError::bad_request("this operation accepts no idempotency key"));
         }
         let (byte_count, read_policy) =
             (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
-        let order = if let Operation::OrderedCall { order, .. } = &operation { Some(**order) } else { None };
+        let order = match &operation {
+            Operation::OrderedCall { order, .. } | Operation::ReadOnlyCall { order: Some(order), .. } => {
+                Some(**order)
+            }
+            _ => None,
+        };
         let create_job =
             |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
         let slot = self.get_slot(&key)?;

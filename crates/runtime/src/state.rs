@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::administration::Replacement;
+use crate::events::CallOptions;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
 use crate::slot::Slot;
@@ -144,7 +145,12 @@ impl EntityState {
         let idempotency_key = idempotency_key.as_deref();
         match operation {
             Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
-                self.handle_call(slot, &method, &arguments, idempotency_key, call_depth, responder);
+                let options = CallOptions { idempotency_key, call_depth, is_read_only: false };
+                self.handle_call(slot, &method, &arguments, options, responder);
+            }
+            Operation::ReadOnlyCall { method, arguments, .. } => {
+                let options = CallOptions { idempotency_key: None, call_depth, is_read_only: true };
+                self.handle_call(slot, &method, &arguments, options, responder);
             }
             Operation::Sql { body, read_only } => {
                 self.run_without_instance(slot, responder, |store, responder| {

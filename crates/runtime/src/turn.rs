@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture};
 use pindb_protocol::EntityKey;
-use pindb_storage::Session;
+use pindb_storage::{Session, SqlPermissions};
 
 use crate::gate::Output;
 use crate::idempotency::Progress;
@@ -34,7 +34,9 @@ struct Savepoint {
 
 pub(crate) struct ActiveTurn<'a> {
     pub store: Store<'a>,
-    activity: &'a mut Activity,
+    pub activity: &'a mut Activity,
+    /// The read-only call whose code is running.
+    pub read_only_call_id: Option<CallId>,
     web_sockets: &'a mut WebSockets,
     call_depth: u32,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
@@ -54,11 +56,22 @@ impl<'a> ActiveTurn<'a> {
         new_call_id: Option<CallId>,
     ) -> Self {
         let (effects, savepoints) = Default::default();
-        Self { store, activity, web_sockets, call_depth, new_call_id, effects, savepoints, failure: None }
+        Self {
+            store,
+            activity,
+            read_only_call_id: None,
+            web_sockets,
+            call_depth,
+            new_call_id,
+            effects,
+            savepoints,
+            failure: None,
+        }
     }
 
     /// Ends the turn with the handler's `result`. After an error the instance must be dropped.
     pub fn finish(mut self, result: Result<(), CallError>) -> Result<(), CallError> {
+        self.check_refused_statement();
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
@@ -213,9 +226,15 @@ impl<'a> ActiveTurn<'a> {
         }
         let operation_id = OperationId(slot.get_host().allocate_id());
         let (abort_handle, registration) = AbortHandle::new_pair();
-        self.activity
-            .operations
-            .insert(operation_id, PendingOperation { call_depth: self.call_depth, abort_handle, kind });
+        self.activity.operations.insert(
+            operation_id,
+            PendingOperation {
+                call_depth: self.call_depth,
+                read_only_call_id: self.read_only_call_id,
+                abort_handle,
+                kind,
+            },
+        );
         let task = async move {
             if let Ok(output) = Abortable::new(operation, registration).await {
                 slot.enqueue(Job::Completion(operation_id, output));
@@ -264,6 +283,18 @@ impl Turn for ActiveTurn<'_> {
         &self.store.interrupt
     }
 
+    fn get_read_only_call(&self) -> Option<CallId> {
+        self.read_only_call_id
+    }
+
+    fn set_read_only_call(&mut self, call_id: Option<CallId>) {
+        self.check_refused_statement();
+        self.read_only_call_id = call_id;
+        self.store
+            .session
+            .set_permissions(SqlPermissions { can_write: call_id.is_none(), ..Default::default() });
+    }
+
     fn get_session(&mut self) -> Result<&Session, EntityError> {
         match &self.failure {
             Some(failure) => Err(failure.into()),
@@ -276,6 +307,10 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>) {
+        self.check_refused_statement();
+        let read_only_error =
+            self.activity.calls.get_mut(&call_id).and_then(|call| call.read_only_error.take());
+        let result = read_only_error.map_or(result, |error| Err(*error));
         self.run_unless_failed(|turn| turn.answer_call(call_id, result));
     }
 
@@ -309,6 +344,7 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn delete_all(&mut self) -> Result<(), EntityError> {
+        self.check_effect("delete its data")?;
         self.begin_savepoint()?;
         match migrations::reset_schema(&self.store.session, &self.store.class.definition.migrations) {
             Ok(()) => self.release_savepoint(),
@@ -323,7 +359,9 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>) {
-        self.store.transaction.alarm_change = Some(time_ms);
+        if self.check_effect("change its alarm").is_ok() {
+            self.store.transaction.alarm_change = Some(time_ms);
+        }
     }
 
     fn call_entity(
@@ -343,8 +381,9 @@ impl Turn for ActiveTurn<'_> {
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
         let call = self.activity.outgoing_streams.begin_call(host, key);
         let (method, call_depth) = (method.to_owned(), self.call_depth + 1);
+        let is_read_only = self.read_only_call_id.is_some();
         let operation = async move {
-            let result = call.send_request(&**router, method, arguments, call_depth).await;
+            let result = call.send_request(&**router, method, arguments, call_depth, is_read_only).await;
             OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
@@ -361,6 +400,11 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
+        self.check_effect("send a request that can have an effect")?;
+        self.start_read_task(task)
+    }
+
+    fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
         self.start_gated_operation(OperationKind::Task, task.map(OperationOutput::Task))
     }
 
@@ -387,10 +431,16 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn send_web_socket_message(&mut self, socket_id: WebSocketId, message: WebSocketMessage) {
+        if self.check_effect("send a WebSocket message").is_err() {
+            return;
+        }
         self.effects.push(Effect::WebSocketFrame(socket_id, WebSocketFrame::Message(message)));
     }
 
     fn close_web_socket(&mut self, socket_id: WebSocketId, code: u16, reason: &str) {
+        if self.check_effect("close a WebSocket").is_err() {
+            return;
+        }
         self.effects
             .push(Effect::WebSocketFrame(socket_id, WebSocketFrame::Close { code, reason: reason.into() }));
     }

@@ -27,6 +27,7 @@ pub struct Session {
     staged_commit: RefCell<Option<StagedCommit>>,
     replacement: RefCell<Option<Box<Replacement>>>,
     permissions: Cell<SqlPermissions>,
+    has_refused_write: Cell<bool>,
 
     /// The connection holds the check during a transaction.
     interrupt_check: Cell<Option<InterruptCheck>>,
@@ -49,7 +50,7 @@ impl Session {
             staged_commit: RefCell::default(),
             replacement: RefCell::default(),
             permissions: Cell::default(),
-
+            has_refused_write: Cell::default(),
             interrupt_check: Cell::default(),
         })
     }
@@ -57,6 +58,11 @@ impl Session {
     /// Applies to application statements that are prepared from now on, cached ones included.
     pub fn set_permissions(&self, permissions: SqlPermissions) {
         self.permissions.set(permissions);
+    }
+
+    /// Whether a statement was refused for lack of `can_write` since the previous call of this function.
+    pub fn take_write_refusal(&self) -> bool {
+        self.has_refused_write.take()
     }
 
     /// `check` is called regularly while an application statement runs, and interrupts it by returning true.
@@ -192,7 +198,11 @@ impl Session {
             return Ok(None);
         }
         let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
-        connection.prepare_application(sql, self.permissions.get())
+        connection.prepare_application(sql, self.permissions.get()).inspect_err(|error| {
+            if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly) {
+                self.has_refused_write.set(true);
+            }
+        })
     }
 
     /// Runs each statement of application SQL, and ignores any rows.

@@ -44,7 +44,7 @@ class AsyncEntity:
         return (await self.call_with_options(method, arguments, RequestOptions())).result
 
     async def read(self, method: str, *arguments: Any) -> Any:
-        """Call a ``method`` that does not write. It causes no commit, and a retry runs it again."""
+        """Call ``method``, which fails with ``forbidden`` if it tries to write. A retry runs it again."""
         return (await self.call_with_options(method, arguments, READ_ONLY)).result
 
     async def call_with_options(

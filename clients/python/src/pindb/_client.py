@@ -39,7 +39,7 @@ class Entity:
         return self.call_with_options(method, arguments, RequestOptions()).result
 
     def read(self, method: str, *arguments: Any) -> Any:
-        """Call a ``method`` that does not write. It causes no commit, and a retry runs it again."""
+        """Call ``method``, which fails with ``forbidden`` if it tries to write. A retry runs it again."""
         return self.call_with_options(method, arguments, READ_ONLY).result
 
     def call_with_options(

@@ -21,7 +21,7 @@ class RequestOptions:
 
     Attributes:
         idempotency_key: The key that every attempt carries. The default is a new one.
-        is_read_only: States that the request does not write. It then needs no key, and so causes no commit.
+        is_read_only: Makes the server refuse any effect. The request then needs no key and no commit.
         is_quorum_read: Confirms a read with the relays instead of the owner's lease.
         timeout_seconds: Overrides the client's.
     """
@@ -140,7 +140,7 @@ def build_sql_request(
     pairs = [(statement, ()) if isinstance(statement, str) else statement for statement in statements]
     encoded = [{"sql": sql, "params": list(map(_encode_parameter, params))} for sql, params in pairs]
     content = _encode_json({"statements": encoded})
-    return Request(entity_path, "sql", content, options, convert_response)
+    return Request(entity_path, "query" if options.is_read_only else "sql", content, options, convert_response)
 
 
 def build_location_request(entity_path: str) -> Request[Location]:

@@ -41,6 +41,8 @@ class Attempts(Generic[Result]):
             self._headers["idempotency-key"] = check_header_value("idempotency_key", options.idempotency_key)
         elif not options.is_read_only:
             self._headers["idempotency-key"] = str(uuid.uuid4())
+        if options.is_read_only:
+            self._headers["pindb-read-only"] = "true"
         if options.is_quorum_read:
             self._headers["pindb-read"] = "quorum"
         timeout = context.timeout_seconds if options.timeout_seconds is None else options.timeout_seconds

@@ -29,6 +29,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/entities/{class}/{name}/call/{method}", post(call_method))
         .route("/v1/entities/{class}/{name}/sql", post(execute_sql))
+        .route("/v1/entities/{class}/{name}/query", post(execute_query))
         .route("/v1/entities/{class}/{name}/location", get(get_location))
         .route("/v1/entities/{class}/{name}/migrate", post(migrate_entity))
         .route("/v1/entities/{class}/{name}", get(inspect_entity).delete(delete_entity))
@@ -62,7 +63,12 @@ pub(crate) async fn call_method(State(node): State<Arc<Node>>, request: Request)
     let (_, body) = request.into_parts();
     let body = RequestBody::read(body, &node).await?;
     target.permissions.require_scope(Scope::Call)?;
-    let operation = Operation::Call { method, arguments: body.bytes.clone() };
+    let arguments = body.bytes.clone();
+    let operation = if target.is_read_only {
+        Operation::ReadOnlyCall { method, arguments, order: None }
+    } else {
+        Operation::Call { method, arguments }
+    };
     respond_with_operation(&node, &target, operation, "result").await
 }
 
@@ -72,9 +78,18 @@ async fn execute_sql(
     body: RequestBody,
 ) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::SqlRead)?;
-    let operation =
-        Operation::Sql { body: body.bytes.clone(), read_only: !target.permissions.has_scope(Scope::Sql) };
+    let read_only = target.is_read_only || !target.permissions.has_scope(Scope::Sql);
+    let operation = Operation::Sql { body: body.bytes.clone(), read_only };
     respond_with_operation(&node, &target, operation, "results").await
+}
+
+async fn execute_query(
+    node: State<Arc<Node>>,
+    mut target: EntityTarget,
+    body: RequestBody,
+) -> ApiResult<Response> {
+    target.is_read_only = true;
+    execute_sql(node, target, body).await
 }
 
 async fn inspect_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {

@@ -108,6 +108,7 @@ pub(crate) struct EntityTarget {
     pub forwarding: Forwarding,
     pub timeout_ms: Option<u64>,
     pub idempotency_key: Option<String>,
+    pub is_read_only: bool,
     is_quorum_read: bool,
     sender_time_ms: Option<u64>,
 }
@@ -125,6 +126,7 @@ impl EntityTarget {
             forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
             timeout_ms: parse_timeout_ms(headers)?,
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
+            is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?,
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
         })
@@ -152,7 +154,26 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
         let caller = Caller::from_request_parts(parts, node).await?;
         let PathParameters(EntityPath { class, name }) =
             PathParameters::from_request_parts(parts, node).await?;
-        Self::new(caller, &class, &name, &parts.headers)
+        let target = Self::new(caller, &class, &name, &parts.headers)?;
+        if target.is_read_only && !can_be_read_only(parts) {
+            let message = format!(
+                "{} {} can write, but the header pindb-read-only is true",
+                parts.method,
+                parts.uri.path()
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(target)
+    }
+}
+
+/// Whether an entity's route never writes, or obeys [`EntityTarget::is_read_only`].
+fn can_be_read_only(parts: &Parts) -> bool {
+    // The segment after `/v1/entities/{class}/{name}`.
+    match parts.uri.path().split('/').nth(5) {
+        Some("call" | "sql" | "query") => true,
+        Some("websocket") => false,
+        _ => parts.method.is_safe(),
     }
 }
 

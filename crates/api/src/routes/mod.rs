@@ -30,7 +30,6 @@ mod logs;
 mod opaque_token;
 mod owner_routes;
 mod placement;
-mod read_only_sql;
 mod recoveries;
 mod request_body;
 mod tokens;
@@ -50,7 +49,6 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(tokens::create_routes())
         .merge(placement::create_routes())
         .merge(recoveries::create_routes())
-        .merge(read_only_sql::create_routes())
         .merge(activity::create_routes(node))
         .merge(console::create_routes())
         .merge(health::create_routes(node))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pindb_protocol::EntityKey;
-use pindb_runtime::{OperationId, Turn};
+use pindb_runtime::{CallId, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
@@ -52,6 +52,12 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("setEventsBlocked", |ctx: Ctx<'js>, is_blocked: bool| {
         use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
+    })?;
+    host.define("getReadOnlyCall", |ctx: Ctx<'js>| {
+        use_turn(&ctx, |turn| turn.get_read_only_call().map(|call_id| call_id.0))
+    })?;
+    host.define("setReadOnlyCall", |ctx: Ctx<'js>, call_id: Option<u64>| {
+        use_turn(&ctx, |turn| turn.set_read_only_call(call_id.map(CallId)))
     })?;
     host.define("log", write_log)
 }

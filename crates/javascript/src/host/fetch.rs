@@ -55,10 +55,14 @@ pub(super) fn install_functions<'js>(
             count_outgoing_message(
                 request.url.len() + header_bytes + request.body.as_ref().map_or(0, Vec::len),
             );
+            let is_read = matches!(request.method.as_str(), "GET" | "HEAD");
             let client = client.clone();
             let task =
                 async move { Box::<FetchOutput>::new(client.send_request(request).await) as TaskOutput };
-            with_turn(&ctx, |turn| Ok(turn.start_task(Box::pin(task))?.0))
+            let task = Box::pin(task);
+            with_turn(&ctx, |turn| {
+                Ok(if is_read { turn.start_read_task(task) } else { turn.start_task(task) }?.0)
+            })
         },
     )
 }

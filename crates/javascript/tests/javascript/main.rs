@@ -4,6 +4,7 @@ mod call_order;
 mod limits;
 mod modules;
 mod nesting;
+mod read_only;
 mod support;
 mod transactions;
 mod uncaught_exceptions;

@@ -1,0 +1,86 @@
+//! Read-only calls.
+
+use pindb_protocol::EntityKey;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, ErrorCode, Operation, Request};
+use serde_json::{Value, json};
+
+use crate::support::{assert_contains, call_method, start_class};
+
+async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
+    let operation =
+        Operation::ReadOnlyCall { method: method.into(), arguments: Default::default(), order: None };
+    host.execute_json(Request::new(EntityKey::new("Test", name).unwrap(), operation)).await
+}
+
+#[tokio::test]
+async fn every_effect_fails_the_call_and_commits_nothing() {
+    for body in [
+        "this.append(1)",
+        "try { this.append(1) } catch {}",
+        "this.ctx.storage.transactionSync(() => this.append(1))",
+        "await null; this.append(1)",
+        "await scheduler.wait(1); await scheduler.wait(1); this.append(1)",
+        "this.sql.exec('SELECT 1; PRAGMA user_version = 1')",
+        "await this.ctx.storage.put('key', 1)",
+        "await this.ctx.storage.deleteAll()",
+        "this.ctx.storage.setAlarm(Date.now())",
+        "await other.append(1)",
+        "await other.append(1).catch(() => {})",
+        "await other.readLog(); this.append(1)",
+        "await other.appendToThird()",
+    ] {
+        let host = start_class(&format!(
+            "alarm() {{}}
+             getCount() {{ return this.count ?? 0; }}
+             appendToThird() {{ return this.env.Test.getByName('c').append(1); }}
+             async run() {{ const other = this.env.Test.getByName('b'); this.count = 1; {body}; }}"
+        ));
+        let error = call_read_only(&host, "a", "run").await.expect_err(body);
+        assert_eq!(error.code, ErrorCode::Forbidden, "{body}: {error}");
+        assert_contains(&error.message, "the call is read-only");
+        assert_eq!(call_read_only(&host, "a", "getCount").await.unwrap(), 0, "{body}");
+        assert_eq!(host.log.take_confirmed_records(), [], "{body}");
+    }
+}
+
+#[tokio::test]
+async fn code_that_outlives_the_call_cannot_write() {
+    let host = start_class(
+        "run() { setTimeout(() => this.append(1), 0); }
+         async readLater() { await scheduler.wait(50); return this.readLog(); }",
+    );
+    call_read_only(&host, "a", "run").await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLater").await.unwrap(), json!([]));
+}
+
+#[tokio::test]
+async fn a_constructor_can_write_before_a_read_only_call() {
+    for set_up in [
+        "this.createTable()",
+        "ctx.blockConcurrencyWhile(async () => this.createTable())",
+        "ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); this.createTable(); })",
+    ] {
+        let host = start_class(&format!(
+            "constructor(ctx, env) {{ super(ctx, env); {set_up}; }}
+             createTable() {{ this.sql.exec('CREATE TABLE IF NOT EXISTS settings AS SELECT 7 AS value'); }}
+             async getValue() {{ await this.ready; return this.sql.exec('SELECT value FROM settings').one().value; }}
+             async write() {{ await this.ready; this.append(1); }}"
+        ));
+        assert_eq!(call_read_only(&host, "a", "getValue").await.expect(set_up), 7);
+        assert_eq!(call_read_only(&host, "b", "write").await.expect_err(set_up).code, ErrorCode::Forbidden);
+        assert_eq!(call_method(&host, "b", "readLog").await.unwrap(), json!([]));
+    }
+}
+
+#[tokio::test]
+async fn other_calls_write_while_a_read_only_call_waits() {
+    let host = start_class(
+        "async readAfterWrite() { while (this.readLog().length === 0) await scheduler.wait(1); return this.readLog(); }
+         async write() { await scheduler.wait(5); this.append(1); }",
+    );
+    let (read, write) =
+        tokio::join!(call_read_only(&host, "a", "readAfterWrite"), call_method(&host, "a", "write"));
+    write.unwrap();
+    assert_eq!(read.unwrap(), json!([1]));
+}
