@@ -1,6 +1,7 @@
 //! A node's HTTP API, Hrana, console, tokens and forwarding.
 
 mod application_logs;
+mod bucket_challenge;
 mod call_router;
 mod config;
 mod deployments;
@@ -19,6 +20,7 @@ mod shared_manifest;
 mod tokens;
 
 pub use application_logs::create_application_log_layer;
+pub use bucket_challenge::is_bucket_shared;
 pub use config::{HttpConfig, SecurityConfig};
 pub use deployments::Deployments;
 pub use http_server::{HttpServer, create_tls_acceptor};

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::RwLock;
 use pindb_protocol::{NodeId, NodeInstance, SiteId, decode_versioned, encode_versioned};
 use pindb_runtime::{CallError, ErrorCode};
-use pindb_transport::{Lane, Responder, Service};
+use pindb_transport::{Lane, Network, Responder, Service};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,17 @@ struct QueryMessage {
     timeout: Duration,
     /// The other nodes that the recipient asks.
     further_recipients: Vec<NodeId>,
+}
+
+impl QueryMessage {
+    fn new<Q: NodeQuery>(query: &Q) -> Self {
+        Self {
+            name: Q::NAME.into(),
+            query_json: encode_json(query),
+            timeout: Q::TIMEOUT,
+            further_recipients: Vec::new(),
+        }
+    }
 }
 
 fn encode_json(value: &impl Serialize) -> String {
@@ -105,12 +116,7 @@ impl Node {
         query: &Q,
         groups: Vec<Vec<NodeId>>,
     ) -> QueryReplies<Q::Reply> {
-        let message = QueryMessage {
-            name: Q::NAME.into(),
-            query_json: encode_json(query),
-            timeout: Q::TIMEOUT,
-            further_recipients: Vec::new(),
-        };
+        let message = QueryMessage::new(query);
         let group_replies =
             join_all(groups.iter().map(|group| self.send_through_delegate(group, &message))).await;
         // The replies can have megabytes, and calls share this thread.
@@ -148,7 +154,14 @@ impl Node {
     async fn send_through_delegate(&self, group: &[NodeId], message: &QueryMessage) -> EncodedReplies {
         let Some((delegate, others)) = group.split_first() else { return Vec::new() };
         let delegated = QueryMessage { further_recipients: others.to_vec(), ..message.clone() };
-        match self.send_message(delegate, &delegated, message.timeout + DELEGATE_TIMEOUT_MARGIN).await {
+        match send_message(
+            &*self.context.network,
+            delegate,
+            &delegated,
+            message.timeout + DELEGATE_TIMEOUT_MARGIN,
+        )
+        .await
+        {
             Ok(replies) => replies,
             Err(error) => {
                 [vec![(delegate.clone(), Err(error))], self.send_to_each(others, message).await].concat()
@@ -158,24 +171,33 @@ impl Node {
 
     async fn send_to_each(&self, recipients: &[NodeId], message: &QueryMessage) -> EncodedReplies {
         let requests = recipients.iter().map(|recipient| async move {
-            let result = self.send_message(recipient, message, message.timeout).await;
+            let result = send_message(&*self.context.network, recipient, message, message.timeout).await;
             result.unwrap_or_else(|error| vec![(recipient.clone(), Err(error))])
         });
         join_all(requests).await.concat()
     }
+}
 
-    async fn send_message(
-        &self,
-        recipient: &NodeId,
-        message: &QueryMessage,
-        timeout: Duration,
-    ) -> Result<EncodedReplies, CallError> {
-        let payload = encode_versioned(MESSAGE_VERSION, message);
-        let reply =
-            self.context.network.request(recipient, Service::Administration, Lane::Bulk, payload, timeout);
-        let reply =
-            reply.await.map_err(|error| convert_request_error(ErrorCode::Unavailable, recipient, error))?;
-        decode_versioned(MESSAGE_VERSION, &reply)
-            .map_err(|error| CallError::unknown(ErrorCode::Internal, error.to_string()))
-    }
+/// Asks one node, from a process that need not be a node itself.
+pub(crate) async fn query_node<Q: NodeQuery>(
+    network: &dyn Network,
+    recipient: &NodeId,
+    query: &Q,
+) -> Result<Q::Reply, CallError> {
+    let reply = send_message(network, recipient, &QueryMessage::new(query), Q::TIMEOUT).await?.pop();
+    decode_json(&reply.ok_or_else(|| CallError::unknown(ErrorCode::Internal, "the reply is empty"))?.1?)
+}
+
+async fn send_message(
+    network: &dyn Network,
+    recipient: &NodeId,
+    message: &QueryMessage,
+    timeout: Duration,
+) -> Result<EncodedReplies, CallError> {
+    let payload = encode_versioned(MESSAGE_VERSION, message);
+    let reply = network.request(recipient, Service::Administration, Lane::Bulk, payload, timeout);
+    let reply =
+        reply.await.map_err(|error| convert_request_error(ErrorCode::Unavailable, recipient, error))?;
+    decode_versioned(MESSAGE_VERSION, &reply)
+        .map_err(|error| CallError::unknown(ErrorCode::Internal, error.to_string()))
 }

@@ -176,6 +176,15 @@ pub async fn create_token(
     Ok(token)
 }
 
+/// Changes no token, and returns the manifest's new version.
+pub(crate) async fn advance_token_version(archive: &Archive, increment: u64) -> Result<u64, CallError> {
+    let advance_version = |manifest: &mut TokenManifest| {
+        manifest.version += increment;
+        Ok(())
+    };
+    Ok(SharedManifest::Tokens.update_body(archive, advance_version).await?.version)
+}
+
 pub(crate) async fn revoke_token(archive: &Archive, name: &str) -> Result<(), CallError> {
     let remove_token = |manifest: &mut TokenManifest| {
         manifest.version += 1;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::{Fact, PinList, PinTarget};
-use crate::membership::registration::{Registration, format_registration_path};
+use crate::membership::registration::{Registration, format_registration_path, list_registered_nodes};
 use crate::messages::{Ping, SetDrained, send_request};
 use crate::node_record::{NodeRecord, NodeState};
 
@@ -91,10 +91,8 @@ impl Cluster {
     /// Waits up to one node timeout until [`Self::list_nodes`] has every node that is registered in the object
     /// store, and returns those that it still lacks. It is incomplete after a start and during a partition.
     pub async fn wait_for_registered_nodes(&self) -> Result<Vec<NodeId>, ArchiveError> {
-        let prefix = format_registration_path(&NodeId::from(""));
         let is_unknown = |node_id: &NodeId| self.membership.read_directory().get_node(node_id).is_none();
-        let paths = self.archive.list_paths(prefix.trim_end_matches('/')).await?;
-        let node_ids = paths.iter().filter_map(|path| path.rsplit('/').next()).map(NodeId::from);
+        let node_ids = list_registered_nodes(&self.archive).await?.into_iter();
         let reads = node_ids.filter(is_unknown).map(|node_id| async move {
             let registration: Option<Registration> =
                 self.archive.read_manifest(&format_registration_path(&node_id)).await?;

@@ -21,11 +21,14 @@ mod routing_table;
 mod service;
 mod shutdown;
 mod status;
+mod versions;
 
 pub use administration::AdministrationError;
 pub use cluster::{Cluster, ClusterOptions};
 pub use config::ClusterConfig;
 pub use fact::{FailoverEvent, PinTarget};
+pub use membership::acceptance::{create_accepted_peers, read_boot_version, record_boot};
+pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use routing::{Route, RouteError};
 pub use status::{EntityLoad, HostLoad, NodeStatus};

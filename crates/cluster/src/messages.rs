@@ -7,7 +7,7 @@ use pindb_protocol::{
     BatchIndex, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned,
     encode_versioned,
 };
-use pindb_transport::{Lane, NodeContext, RequestError, Service};
+use pindb_transport::{Lane, NodeContext, RequestError, Service, Voucher};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ define_requests! {
     ReportSizes on Log -> ();
     GetSpareCores on Control -> Result<f64, NotAccepting>;
     ReserveCapacity on Control -> Result<Vec<bool>, NotAccepting>;
+    PollWithVouchers on Control -> Result<(PollReply, Vec<Voucher>), NotCoordinator>;
+    SynchronizeWithVouchers on Bulk -> Result<(SynchronizeReply, Vec<Voucher>), NotCoordinator>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -123,6 +125,14 @@ pub(crate) struct SynchronizeReply {
     pub is_bucket_different: Vec<bool>,
     pub facts: Vec<Fact>,
 }
+
+/// The reply vouches for the accepted nodes among its facts (C1). It needs protocol version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollWithVouchers(pub Poll);
+
+/// The reply vouches for all accepted nodes of the directory (C1). It needs protocol version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SynchronizeWithVouchers(pub Synchronize);
 
 /// Gives facts to the sender's coordinator, for the whole cluster.
 #[derive(Serialize, Deserialize)]

@@ -6,8 +6,11 @@ use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
 use pindb_transport::{Responder, Service};
 
 use crate::Cluster;
+use crate::fact::Fact;
 use crate::failover::add_suspicion;
-use crate::messages::{self, MESSAGE_VERSION, NotAccepting, Request, RequestBody};
+use crate::membership::Membership;
+use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
+use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
 use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
 use crate::ownership::warm_up::{prepare_move, start_tail_warm_up, start_warm_up};
@@ -33,6 +36,38 @@ fn send_reply<R: RequestBody>(responder: Option<Responder>, reply: R::Reply) {
     }
 }
 
+fn serve_poll<R: RequestBody<Reply = Result<T, NotCoordinator>>, T: 'static>(
+    membership: &Arc<Membership>,
+    sender: NodeInstance,
+    poll: messages::Poll,
+    responder: Option<Responder>,
+    complete_reply: fn(&Membership, messages::PollReply) -> T,
+) {
+    let (tasks, membership) = (&membership.context.tasks, membership.clone());
+    match membership.get_coordinator() {
+        Ok(coordinator) => drop(tasks.spawn(async move {
+            let reply = coordinator.handle_poll(&membership, &sender, poll).await;
+            send_reply::<R>(responder, Ok(complete_reply(&membership, reply)));
+        })),
+        Err(error) => send_reply::<R>(responder, Err(error)),
+    }
+}
+
+fn serve_synchronize<R: RequestBody<Reply = Result<T, NotCoordinator>>, T: 'static>(
+    membership: &Arc<Membership>,
+    request: messages::Synchronize,
+    responder: Option<Responder>,
+    complete_reply: fn(&Membership, messages::SynchronizeReply) -> T,
+) {
+    let (tasks, membership) = (membership.context.tasks.clone(), membership.clone());
+    let work = move || {
+        let coordinator = membership.get_coordinator();
+        let reply = coordinator.map(|coordinator| coordinator.handle_synchronize(&membership, &request));
+        send_reply::<R>(responder, reply.map(|reply| complete_reply(&membership, reply)));
+    };
+    tasks.clone().spawn(async move { tasks.run_blocking(work).await });
+}
+
 fn handle_request(
     cluster: Arc<Cluster>,
     sender: NodeInstance,
@@ -43,23 +78,32 @@ fn handle_request(
     let tasks = &membership.context.tasks;
     match request {
         Request::Ping(_) => send_reply::<messages::Ping>(responder, membership.get_own_record()),
-        Request::Poll(poll) => match membership.get_coordinator() {
-            Ok(coordinator) => drop(tasks.spawn(async move {
-                let reply = coordinator.handle_poll(&cluster.membership, &sender, poll).await;
-                send_reply::<messages::Poll>(responder, Ok(reply));
-            })),
-            Err(error) => send_reply::<messages::Poll>(responder, Err(error)),
-        },
-        Request::Synchronize(request) => drop(tasks.spawn(async move {
-            let membership = cluster.membership.clone();
-            let work = move || {
-                let coordinator = membership.get_coordinator();
-                let reply =
-                    coordinator.map(|coordinator| coordinator.handle_synchronize(&membership, &request));
-                send_reply::<messages::Synchronize>(responder, reply);
-            };
-            cluster.membership.context.tasks.run_blocking(work).await;
-        })),
+        Request::Poll(poll) => {
+            serve_poll::<messages::Poll, _>(&membership, sender, poll, responder, |_, reply| reply)
+        }
+        Request::PollWithVouchers(request) => {
+            serve_poll::<messages::PollWithVouchers, _>(
+                &membership,
+                sender,
+                request.0,
+                responder,
+                |membership, reply| {
+                    let vouchers = vouch_for_facts(membership, &reply.facts);
+                    (reply, vouchers)
+                },
+            );
+        }
+        Request::Synchronize(request) => {
+            serve_synchronize::<messages::Synchronize, _>(&membership, request, responder, |_, reply| reply);
+        }
+        Request::SynchronizeWithVouchers(request) => {
+            serve_synchronize::<messages::SynchronizeWithVouchers, _>(
+                &membership,
+                request.0,
+                responder,
+                |membership, reply| (reply, vouch_for_directory(membership)),
+            );
+        }
         Request::Publish(request) => {
             let reply = membership.get_coordinator().map(|_| membership.publish_facts(request.facts));
             send_reply::<messages::Publish>(responder, reply);
@@ -82,7 +126,12 @@ fn handle_request(
             send_reply::<messages::WarmUpTail>(responder, ());
         }
         Request::Claim(claim) => {
-            if claim.previous_log.as_ref().is_some_and(|log| log.is_closed()) {
+            if let Some(log) = claim.previous_log.as_ref().filter(|log| log.is_closed()) {
+                // The failed host may have been this node's coordinator, through which it would learn this.
+                membership.apply_facts(vec![Fact::LogClosed {
+                    node_id: log.writer.node_id.clone(),
+                    log_id: log.log_id,
+                }]);
                 cluster.reservations.lock().suspend_grants(membership.get_time());
             }
             let reply = cluster

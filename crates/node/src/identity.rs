@@ -1,165 +1,222 @@
-//! Ties a bucket, a cluster secret and a data directory together, so that a node never mixes two clusters.
+//! Ties a bucket, a cluster secret and a data directory together, so that a node never mixes two clusters, or two
+//! copies of one cluster's bucket.
 
 use std::convert::Infallible;
-use std::fs::{File, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use pindb_archive::{Archive, UpdateError};
+use anyhow::{bail, ensure};
+use pindb_api::{Permissions, Scope, create_token};
+use pindb_archive::{Archive, ArchiveError, UpdateError};
+use pindb_cluster::{read_boot_version, record_boot};
+use pindb_protocol::{NodeInstance, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeConfig, Secret};
-use pindb_api::{Permissions, Scope, create_token};
+use crate::bucket_probe::BucketProbe;
+use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
+use crate::{NodeConfig, Secret, SecurityConfig};
 
-/// The version of the layout of the bucket and of the data directory.
-const FORMAT_VERSION: u32 = 1;
-const MANIFEST_PATH: &str = "identity";
-const FILE_NAME: &str = "identity.json";
+pub(crate) const IDENTITY_PATH: &str = "identity";
+const PROBED_NODE_COUNT: usize = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct BucketIdentity {
-    format_version: u32,
-    cluster_id: String,
-    secret_fingerprint: String,
+pub(crate) struct BucketIdentity {
+    /// The lowest protocol version with which a node may start.
+    pub format_version: ProtocolVersion,
+    pub cluster_id: String,
+    pub secret_fingerprint: String,
+    /// The version whose formats and messages the nodes may use. It is at most `format_version`.
+    #[serde(default)]
+    pub protocol_version: ProtocolVersion,
+    /// Present while no node may start on the bucket.
+    pub copy_state: Option<CopyState>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum CopyState {
+    IncompleteBackup,
+    Backup,
+    /// A fork to the cluster secret with this fingerprint has begun.
+    IncompleteFork {
+        secret_fingerprint: String,
+    },
 }
 
 impl BucketIdentity {
-    fn generate(cluster_secret: &Secret) -> Self {
-        let cluster_id = hex::encode(rand::random::<[u8; 8]>());
+    pub fn generate(cluster_secret: &Secret) -> Self {
         Self {
-            format_version: FORMAT_VERSION,
-            cluster_id,
+            format_version: ProtocolVersion::CURRENT,
+            cluster_id: hex::encode(rand::random::<[u8; 8]>()),
             secret_fingerprint: cluster_secret.compute_fingerprint(),
+            protocol_version: ProtocolVersion::CURRENT,
+            copy_state: None,
         }
+    }
+
+    pub fn has_secret(&self, cluster_secret: &Secret) -> bool {
+        self.secret_fingerprint == cluster_secret.compute_fingerprint()
+    }
+
+    /// Checks that this build can read the bucket, and that `security` is the configuration of its cluster.
+    pub fn check_access(&self, security: &SecurityConfig) -> anyhow::Result<()> {
+        ensure!(
+            self.format_version <= ProtocolVersion::CURRENT,
+            "the bucket has format version {}, but this build reads up to version {}; upgrade pindb",
+            self.format_version,
+            ProtocolVersion::CURRENT
+        );
+        ensure!(
+            security.list_cluster_secrets().any(|secret| self.has_secret(secret)),
+            "the bucket holds cluster {}, which has another security.cluster_secret",
+            self.cluster_id
+        );
+        Ok(())
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
-struct DiskIdentity {
-    format_version: u32,
-    cluster_id: String,
-    /// CRC-32C of `cluster_id`, which tells a corrupt file from another cluster's.
-    checksum: u32,
+pub(crate) async fn read_identity(archive: &Archive) -> Result<Option<BucketIdentity>, ArchiveError> {
+    archive.read_manifest(IDENTITY_PATH).await
+}
+
+pub(crate) async fn update_identity(
+    archive: &Archive,
+    update: impl Fn(&mut BucketIdentity),
+) -> Result<BucketIdentity, ArchiveError> {
+    let change = |current: &BucketIdentity| {
+        let mut identity = current.clone();
+        update(&mut identity);
+        Ok::<_, Infallible>(identity)
+    };
+    archive.update_manifest(IDENTITY_PATH, change).await.map_err(|UpdateError::Archive(error)| error)
 }
 
 /// Creates a cluster's state in an unused bucket, and returns a revocable token with the `admin` scope.
 pub async fn initialize_bucket(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<String> {
     archive.check_object_store().await?;
     let identity = BucketIdentity::generate(cluster_secret);
-    let stored = archive.create_manifest(MANIFEST_PATH, identity.clone()).await?;
+    let stored = create_identity(archive, identity.clone()).await?;
     ensure!(
         stored == identity,
         "the bucket already holds cluster {}; use another bucket or prefix",
         stored.cluster_id
     );
+    create_admin_token(archive).await
+}
+
+/// Returns the bucket's identity, which is `identity` unless the bucket had one.
+async fn create_identity(archive: &Archive, identity: BucketIdentity) -> anyhow::Result<BucketIdentity> {
+    // A cluster's identity is written before its partitions, so the read must follow the listing.
+    ensure!(
+        archive.list_root_partitions().await?.is_empty() || read_identity(archive).await?.is_some(),
+        "the bucket has partitions but no object {IDENTITY_PATH:?}; it may be an incomplete copy"
+    );
+    Ok(archive.create_manifest(IDENTITY_PATH, identity).await?)
+}
+
+pub(crate) async fn create_admin_token(archive: &Archive) -> anyhow::Result<String> {
     let permissions = Permissions { scopes: vec![Scope::Admin], class: None, name_prefix: None };
     Ok(create_token(archive, "admin", &permissions).await?)
 }
 
-/// Creates the data directory and locks it until the returned file is closed.
-pub(crate) fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = (std::fs::DirBuilder::new().recursive(true).mode(0o700).create(directory))
-        .and_then(|()| File::open(directory))
-        .with_context(|| format!("cannot open node.data_directory {}", directory.display()))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!("another process is using {}", directory.display()),
-        Err(TryLockError::Error(error)) => {
-            Err(error).with_context(|| format!("cannot lock {}", directory.display()))
-        }
+/// Checks that the bucket, the secret and the data directory belong together, and records the boot id of `instance`
+/// in both. Returns the cluster's protocol version. The first node on an unused bucket creates the cluster.
+pub(crate) async fn register_process(
+    archive: &Archive,
+    config: &NodeConfig,
+    instance: &NodeInstance,
+    peer_address: &str,
+) -> anyhow::Result<ProtocolVersion> {
+    let (directory, bucket_url) = (&config.node.data_directory, config.object_store.format_url());
+    let disk: Option<DiskIdentity> = read_record(directory)?;
+    let bucket = verify_cluster(archive, config, disk.as_ref()).await?;
+    let last_boot: Option<LastBoot> = read_record(directory)?;
+    if let Some(last_boot) = &last_boot {
+        ensure!(
+            read_boot_version(archive, &last_boot.instance).await?.is_some(),
+            "{} was last used with another copy of this bucket, at {}: {bucket_url} does not have boot id {}. The \
+             directory may hold writes that only that copy's cluster can archive. Correct the object_store \
+             settings, or start this node with an empty node.data_directory",
+            directory.display(),
+            last_boot.bucket_url,
+            last_boot.instance.boot_id
+        );
     }
+    record_boot(archive, instance).await?;
+    if last_boot.is_none_or(|last_boot| last_boot.bucket_url != bucket_url) {
+        reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;
+    }
+    if disk.is_none() {
+        write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id })?;
+    }
+    write_record(directory, LastBoot { instance: instance.clone(), bucket_url })?;
+    Ok(bucket.protocol_version)
 }
 
-/// Checks that the bucket, the secret and the data directory belong to one cluster. The first node on an
-/// unused bucket creates the cluster.
-pub(crate) async fn verify_identity(archive: &Archive, config: &NodeConfig) -> anyhow::Result<()> {
-    let (directory, cluster_secret) = (&config.node.data_directory, &config.security.cluster_secret);
-    let disk = read_disk_identity(&directory.join(FILE_NAME))?;
-    let bucket = match (archive.read_manifest::<BucketIdentity>(MANIFEST_PATH).await?, &disk) {
+async fn verify_cluster(
+    archive: &Archive,
+    config: &NodeConfig,
+    disk: Option<&DiskIdentity>,
+) -> anyhow::Result<BucketIdentity> {
+    let directory = config.node.data_directory.display();
+    let bucket = match (read_identity(archive).await?, disk) {
         (Some(bucket), _) => bucket,
         (None, None) => {
-            archive.create_manifest(MANIFEST_PATH, BucketIdentity::generate(cluster_secret)).await?
+            create_identity(archive, BucketIdentity::generate(&config.security.cluster_secret)).await?
         }
         (None, Some(disk)) => bail!(
-            "{} belongs to cluster {}, but the bucket holds no cluster; check the object_store settings",
-            directory.display(),
+            "{directory} belongs to cluster {}, but the bucket holds no cluster; check the object_store settings",
             disk.cluster_id
         ),
     };
-    check_format_version("the bucket", bucket.format_version)?;
-    ensure!(
-        config
-            .security
-            .list_cluster_secrets()
-            .any(|secret| bucket.secret_fingerprint == secret.compute_fingerprint()),
-        "the bucket holds cluster {}, which has another security.cluster_secret",
-        bucket.cluster_id
-    );
-    let Some(disk) = disk else {
-        return write_disk_identity(directory, bucket.cluster_id)
-            .with_context(|| format!("cannot write {FILE_NAME} in {}", directory.display()));
+    match bucket.copy_state {
+        None => bucket.check_access(&config.security)?,
+        Some(CopyState::IncompleteFork { .. }) => {
+            bail!("`pindb cluster fork` has not finished on this bucket; run it again")
+        }
+        Some(_) => bail!("the bucket holds a backup; `pindb cluster fork` turns it into a cluster"),
+    }
+    if let Some(disk) = disk {
+        ensure!(
+            disk.cluster_id == bucket.cluster_id,
+            "{directory} belongs to cluster {}, but the bucket holds cluster {}",
+            disk.cluster_id,
+            bucket.cluster_id
+        );
+    }
+    Ok(bucket)
+}
+
+/// A node on a copy would serve stale data and run the application's alarms a second time.
+async fn reject_copy_of_running_cluster(
+    archive: &Archive,
+    config: &NodeConfig,
+    instance: &NodeInstance,
+    peer_address: &str,
+) -> anyhow::Result<()> {
+    let probe = BucketProbe {
+        archive,
+        security: &config.security,
+        boot_id: instance.boot_id,
+        own_address: Some(peer_address),
+        max_node_count: PROBED_NODE_COUNT,
+        timeout: PROBE_TIMEOUT,
     };
-    ensure!(
-        disk.cluster_id == bucket.cluster_id,
-        "{} belongs to cluster {}, but the bucket holds cluster {}",
-        directory.display(),
-        disk.cluster_id,
-        bucket.cluster_id
-    );
+    if let Some(node) = probe.ask_coordinators().await?.iter().find(|node| !node.uses_bucket) {
+        bail!(
+            "node {} is running at {} on another copy of the bucket {}; correct the object_store settings, or turn \
+             this copy into a separate cluster with `pindb cluster fork`",
+            node.node_id,
+            node.address,
+            config.object_store.format_url()
+        );
+    }
     Ok(())
 }
 
 /// Makes `cluster_secret` the one that a starting node must have.
 pub(crate) async fn record_cluster_secret(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<()> {
-    let replace_fingerprint = |identity: &BucketIdentity| {
-        Ok::<_, Infallible>(BucketIdentity {
-            secret_fingerprint: cluster_secret.compute_fingerprint(),
-            ..identity.clone()
-        })
-    };
-    match archive.update_manifest(MANIFEST_PATH, replace_fingerprint).await {
-        Ok(_) => Ok(()),
-        Err(UpdateError::Archive(error)) => Err(error.into()),
-    }
-}
-
-fn check_format_version(subject: &str, version: u32) -> anyhow::Result<()> {
-    ensure!(
-        version <= FORMAT_VERSION,
-        "{subject} has format version {version}, but this build reads up to version {FORMAT_VERSION}; upgrade pindb"
-    );
+    update_identity(archive, |identity| identity.secret_fingerprint = cluster_secret.compute_fingerprint())
+        .await?;
     Ok(())
-}
-
-fn read_disk_identity(path: &Path) -> anyhow::Result<Option<DiskIdentity>> {
-    let content = match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    match serde_json::from_slice::<DiskIdentity>(&content) {
-        Ok(identity) if identity.checksum == crc32c::crc32c(identity.cluster_id.as_bytes()) => {
-            check_format_version(&path.display().to_string(), identity.format_version)?;
-            Ok(Some(identity))
-        }
-        // The relay's log has its own checksums and boot ids, so a node with a corrupt disk can rejoin.
-        _ => {
-            tracing::warn!(path = %path.display(), "replacing a corrupt identity file");
-            Ok(None)
-        }
-    }
-}
-
-fn write_disk_identity(directory: &Path, cluster_id: String) -> std::io::Result<()> {
-    let checksum = crc32c::crc32c(cluster_id.as_bytes());
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(&serde_json::to_vec(&DiskIdentity {
-        format_version: FORMAT_VERSION,
-        cluster_id,
-        checksum,
-    })?)?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(FILE_NAME))?;
-    File::open(directory)?.sync_all()
 }

@@ -2,8 +2,11 @@
 
 mod allocator;
 mod archive_runtime;
+mod bucket_probe;
+mod cluster_version;
 mod config;
 mod config_loader;
+mod data_directory;
 mod faults;
 mod identity;
 mod predecessor;

@@ -8,8 +8,9 @@ use anyhow::bail;
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::NodeConfig;
+use crate::data_directory::lock_data_directory;
 use crate::startup::start_node;
-use crate::{NodeConfig, identity};
 
 const MAX_DEFAULT_IO_THREADS: usize = 4;
 const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,7 +23,7 @@ const ENTITY_THREAD_PREFIX: &str = "entity";
 /// With a `native_application` the node serves those classes instead of the deployed JavaScript.
 pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Application>>) -> anyhow::Result<()> {
     crate::predecessor::wait_for_predecessor(&config);
-    let _lock = identity::lock_data_directory(&config.node.data_directory)?;
+    let _lock = lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
     crate::allocator::start_purge_thread(&config)?;
     crate::disable_huge_pages();

@@ -10,7 +10,7 @@ use pindb_api::{
     install_recorder,
 };
 use pindb_archive::{Archive, ArchiveError};
-use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role};
+use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role, create_accepted_peers};
 use pindb_executor::{Environment, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost};
 use pindb_relay::LocalDisk;
@@ -19,6 +19,7 @@ use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
 use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::cluster_version::follow_cluster_version;
 use crate::faults::FaultInjector;
 use crate::{NodeConfig, identity};
 
@@ -69,18 +70,24 @@ pub(crate) async fn start_node(
         archive_tasks,
     );
     wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
-    wait_for_object_store(|| identity::verify_identity(&archive, &config)).await?;
 
     let instance = NodeInstance {
         node_id: config.node.id.as_str().into(),
         boot_id: BootId(environment.generate_random()),
     };
+    let cluster_version = wait_for_object_store(|| {
+        identity::register_process(&archive, &config, &instance, &description.peer_address)
+    })
+    .await?;
+    let accepted_peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
+    accepted_peers.raise_cluster_version(cluster_version);
     let address =
         PeerAddress { site: config.node.site.as_str().into(), address: description.peer_address.clone() };
     let network = TcpNetwork::start(TcpNetworkOptions {
         instance: instance.clone(),
         address: address.clone(),
-        listener: peer_listener,
+        listener: Some(peer_listener),
+        accepted_peers: accepted_peers.clone(),
         authority: &authority,
         tls_mode: config.security.peer_tls,
         conditions: faults.as_ref().map(|faults| faults.network_conditions.clone()),
@@ -132,6 +139,7 @@ pub(crate) async fn start_node(
         config: config.cluster.clone(),
         log_config: config.log.clone(),
     });
+    context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers));
     let (node, routes) = Node::start(NodeOptions {
         http_config: config.http,
         host_config: config.host,

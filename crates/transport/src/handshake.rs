@@ -3,6 +3,9 @@
 //! Every connection starts with its lane's code, a mutual TLS handshake and one `Hello` in each direction. A
 //! connection that needs no encryption then continues on the bare socket, so that there is one authentication
 //! mechanism. The handshake runs in the caller's task, but the socket belongs to the lane's runtime.
+//!
+//! Acceptance (C1) adds no round trip. The server's decision follows its `Hello`. The client sends its first frame
+//! only if both have accepted, and the server sends no frame before that one.
 
 use std::io;
 use std::net::IpAddr;
@@ -15,6 +18,7 @@ use rustix::net::sockopt;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,11 +26,17 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::network::LANES;
-use crate::{CertificateError, ClusterAuthority, Lane, PeerAddress, SimulatedConditions};
+use crate::{
+    Acceptance, AcceptedPeers, CertificateError, ClusterAuthority, Lane, PeerAddress, Refusal,
+    SimulatedConditions,
+};
 use pindb_executor::TaskScope;
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;
+/// The ALPN name with which both sides agree that the server sends its [`Acceptance`]. Protocol version 1 ignores
+/// the name, and a client of that version is refused by withholding the `Hello`.
+const ACCEPTANCE_PROTOCOL: &[u8] = b"pindb-acceptance";
 const PEER_HOST_NAME: &str = "peer.pindb.internal";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -62,6 +72,11 @@ pub(crate) struct Hello {
     requires_encryption: bool,
 }
 
+/// This process has accepted the peer, but the peer has not accepted this process.
+#[derive(Debug, thiserror::Error)]
+#[error("the peer refused this process: {0}")]
+pub(crate) struct RefusedByPeer(pub Refusal);
+
 pub(crate) type Reader = Pin<Box<dyn AsyncRead + Send>>;
 pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
 
@@ -80,6 +95,7 @@ pub(crate) struct Handshaker {
     tls_mode: TlsMode,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    pub accepted_peers: Arc<AcceptedPeers>,
     conditions: Option<Arc<SimulatedConditions>>,
     tasks: TaskScope,
 }
@@ -90,13 +106,14 @@ impl Handshaker {
         address: PeerAddress,
         authority: &ClusterAuthority,
         tls_mode: TlsMode,
+        accepted_peers: Arc<AcceptedPeers>,
         conditions: Option<Arc<SimulatedConditions>>,
         tasks: TaskScope,
     ) -> Result<Self, CertificateError> {
         let roots = authority.create_root_store()?;
         let certificate = authority.issue_certificate(vec![PEER_HOST_NAME.into()])?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let client_config = ClientConfig::builder_with_provider(provider.clone())
+        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(certificate.chain.clone(), certificate.private_key.clone_key())?;
@@ -104,10 +121,12 @@ impl Handshaker {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(certificate.chain, certificate.private_key)?;
-        // No TLS record may follow the `Hello`, since the connection may continue without TLS.
+        // No TLS record may follow the handshake, since the connection may continue without TLS.
         server_config.send_tls13_tickets = 0;
+        client_config.alpn_protocols = vec![ACCEPTANCE_PROTOCOL.into()];
+        server_config.alpn_protocols = vec![ACCEPTANCE_PROTOCOL.into()];
         let (connector, acceptor) = (Arc::new(client_config).into(), Arc::new(server_config).into());
-        Ok(Self { instance, address, tls_mode, connector, acceptor, conditions, tasks })
+        Ok(Self { instance, address, tls_mode, connector, acceptor, accepted_peers, conditions, tasks })
     }
 
     pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
@@ -144,7 +163,7 @@ impl Handshaker {
         Ok((TcpStream::from_std(socket)?, tasks.clone()))
     }
 
-    /// The server writes its `Hello` last and never sends unprompted, so neither side's TLS layer can read
+    /// The server writes last and never sends unprompted, so neither side's TLS layer can read
     /// ahead into bytes of the bare socket.
     async fn exchange_hellos(
         &self,
@@ -155,19 +174,16 @@ impl Handshaker {
         let requires_encryption = self.tls_mode.requires_encryption(stream.get_ref().0.peer_addr()?.ip());
         let hello =
             Hello { instance: self.instance.clone(), address: self.address.clone(), requires_encryption };
-        let is_client = matches!(stream, TlsStream::Client(_));
-        if is_client {
-            write_hello(&mut stream, &hello).await?;
+        if matches!(stream, TlsStream::Client(_)) {
+            write_message(&mut stream, &hello).await?;
         }
-        let peer = read_hello(&mut stream).await?;
+        let peer: Hello = read_message(&mut stream).await?;
         // No connection opens across a real partition, which is how a sender learns that its request was not sent.
         while self.conditions.as_ref().is_some_and(|conditions| conditions.is_blocked(&peer.instance.node_id))
         {
             tokio::time::sleep(BLOCK_POLL_INTERVAL).await;
         }
-        if !is_client {
-            write_hello(&mut stream, &hello).await?;
-        }
+        self.exchange_acceptance(&mut stream, &hello, &peer.instance).await?;
         if requires_encryption || peer.requires_encryption {
             let (reader, writer) = tokio::io::split(stream);
             return Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
@@ -177,6 +193,35 @@ impl Handshaker {
             TlsStream::Server(stream) => stream.into_inner().0.into_split(),
         };
         Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks })
+    }
+
+    /// Runs once this side has the peer's `Hello`. The server sends its own here.
+    async fn exchange_acceptance(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        hello: &Hello,
+        peer: &NodeInstance,
+    ) -> io::Result<()> {
+        let refuse_peer = |refusal| io::Error::other(format!("refused node {}: {refusal}", peer.node_id));
+        let reports_acceptance = stream.get_ref().1.alpn_protocol().is_some();
+        let is_server = matches!(stream, TlsStream::Server(_));
+        if is_server && reports_acceptance {
+            // The `Hello` goes first, so that both sides read their buckets at the same time.
+            write_message(stream, hello).await?;
+            let acceptance = self.accepted_peers.accept_peer(peer).await;
+            write_message(stream, &acceptance).await?;
+            acceptance.map_err(refuse_peer)?;
+        } else {
+            self.accepted_peers.accept_peer(peer).await.map_err(refuse_peer)?;
+            if is_server {
+                write_message(stream, hello).await?;
+            } else if reports_acceptance {
+                let acceptance: Acceptance = read_message(stream).await?;
+                acceptance.map_err(|refusal| io::Error::other(RefusedByPeer(refusal)))?;
+            }
+        }
+        self.accepted_peers.record_connection(peer);
+        Ok(())
     }
 }
 
@@ -188,14 +233,14 @@ fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-async fn write_hello(stream: &mut TlsStream<TcpStream>, hello: &Hello) -> io::Result<()> {
-    let encoded = encode_versioned(TRANSPORT_VERSION, hello);
+async fn write_message(stream: &mut TlsStream<TcpStream>, message: &impl Serialize) -> io::Result<()> {
+    let encoded = encode_versioned(TRANSPORT_VERSION, message);
     let length = u16::try_from(encoded.len()).map_err(io::Error::other)?;
     stream.write_all(&[&length.to_be_bytes()[..], &encoded].concat()).await?;
     stream.flush().await
 }
 
-async fn read_hello(stream: &mut TlsStream<TcpStream>) -> io::Result<Hello> {
+async fn read_message<T: DeserializeOwned>(stream: &mut TlsStream<TcpStream>) -> io::Result<T> {
     let mut encoded = vec![0; usize::from(stream.read_u16().await?)];
     stream.read_exact(&mut encoded).await?;
     decode_versioned(TRANSPORT_VERSION, &encoded)

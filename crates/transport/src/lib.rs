@@ -1,5 +1,6 @@
 //! Authenticated messaging between nodes.
 
+mod accepted_peers;
 mod certificates;
 mod delay_queue;
 mod frame;
@@ -11,6 +12,7 @@ mod send_queue;
 mod simulated_conditions;
 mod tcp_network;
 
+pub use accepted_peers::{Acceptance, AcceptedPeers, Refusal, Voucher};
 pub use certificates::{CertificateError, ClusterAuthority, IssuedCertificate};
 pub use handshake::TlsMode;
 pub use memory_network::{MemoryNetwork, Transmission};

@@ -11,7 +11,7 @@ use pindb_protocol::{NodeId, NodeInstance, SiteId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::{Lane, MessageHandler, Network, PeerAddress, RequestError, Responder, Service};
+use crate::{AcceptedPeers, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder, Service};
 use pindb_executor::TaskScope;
 
 /// One message, request or reply that is about to be sent.
@@ -29,7 +29,8 @@ type DeliveryPolicy = Box<dyn FnMut(&Transmission<'_>) -> Vec<Duration> + Send>;
 
 /// Connects any number of nodes. By default it delivers every message once, without delay.
 pub struct MemoryNetwork {
-    endpoints: Mutex<BTreeMap<NodeId, Arc<Endpoint>>>,
+    /// Keyed by address.
+    endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     policy: Mutex<DeliveryPolicy>,
     tasks: TaskScope,
 }
@@ -41,6 +42,23 @@ struct Endpoint {
     tasks: TaskScope,
     handlers: Mutex<BTreeMap<Service, Arc<dyn MessageHandler>>>,
     addresses: Mutex<BTreeMap<NodeId, PeerAddress>>,
+    accepted_peers: Arc<AcceptedPeers>,
+}
+
+impl Endpoint {
+    /// Stands in for the handshake of a connection. Returns whether each process accepts the other (C1).
+    async fn exchange_acceptance(&self, client: &Self) -> bool {
+        let lookups = futures::future::try_join(
+            self.accepted_peers.accept_peer(&client.instance),
+            client.accepted_peers.accept_peer(&self.instance),
+        );
+        let is_accepted = lookups.await.is_ok();
+        if is_accepted {
+            self.accepted_peers.record_connection(&client.instance);
+            client.accepted_peers.record_connection(&self.instance);
+        }
+        is_accepted
+    }
 }
 
 impl MemoryNetwork {
@@ -58,24 +76,24 @@ impl MemoryNetwork {
         *self.policy.lock() = Box::new(policy);
     }
 
-    /// Attaches a process, which receives its node's messages from now on. Cancelling `tasks` is its crash.
+    /// Attaches a process, which receives the messages to `address` from now on. Cancelling `tasks` is its crash.
     pub fn connect(
         self: &Arc<Self>,
         instance: NodeInstance,
-        site: SiteId,
+        address: PeerAddress,
+        accepted_peers: Arc<AcceptedPeers>,
         tasks: &TaskScope,
     ) -> Arc<dyn Network> {
-        let node_id = instance.node_id.clone();
-        let address = PeerAddress { site, address: node_id.to_string() };
-        let addresses = Mutex::new([(node_id.clone(), address.clone())].into());
+        let addresses = Mutex::new([(instance.node_id.clone(), address.clone())].into());
         let endpoint = Arc::new(Endpoint {
             instance,
             address,
             tasks: tasks.clone(),
             handlers: Mutex::default(),
             addresses,
+            accepted_peers,
         });
-        let previous = self.endpoints.lock().insert(node_id, endpoint.clone());
+        let previous = self.endpoints.lock().insert(endpoint.address.address.clone(), endpoint.clone());
         drop(previous);
         let stopped = endpoint.clone();
         // Handlers usually refer to their network, so they must be dropped for the node's memory to be freed.
@@ -88,7 +106,7 @@ impl MemoryNetwork {
 
     fn transmit(
         &self,
-        (sender, recipient): (&Endpoint, &Arc<Endpoint>),
+        (sender, recipient): (&Arc<Endpoint>, &Arc<Endpoint>),
         (service, lane): (Service, Lane),
         payload: Bytes,
         deliver: impl FnOnce(Bytes) + Clone + Send + 'static,
@@ -107,11 +125,14 @@ impl MemoryNetwork {
         });
         for delay in delays {
             let (deliver, payload) = (deliver.clone(), payload.clone());
+            let (client, server) = (sender.clone(), recipient.clone());
             recipient.tasks.spawn(async move {
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                deliver(payload);
+                if server.exchange_acceptance(&client).await {
+                    deliver(payload);
+                }
             });
         }
     }
@@ -141,10 +162,11 @@ impl NodeNetwork {
         payload: Bytes,
         replies: Option<mpsc::Sender<Bytes>>,
     ) -> bool {
-        if !self.endpoint.addresses.lock().contains_key(recipient) {
-            return false;
-        }
-        let Some(recipient) = self.network.endpoints.lock().get(recipient).cloned() else { return true };
+        let Some(address) = self.get_address(recipient) else { return false };
+        let endpoint = self.network.endpoints.lock().get(&address.address).cloned();
+        let Some(recipient) = endpoint.filter(|endpoint| endpoint.instance.node_id == *recipient) else {
+            return true;
+        };
         let (network, sender, receiver) = (self.network.clone(), self.endpoint.clone(), recipient.clone());
         let deliver = move |payload| {
             let instance = sender.instance.clone();
@@ -203,5 +225,9 @@ impl Network for NodeNetwork {
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {
         self.endpoint.addresses.lock().get(node_id).cloned()
+    }
+
+    fn accepted_peers(&self) -> &Arc<AcceptedPeers> {
+        &self.endpoint.accepted_peers
     }
 }

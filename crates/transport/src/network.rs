@@ -8,6 +8,8 @@ use futures::future::BoxFuture;
 use pindb_protocol::{NodeId, NodeInstance, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::AcceptedPeers;
+
 /// The largest payload of one message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
@@ -78,6 +80,8 @@ where
 
 /// Messaging with the other nodes of a cluster. A node can also address itself.
 ///
+/// Two processes exchange nothing until each has accepted the other (C1).
+///
 /// Services must stay correct when messages are lost, duplicated or reordered. Every method can be called
 /// from any thread, never blocks and never calls a handler.
 pub trait Network: Send + Sync + 'static {
@@ -112,4 +116,6 @@ pub trait Network: Send + Sync + 'static {
     fn set_address(&self, node_id: &NodeId, address: PeerAddress);
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress>;
+
+    fn accepted_peers(&self) -> &Arc<AcceptedPeers>;
 }

@@ -18,12 +18,12 @@ use tokio::time::Instant;
 use tokio_util::codec::FramedRead;
 
 use crate::frame::{Frame, FrameDecoder, FrameKind, SERVICES};
-use crate::handshake::{Connection, Handshaker};
+use crate::handshake::{Connection, Handshaker, RefusedByPeer};
 use crate::network::LANES;
 use crate::send_queue::SendQueue;
 use crate::{
-    CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder,
-    Service, SimulatedConditions, TlsMode,
+    AcceptedPeers, CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, Refusal,
+    RequestError, Responder, Service, SimulatedConditions, TlsMode,
 };
 use pindb_executor::TaskScope;
 
@@ -37,7 +37,9 @@ pub struct TcpNetworkOptions<'a> {
     pub instance: NodeInstance,
     /// The address under which other nodes reach `listener`.
     pub address: PeerAddress,
-    pub listener: TcpListener,
+    /// `None` for a process that only opens connections.
+    pub listener: Option<TcpListener>,
+    pub accepted_peers: Arc<AcceptedPeers>,
     pub authority: &'a ClusterAuthority,
     pub tls_mode: TlsMode,
     pub conditions: Option<Arc<SimulatedConditions>>,
@@ -158,13 +160,22 @@ impl Drop for RequestGuard {
 
 impl TcpNetwork {
     pub fn start(options: TcpNetworkOptions<'_>) -> Result<Arc<Self>, CertificateError> {
-        let TcpNetworkOptions { instance, address, listener, authority, tls_mode, conditions, tasks } =
-            options;
+        let TcpNetworkOptions {
+            instance,
+            address,
+            listener,
+            accepted_peers,
+            authority,
+            tls_mode,
+            conditions,
+            tasks,
+        } = options;
         let handshaker = Handshaker::new(
             instance.clone(),
             address.clone(),
             authority,
             tls_mode,
+            accepted_peers,
             conditions.clone(),
             tasks.clone(),
         )?;
@@ -185,8 +196,18 @@ impl TcpNetwork {
         network.tasks.to_replication_scope().spawn(cpu_pressure::monitor_cpu_pressure(move |interval| {
             batch_interval_us.store(interval.as_micros() as u64, Ordering::Relaxed);
         }));
-        network.tasks.spawn(network.clone().accept_connections(listener));
+        if let Some(listener) = listener {
+            network.tasks.spawn(network.clone().accept_connections(listener));
+        }
         Ok(network)
+    }
+
+    /// Asks a node whether it accepts this process. Returns `None` if it is unreachable or is not accepted itself.
+    pub async fn request_acceptance(&self, node_id: &NodeId) -> Option<Result<(), Refusal>> {
+        match self.handshaker.connect(node_id, &self.get_address(node_id)?.address, Lane::Control).await {
+            Ok(_) => Some(Ok(())),
+            Err(error) => error.downcast().ok().map(|RefusedByPeer(refusal)| Err(refusal)),
+        }
     }
 
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
@@ -210,7 +231,6 @@ impl TcpNetwork {
             }
         };
         let (node_id, address) = (&connection.peer.instance.node_id, &connection.peer.address);
-        self.set_address(node_id, address.clone());
         let guard = LinkGuard {
             link: self.create_link(node_id, address, connection.lane),
             request_error: RequestError::NoReply,
@@ -252,10 +272,11 @@ impl TcpNetwork {
     async fn exchange_frames(self: Arc<Self>, link: Arc<Link>, connection: Connection, direction: Direction) {
         let mut frames = FramedRead::with_capacity(connection.reader, FrameDecoder, READ_BUFFER_BYTES);
         let receive_frames = async {
-            // The handshake requires that the server sends nothing before the client's first frame.
+            // Only the client's first frame shows that it has accepted this process, and has left the handshake.
             let mut needs_registration = direction == Direction::Incoming;
             while let Some(Ok(frame)) = frames.next().await {
                 if std::mem::take(&mut needs_registration) {
+                    self.set_address(&link.node_id, link.address.clone());
                     let key = (link.node_id.clone(), connection.lane);
                     self.incoming_links.write().insert(key, Arc::downgrade(&link));
                 }
@@ -388,5 +409,9 @@ impl Network for TcpNetwork {
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {
         self.peers.read().get(node_id).map(|peer| peer.address.clone())
+    }
+
+    fn accepted_peers(&self) -> &Arc<AcceptedPeers> {
+        &self.handshaker.accepted_peers
     }
 }

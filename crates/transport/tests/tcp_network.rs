@@ -1,18 +1,24 @@
 //! `TcpNetwork` on loopback sockets.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pindb_executor::TaskScope;
-use pindb_protocol::{BootId, NodeInstance};
+use pindb_protocol::{BootId, NodeInstance, ProtocolVersion};
 use pindb_transport::*;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+static NEXT_BOOT_ID: AtomicU64 = AtomicU64::new(1);
+
 struct TestNode {
+    /// The result of each lookup in the node's bucket.
+    lookup_result: Arc<Mutex<Acceptance>>,
     network: Arc<TcpNetwork>,
     address: PeerAddress,
     tasks: TaskScope,
@@ -27,10 +33,15 @@ async fn start_node(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = PeerAddress { site: id.into(), address: listener.local_addr().unwrap().to_string() };
     let tasks = TaskScope::new();
+    let boot_id = BootId(NEXT_BOOT_ID.fetch_add(1, Ordering::Relaxed));
+    let lookup_result = Arc::new(Mutex::new(Ok(ProtocolVersion::CURRENT)));
+    let shared_result = lookup_result.clone();
+    let look_up_boot = move |_| std::future::ready(*shared_result.lock());
     let network = TcpNetwork::start(TcpNetworkOptions {
-        instance: NodeInstance { node_id: id.into(), boot_id: BootId(1) },
+        instance: NodeInstance { node_id: id.into(), boot_id },
         address: address.clone(),
-        listener,
+        listener: Some(listener),
+        accepted_peers: AcceptedPeers::new(boot_id, tasks.clone(), look_up_boot),
         authority: &ClusterAuthority::from_secret(secret).unwrap(),
         tls_mode,
         conditions,
@@ -39,7 +50,7 @@ async fn start_node(
     .unwrap();
     let echo = |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| responder.unwrap()(payload);
     network.register_handler(Service::Probe, Arc::new(echo));
-    TestNode { network, address, tasks }
+    TestNode { lookup_result, network, address, tasks }
 }
 
 async fn start_pair(tls_mode: TlsMode, conditions: Option<Arc<SimulatedConditions>>) -> (TestNode, TestNode) {
@@ -150,5 +161,28 @@ async fn a_message_goes_back_on_the_connection_of_its_recipient() {
         server.network.set_address(&"client".into(), server.address.clone());
         server.network.send_back(&"client".into(), Service::LogWriter, Lane::Bulk, "synced".into());
         assert_eq!(tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap().unwrap(), "synced");
+    }
+}
+
+#[tokio::test]
+async fn exchanges_nothing_until_both_sides_accept_and_caches_only_acceptance() {
+    for is_refused_by_server in [false, true] {
+        let (client, server) = start_pair(TlsMode::Auto, None).await;
+        let lookup_result = if is_refused_by_server { &server.lookup_result } else { &client.lookup_result };
+        for refusal in [Refusal::UnknownBootId, Refusal::LookupFailed] {
+            *lookup_result.lock() = Err(refusal);
+            assert_eq!(
+                request_echo(&client, "server", "x".into(), TIMEOUT).await,
+                Err(RequestError::NotSent)
+            );
+            let acceptance = client.network.request_acceptance(&"server".into()).await;
+            assert_eq!(acceptance, is_refused_by_server.then_some(Err(refusal)));
+            assert_eq!(server.network.get_address(&"client".into()), None);
+        }
+        *lookup_result.lock() = Ok(ProtocolVersion::CURRENT);
+        request_echo(&client, "server", "x".into(), TIMEOUT).await.unwrap();
+        *lookup_result.lock() = Err(Refusal::LookupFailed);
+        // This opens a new connection.
+        request_echo(&server, "client", "x".into(), TIMEOUT).await.unwrap();
     }
 }

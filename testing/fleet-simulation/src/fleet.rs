@@ -7,12 +7,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveConfig};
-use pindb_cluster::{Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, Route};
+use pindb_cluster::{
+    Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, Route, create_accepted_peers, record_boot,
+};
 use pindb_executor::{Environment, SeededEnvironment, TaskScope};
-use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, SiteId};
+use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, SiteId};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{LogConfig, RelayConfig, RelayService};
-use pindb_transport::{MemoryNetwork, NodeContext};
+use pindb_transport::{MemoryNetwork, NodeContext, PeerAddress};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -142,13 +144,17 @@ impl Fleet {
         let (environment, tasks, site) = (self.environment.clone(), TaskScope::new(), self.get_site(index));
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
-        let network = self.network.connect(instance.clone(), site.clone(), &tasks);
         let node = &self.nodes[index];
         let store =
             NodeStore { bucket: self.bucket.clone(), request_count: node.store_request_count.clone() };
         let archive =
             Archive::new(Arc::new(store), ArchiveConfig::default(), environment.clone(), tasks.clone());
         let peer_address = instance.node_id.to_string();
+        record_boot(&archive, &instance).await.expect("the put is retried until it applies");
+        let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
+        peers.raise_cluster_version(ProtocolVersion::CURRENT);
+        let address = PeerAddress { site: site.clone(), address: peer_address.clone() };
+        let network = self.network.connect(instance.clone(), address, peers, &tasks);
         let context =
             NodeContext { instance, site, network, environment: environment.clone(), tasks: tasks.clone() };
         let mut relay = None;

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::Archive;
-use pindb_cluster::{Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role};
+use pindb_cluster::{
+    Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, create_accepted_peers, record_boot,
+};
 use pindb_executor::{Environment, TaskScope};
-use pindb_protocol::{BootId, NodeId, NodeInstance};
+use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
 use pindb_relay::MemoryDisk;
 use pindb_replication::RelayService;
-use pindb_transport::NodeContext;
+use pindb_transport::{NodeContext, PeerAddress};
 
 use crate::clock::SimulatedClock;
 use crate::host::SimulatedHost;
@@ -53,17 +55,17 @@ impl Process {
         let instance =
             NodeInstance { node_id: format_node_id(node_index), boot_id: BootId(clock.generate_random()) };
         let site = settings.get_site(node_index);
-        let network = world.network.connect(instance.clone(), site.clone(), &tasks);
+        let store = world.connect_object_store(node_index);
+        let archive = Archive::new(store, settings.archive.clone(), clock.clone(), tasks.clone());
+        let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
+        peers.raise_cluster_version(ProtocolVersion::CURRENT);
+        let address = PeerAddress { site: site.clone(), address: instance.node_id.to_string() };
+        let network = world.network.connect(instance.clone(), address, peers, &tasks);
         let context =
             NodeContext { instance, site, network, environment: clock.clone(), tasks: tasks.clone() };
         let process = Arc::new(Self {
             node_index,
-            archive: Archive::new(
-                world.connect_object_store(node_index),
-                settings.archive.clone(),
-                clock.clone(),
-                tasks.clone(),
-            ),
+            archive,
             host: Arc::new(SimulatedHost::new(world.simulator.clone(), settings.clone(), context.clone())),
             context,
             clock,
@@ -76,6 +78,9 @@ impl Process {
     }
 
     async fn run_services(self: Arc<Self>, settings: Arc<Settings>, disk: Arc<MemoryDisk>) {
+        record_boot(&self.archive, &self.context.instance)
+            .await
+            .expect("the put is retried until it applies");
         match RelayService::start(self.context.clone(), self.archive.clone(), disk, settings.relay.clone())
             .await
         {

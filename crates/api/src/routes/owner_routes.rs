@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use pindb_cluster::Route;
@@ -15,19 +15,38 @@ use super::extractors::EntityTarget;
 use crate::call_router::{Forwarding, create_not_owner_error};
 use crate::node::Node;
 
+/// Names the process that a proxied request is for. Another process at the same URL may have the cluster's secret and
+/// tokens, and yet run on a copy of its bucket (C1).
+const BOOT_ID_HEADER: &str = "pindb-owner-boot-id";
+
 pub(super) async fn forward_to_owner(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
+    let create_moving_error =
+        || ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key));
+    let expected_boot_id = request.headers_mut().remove(BOOT_ID_HEADER);
+    let own_boot_id = HeaderValue::from(node.context.instance.boot_id.0);
+    if expected_boot_id.is_some_and(|expected| expected != own_boot_id) {
+        return Err(create_moving_error());
+    }
     let route =
         node.router.wait_for_route(&target.key, node.router.compute_deadline(target.timeout_ms)).await?;
     let response = match (&route, target.forwarding) {
         (Route::Remote { .. }, Forwarding::Disabled) => {
             return Err(attach_owner(&node, &target.key, create_not_owner_error(&target.key)));
         }
-        (Route::Remote { url, .. }, Forwarding::Enabled) => {
+        (Route::Remote { node_id, url, .. }, Forwarding::Enabled) => {
+            let owner = node.cluster.get_instance(node_id).ok_or_else(create_moving_error)?;
+            node.context
+                .network
+                .accepted_peers()
+                .accept_peer(&owner)
+                .await
+                .map_err(|_| create_moving_error())?;
+            request.headers_mut().insert(BOOT_ID_HEADER, owner.boot_id.0.into());
             let (router, key, route) = (node.router.clone(), target.key.clone(), route.clone());
             let replacement = async move { router.wait_until_owner_is_replaced(&key, &route).await };
             node.owner_proxy.forward_exchange(url, request, replacement).await?
@@ -35,7 +54,7 @@ pub(super) async fn forward_to_owner(
         _ => next.run(request).await,
     };
     if response.status() == StatusCode::MISDIRECTED_REQUEST {
-        return Err(ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key)));
+        return Err(create_moving_error());
     }
     Ok(response)
 }

@@ -54,6 +54,12 @@ impl fmt::Debug for ObjectStoreConfig {
 }
 
 impl ObjectStoreConfig {
+    /// The endpoint, bucket and prefix as one URL, which ends with a slash.
+    pub fn format_url(&self) -> String {
+        let parts = [&self.endpoint, &self.bucket, &self.prefix].map(|part| part.trim_matches('/'));
+        parts.into_iter().filter(|part| !part.is_empty()).flat_map(|part| [part, "/"]).collect()
+    }
+
     /// The configured client, for a caller that adjusts it before `connect_with`.
     pub fn create_builder(&self) -> Result<AmazonS3Builder> {
         for (key, value) in [

@@ -15,6 +15,7 @@ use crate::error::{ArchiveError, Result};
 
 /// A duplicate of a larger upload would compete with the original for bandwidth.
 const MAX_HEDGED_PUT_BYTES: u64 = 8 << 20;
+const CONCURRENT_DELETES: usize = 32;
 
 impl Archive {
     /// Stores an immutable object. `path` must be unique to this content.
@@ -51,6 +52,15 @@ impl Archive {
             Err(ArchiveError::NotFound(_)) => Ok(()),
             result => result,
         }
+    }
+
+    /// Deletes every object below `directory`, in a bucket that no node uses.
+    pub async fn delete_directory(&self, directory: &str) -> Result<()> {
+        futures::stream::iter(self.list_paths(directory).await?)
+            .map(|path| async move { self.delete_object(&path).await })
+            .buffer_unordered(CONCURRENT_DELETES)
+            .try_collect()
+            .await
     }
 
     /// The paths of all objects below `directory`, in ascending order.

@@ -21,7 +21,7 @@ use crate::messages::{Publish, Subscriber, send_request};
 use crate::node_record::NodeState;
 use crate::retry::{into_archive_error, retry_until_success};
 
-const DIRECTORY: &str = "cluster/coordinators";
+pub(super) const DIRECTORY: &str = "cluster/coordinators";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct CoordinatorManifest {
@@ -51,6 +51,17 @@ pub(super) async fn list_sites(archive: &Archive) -> Result<Vec<SiteId>, Archive
         str::from_utf8(&name).ok().map(SiteId::from)
     };
     Ok(archive.list_paths(DIRECTORY).await?.iter().filter_map(parse_site).collect())
+}
+
+/// The last elected coordinators of up to `max_count` sites. They may have stopped since.
+pub async fn read_coordinator_addresses(
+    archive: &Archive,
+    max_count: usize,
+) -> Result<Vec<(NodeId, PeerAddress)>, ArchiveError> {
+    let paths = archive.list_paths(DIRECTORY).await?;
+    let reads = paths.iter().take(max_count).map(|path| archive.read_manifest::<CoordinatorManifest>(path));
+    let manifests = futures::future::try_join_all(reads).await?.into_iter().flatten();
+    Ok(manifests.map(|manifest| (manifest.node_id, manifest.address)).collect())
 }
 
 pub(super) async fn read_coordinator(

@@ -1,6 +1,7 @@
 //! Replication of the directory: from a node to its site's coordinator, to the other coordinators, to their
 //! nodes. A node talks to one coordinator, and a coordinator to its own site and to one node of each other site.
 
+pub(crate) mod acceptance;
 mod change_feed;
 mod coordinator;
 mod election;
@@ -13,11 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::NodeId;
 use pindb_transport::NodeContext;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::coordinator::Coordinator;
+pub use self::election::read_coordinator_addresses;
 pub(crate) use self::election::run_membership;
 use crate::config::ClusterConfig;
 use crate::directory::{Directory, SiteView};
@@ -30,6 +33,14 @@ use crate::node_record::{NodeRecord, NodeState};
 const MAX_OUTBOX_FACTS: usize = 16_384;
 
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Deletes the nodes, boot ids and coordinators from a bucket that no node uses.
+pub async fn delete_membership(archive: &Archive) -> Result<(), ArchiveError> {
+    for directory in [registration::NODE_DIRECTORY, acceptance::BOOT_DIRECTORY, election::DIRECTORY] {
+        archive.delete_directory(directory).await?;
+    }
+    Ok(())
+}
 
 pub(crate) struct Membership {
     pub context: NodeContext,
@@ -48,6 +59,8 @@ pub(crate) struct Membership {
     contact_time: Mutex<Duration>,
     /// A moving average over this node's polls, queueing included.
     recent_round_trip: Mutex<Duration>,
+    /// Notified when a peer reports a later process with this node's id.
+    successor_reported: Notify,
     is_superseded: watch::Sender<bool>,
 }
 
@@ -65,6 +78,7 @@ impl Membership {
             version_watchers: Mutex::default(),
             contact_time: Mutex::default(),
             recent_round_trip: Mutex::default(),
+            successor_reported: Notify::new(),
             is_superseded: watch::Sender::new(false),
         }
     }
@@ -209,7 +223,7 @@ impl Membership {
 
     fn check_own_record(&self, record: &NodeRecord) {
         if self.get_own_record().is_some_and(|own| own.incarnation < record.incarnation) {
-            self.mark_superseded();
+            self.successor_reported.notify_one();
         } else if record.state == NodeState::Down {
             self.publish_own_record();
         }
@@ -234,6 +248,7 @@ impl Membership {
         self.get_time().saturating_sub(*self.contact_time.lock())
     }
 
+    /// The caller must have read that from this node's own bucket (C2).
     pub fn mark_superseded(&self) {
         if !self.is_superseded.send_replace(true) {
             tracing::error!(node = %self.node_id(), "another process registered this id, or the node was removed");

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Membership;
 
+pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub incarnation: u64,
@@ -25,7 +27,13 @@ pub(crate) struct Registration {
 }
 
 pub(crate) fn format_registration_path(node_id: &NodeId) -> String {
-    format!("cluster/nodes/{node_id}")
+    format!("{NODE_DIRECTORY}/{node_id}")
+}
+
+/// Includes the nodes that were removed.
+pub(crate) async fn list_registered_nodes(archive: &Archive) -> Result<Vec<NodeId>, ArchiveError> {
+    let paths = archive.list_paths(NODE_DIRECTORY).await?;
+    Ok(paths.iter().filter_map(|path| path.rsplit('/').next()).map(NodeId::from).collect())
 }
 
 /// Makes this process the latest incarnation of its node.
@@ -81,12 +89,27 @@ pub(crate) async fn update_registration(
     }
 }
 
-/// Peers stop talking to a process whose id was taken, so a node that hears nothing checks its manifest.
+/// Checks this node's manifest when a peer reports that its id was taken, since only the bucket can show that (C2).
+/// Peers stop talking to such a process, so a node that hears nothing checks too.
 pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: Archive) {
     let timeout = membership.config.get_node_timeout();
     loop {
-        tokio::time::sleep(timeout).await;
-        if membership.get_silence() > timeout
+        let _ = tokio::time::timeout(timeout, membership.successor_reported.notified()).await;
+        let own_incarnation = membership.get_own_record().map_or(0, |record| record.incarnation);
+        let reported_incarnation = membership
+            .read_directory()
+            .get_node(membership.node_id())
+            .map_or(0, |entry| entry.record.incarnation);
+        if reported_incarnation > own_incarnation {
+            // The update returns only if the report is false. A higher incarnation then replaces the false record.
+            let incarnation = reported_incarnation + 1;
+            match update_registration(&membership, &archive, |own| own.incarnation = incarnation).await {
+                Ok(()) => membership.update_own_record(|record| record.incarnation = incarnation),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot check whether another process has this node's id")
+                }
+            }
+        } else if membership.get_silence() > timeout
             && let Err(error) = update_registration(&membership, &archive, |_| {}).await
         {
             tracing::warn!(%error, "this node reaches neither another node nor the object store");

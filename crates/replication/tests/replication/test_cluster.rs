@@ -8,10 +8,10 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveConfig};
 use pindb_executor::{Environment, SeededEnvironment, TaskScope};
-use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance};
+use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance, ProtocolVersion};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{HostLog, LogConfig, RelayConfig, RelaySelector, RelayService};
-use pindb_transport::{MemoryNetwork, NodeContext, PeerAddress};
+use pindb_transport::{AcceptedPeers, MemoryNetwork, NodeContext, PeerAddress};
 
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(5);
 pub const STORE_LATENCY: Duration = Duration::from_millis(40);
@@ -81,7 +81,10 @@ impl TestCluster {
             boot_id: BootId(self.environment.generate_random()),
         };
         let tasks = TaskScope::new_single_threaded();
-        let network = self.network.connect(instance.clone(), "site".into(), &tasks);
+        let peers =
+            AcceptedPeers::new(instance.boot_id, tasks.clone(), |_| async { Ok(ProtocolVersion::CURRENT) });
+        let address = PeerAddress { site: "site".into(), address: instance.node_id.to_string() };
+        let network = self.network.connect(instance.clone(), address, peers, &tasks);
         for peer in (0..CLUSTER_NODE_COUNT).map(format_node_id) {
             network.set_address(&peer, PeerAddress { site: "site".into(), address: peer.to_string() });
         }

@@ -1,0 +1,103 @@
+//! The boot ids in the bucket, from which processes accept each other (C1).
+//!
+//! Normally only a node's coordinator reads the node's boot id. All others get a voucher in the message that tells
+//! them about the node, so they have accepted it before they can choose it as a relay or a successor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_archive::{Archive, ArchiveError};
+use pindb_executor::TaskScope;
+use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
+use pindb_transport::{AcceptedPeers, Refusal, Voucher};
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use super::registration::{Registration, format_registration_path};
+use crate::fact::Fact;
+
+pub(super) const BOOT_DIRECTORY: &str = "cluster/boots";
+/// A node waits this long for each node of the cluster between two lookups in advance, which limits the whole
+/// cluster to 100 of them a second.
+const LOOKUP_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+
+/// It never changes and is never deleted, since an old copy of a data directory can name any earlier boot id (C2).
+#[derive(Serialize, Deserialize)]
+struct BootRecord {
+    node_id: NodeId,
+    protocol_version: ProtocolVersion,
+}
+
+fn format_boot_path(boot_id: BootId) -> String {
+    format!("{BOOT_DIRECTORY}/{boot_id}")
+}
+
+/// Records this process's boot id. Peers refuse the process until this has returned.
+pub async fn record_boot(archive: &Archive, instance: &NodeInstance) -> Result<(), ArchiveError> {
+    let record = BootRecord { node_id: instance.node_id.clone(), protocol_version: ProtocolVersion::CURRENT };
+    archive.create_manifest(&format_boot_path(instance.boot_id), record).await.map(drop)
+}
+
+/// The protocol version of a process, or `None` if the bucket does not have its boot id.
+pub async fn read_boot_version(
+    archive: &Archive,
+    instance: &NodeInstance,
+) -> Result<Option<ProtocolVersion>, ArchiveError> {
+    if let Some(record) = archive.read_manifest::<BootRecord>(&format_boot_path(instance.boot_id)).await? {
+        return Ok(Some(record.protocol_version));
+    }
+    // A process of version 1 writes its boot id only into its registration.
+    let registration: Option<Registration> =
+        archive.read_manifest(&format_registration_path(&instance.node_id)).await?;
+    Ok(registration.filter(|current| current.boot_id == instance.boot_id).map(|_| ProtocolVersion::V1))
+}
+
+/// The peers of the process with `own_boot_id`, whose bucket is that of `archive`.
+pub fn create_accepted_peers(archive: Archive, own_boot_id: BootId, tasks: TaskScope) -> Arc<AcceptedPeers> {
+    AcceptedPeers::new(own_boot_id, tasks, move |instance| {
+        let archive = archive.clone();
+        async move {
+            let version = read_boot_version(&archive, &instance).await.map_err(|error| {
+                tracing::warn!(peer = %instance.node_id, %error, "cannot read the boot id of a peer");
+                Refusal::LookupFailed
+            })?;
+            version.ok_or(Refusal::UnknownBootId)
+        }
+    })
+}
+
+pub(crate) fn vouch_for_facts(membership: &Membership, facts: &[Fact]) -> Vec<Voucher> {
+    let boot_ids = facts.iter().filter_map(|fact| match fact {
+        Fact::Node(record) => Some(record.instance.boot_id),
+        _ => None,
+    });
+    membership.context.network.accepted_peers().create_vouchers(boot_ids)
+}
+
+pub(crate) fn vouch_for_directory(membership: &Membership) -> Vec<Voucher> {
+    let directory = membership.read_directory();
+    let boot_ids = directory.iter_nodes().map(|entry| entry.record.instance.boot_id);
+    membership.context.network.accepted_peers().create_vouchers(boot_ids)
+}
+
+/// Accepts, ahead of any need, the nodes whose records came without a voucher, as from a coordinator of version 1.
+pub(crate) async fn accept_remaining_nodes(membership: Arc<Membership>) {
+    let peers = membership.context.network.accepted_peers();
+    loop {
+        let node_count = membership.read_directory().iter_nodes().count() as u32;
+        tokio::time::sleep(MIN_LOOKUP_INTERVAL.max(node_count * LOOKUP_INTERVAL_PER_NODE)).await;
+        let remaining: Vec<NodeInstance> = membership
+            .read_directory()
+            .iter_nodes()
+            .filter(|entry| entry.get_state().is_running())
+            .map(|entry| &entry.record.instance)
+            .filter(|instance| peers.get_version(instance.boot_id).is_none())
+            .cloned()
+            .collect();
+        if !remaining.is_empty() {
+            let index = membership.context.environment.generate_random() as usize % remaining.len();
+            let _ = peers.accept_peer(&remaining[index]).await;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Asks the coordinators that a bucket names whether they use that bucket, or another copy of it.
+//!
+//! The probe turns a mistake into an error message. A node that it cannot reach is still protected by C1.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pindb_api::is_bucket_shared;
+use pindb_archive::Archive;
+use pindb_cluster::{read_boot_version, read_coordinator_addresses};
+use pindb_executor::TaskScope;
+use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
+use pindb_transport::{AcceptedPeers, Network, PeerAddress, Refusal, TcpNetwork, TcpNetworkOptions};
+
+use crate::SecurityConfig;
+
+/// A running node with the cluster's secret.
+pub(crate) struct ProbedNode {
+    pub node_id: NodeId,
+    pub address: String,
+    pub uses_bucket: bool,
+}
+
+pub(crate) struct BucketProbe<'a> {
+    pub archive: &'a Archive,
+    pub security: &'a SecurityConfig,
+    /// It must be recorded in the bucket.
+    pub boot_id: BootId,
+    /// The peer address of a starting node, whose listener does not answer yet.
+    pub own_address: Option<&'a str>,
+    pub max_node_count: usize,
+    pub timeout: Duration,
+}
+
+impl BucketProbe<'_> {
+    /// Returns the nodes that gave a definite answer in time.
+    pub async fn ask_coordinators(&self) -> anyhow::Result<Vec<ProbedNode>> {
+        let mut coordinators = read_coordinator_addresses(self.archive, self.max_node_count).await?;
+        coordinators.retain(|(_, peer)| Some(peer.address.as_str()) != self.own_address);
+        let (tasks, archive) = (TaskScope::new(), self.archive.clone());
+        // The probe serves no request and changes nothing in a peer, so it may talk to a process of another bucket.
+        let accepted_peers = AcceptedPeers::new(self.boot_id, tasks.clone(), move |peer| {
+            let archive = archive.clone();
+            async move { Ok(read_boot_version(&archive, &peer).await.ok().flatten().unwrap_or_default()) }
+        });
+        let network = TcpNetwork::start(TcpNetworkOptions {
+            // A peer of version 1 records the address of whoever connects, so this must not be a valid node id.
+            instance: NodeInstance { node_id: "(probe)".into(), boot_id: self.boot_id },
+            address: PeerAddress { site: Default::default(), address: String::new() },
+            listener: None,
+            accepted_peers,
+            authority: &self.security.create_authority()?,
+            tls_mode: self.security.peer_tls,
+            conditions: None,
+            tasks: tasks.clone(),
+        })?;
+        let requests = coordinators.into_iter().map(async |(node_id, address)| {
+            network.set_address(&node_id, address.clone());
+            let uses_bucket =
+                tokio::time::timeout(self.timeout, self.ask_node(&network, &node_id)).await.ok()??;
+            Some(ProbedNode { node_id, address: address.address, uses_bucket })
+        });
+        let nodes = join_all(requests).await.into_iter().flatten().collect();
+        tasks.cancel();
+        Ok(nodes)
+    }
+
+    async fn ask_node(&self, network: &TcpNetwork, node_id: &NodeId) -> Option<bool> {
+        match network.request_acceptance(node_id).await? {
+            Err(Refusal::UnknownBootId) => Some(false),
+            Err(Refusal::LookupFailed) => None,
+            Ok(()) if network.accepted_peers().get_connected_version(node_id) > Some(ProtocolVersion::V1) => {
+                Some(true)
+            }
+            Ok(()) => is_bucket_shared(self.archive, network, node_id).await.ok(),
+        }
+    }
+}

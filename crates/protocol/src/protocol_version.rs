@@ -1,0 +1,31 @@
+//! The version that tells which messages and stored formats a process understands.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Rises with each release that adds a message or a stored format. A process understands every earlier version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProtocolVersion(pub u32);
+
+impl ProtocolVersion {
+    /// pindb 0.2.
+    pub const V1: Self = Self(1);
+    /// pindb 0.3.
+    pub const V2: Self = Self(2);
+    /// The version of this build.
+    pub const CURRENT: Self = Self::V2;
+}
+
+/// The version that every process understands.
+impl Default for ProtocolVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

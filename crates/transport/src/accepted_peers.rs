@@ -1,0 +1,124 @@
+//! The processes that this process exchanges messages with (C1), and their protocol versions.
+//!
+//! The cluster secret does not tell a cluster from a copy of its bucket. A boot id does: a process records its own
+//! in its bucket before it opens a connection, so the original bucket never has that of a process on the copy.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::{Mutex, RwLock};
+use pindb_executor::TaskScope;
+use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
+use serde::{Deserialize, Serialize};
+
+/// Why a process is not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the boot id is not in the bucket")]
+    UnknownBootId,
+    #[error("the boot id cannot be read from the bucket")]
+    LookupFailed,
+}
+
+/// The protocol version of an accepted process.
+pub type Acceptance = Result<ProtocolVersion, Refusal>;
+
+/// A peer's statement that it has accepted a process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Voucher {
+    boot_id: BootId,
+    version: ProtocolVersion,
+}
+
+type BootLookup = Box<dyn Fn(NodeInstance) -> BoxFuture<'static, Acceptance> + Send + Sync>;
+
+pub struct AcceptedPeers {
+    /// No entry is ever removed, so acceptance outlasts an outage of the object store.
+    versions: RwLock<HashMap<BootId, ProtocolVersion>>,
+    /// The version of the process that each node was last connected as.
+    connected_versions: RwLock<HashMap<NodeId, ProtocolVersion>>,
+    cluster_version: AtomicU32,
+    look_up_boot: BootLookup,
+    pending_lookups: Mutex<HashMap<BootId, Shared<BoxFuture<'static, Acceptance>>>>,
+    tasks: TaskScope,
+}
+
+impl AcceptedPeers {
+    /// `look_up_boot` reads a process's boot id from this process's own bucket. It runs in `tasks`.
+    pub fn new<F: Future<Output = Acceptance> + Send + 'static>(
+        own_boot_id: BootId,
+        tasks: TaskScope,
+        look_up_boot: impl Fn(NodeInstance) -> F + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            versions: RwLock::new([(own_boot_id, ProtocolVersion::CURRENT)].into()),
+            connected_versions: RwLock::default(),
+            cluster_version: AtomicU32::new(ProtocolVersion::default().0),
+            look_up_boot: Box::new(move |instance| look_up_boot(instance).boxed()),
+            pending_lookups: Mutex::default(),
+            tasks,
+        })
+    }
+
+    /// The version of a process, or `None` if it is not accepted yet.
+    pub fn get_version(&self, boot_id: BootId) -> Option<ProtocolVersion> {
+        self.versions.read().get(&boot_id).copied()
+    }
+
+    /// The version of the node on its latest connection, or `None` before the first.
+    pub fn get_connected_version(&self, node_id: &NodeId) -> Option<ProtocolVersion> {
+        self.connected_versions.read().get(node_id).copied()
+    }
+
+    /// A version that every registered node understands, and below which no node can start. It never falls.
+    pub fn get_cluster_version(&self) -> ProtocolVersion {
+        ProtocolVersion(self.cluster_version.load(Ordering::Relaxed))
+    }
+
+    pub fn raise_cluster_version(&self, version: ProtocolVersion) {
+        self.cluster_version.fetch_max(version.0, Ordering::Relaxed);
+    }
+
+    /// Accepts `instance` if the bucket has its boot id. Concurrent calls share a lookup, but a refusal is not cached.
+    pub async fn accept_peer(self: &Arc<Self>, instance: &NodeInstance) -> Acceptance {
+        let boot_id = instance.boot_id;
+        if let Some(version) = self.get_version(boot_id) {
+            return Ok(version);
+        }
+        // The lookup has its own task, so that one which outlasts a handshake's timeout serves the next handshake.
+        let start_lookup = || {
+            let (peers, lookup) = (self.clone(), (self.look_up_boot)(instance.clone()));
+            let task = self.tasks.spawn(async move {
+                let acceptance = lookup.await;
+                peers.versions.write().extend(acceptance.map(|version| (boot_id, version)));
+                peers.pending_lookups.lock().remove(&boot_id);
+                acceptance
+            });
+            task.map(|output| output.ok().flatten().unwrap_or(Err(Refusal::LookupFailed))).boxed().shared()
+        };
+        let lookup = self.pending_lookups.lock().entry(boot_id).or_insert_with(start_lookup).clone();
+        lookup.await
+    }
+
+    /// Vouches for those of `boot_ids` that this process has accepted.
+    pub fn create_vouchers(&self, boot_ids: impl Iterator<Item = BootId>) -> Vec<Voucher> {
+        let versions = self.versions.read();
+        boot_ids.filter_map(|boot_id| Some(Voucher { boot_id, version: *versions.get(&boot_id)? })).collect()
+    }
+
+    /// `vouchers` must come from an accepted peer.
+    pub fn accept_vouchers(&self, vouchers: &[Voucher]) {
+        if !vouchers.is_empty() {
+            self.versions.write().extend(vouchers.iter().map(|voucher| (voucher.boot_id, voucher.version)));
+        }
+    }
+
+    /// Called once both processes have accepted each other.
+    pub(crate) fn record_connection(&self, peer: &NodeInstance) {
+        let version = self.get_version(peer.boot_id);
+        self.connected_versions.write().extend(version.map(|version| (peer.node_id.clone(), version)));
+    }
+}
