@@ -72,7 +72,7 @@ impl EntityState {
         });
         let (class, arguments) = match checked {
             Ok(checked) => checked,
-            Err(error) => return responder.send(Err(error)),
+            Err(error) => return self.send_response(slot, responder, Err(error)),
         };
         let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, method, arguments.as_bytes()));
         if let Some(fingerprint) = &fingerprint
@@ -131,7 +131,7 @@ impl EntityState {
                 let call = PendingCall { kind, responder, ..Default::default() };
                 self.start_call(slot, &class, call, |call_id| Event::WebSocket { call_id, socket_id, event });
             }
-            (Err(error), Some(responder)) => responder.send(Err(error)),
+            (Err(error), Some(responder)) => self.send_response(slot, responder, Err(error)),
             (Err(_), None) => {}
         }
         if is_close {

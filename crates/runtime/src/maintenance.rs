@@ -8,6 +8,7 @@ use pindb_executor::CpuMeter;
 use pindb_protocol::EntityKey;
 
 use crate::Runtime;
+use crate::administration::{spawn_archived_page_cleanups, spawn_page_cleanup};
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -55,7 +56,11 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
         partitions.iter().enumerate().cycle().skip(round % partitions.len().max(1)).take(partitions.len())
     {
         measure_load(partition, elapsed);
-        if (round + index).is_multiple_of(ROUNDS_PER_SCAN) || host.storage.get_excess_bytes() > 0 {
+        let is_scan_due = (round + index).is_multiple_of(ROUNDS_PER_SCAN);
+        if is_scan_due {
+            spawn_archived_page_cleanups(partition);
+        }
+        if is_scan_due || host.storage.get_excess_bytes() > 0 {
             drop_unused_entities(partition);
         }
         entity_count += partition.table.lock().slots.len();
@@ -91,6 +96,9 @@ fn drop_unused_entities(partition: &Partition) {
     let mut has_excess = partition.host.storage.get_excess_bytes() > 0;
     for slot in slots {
         let Some(mut state) = slot.state.try_lock() else { continue };
+        if state.stored.as_ref().is_some_and(|stored| !stored.exists() && stored.metadata.page_count > 0) {
+            spawn_page_cleanup(&slot);
+        }
         let is_empty =
             state.instance.is_none() && state.stored.as_ref().is_some_and(|stored| !stored.exists());
         // An entity that fills the cache by itself can write again only after it has been dropped.

@@ -29,10 +29,18 @@ impl StoredEntity {
         Self { database, metadata, migration_count: None }
     }
 
-    /// An unfinished import leaves pages in an entity that does not exist. For a database that is paged in on
-    /// demand, that is known only once a transaction has begun.
+    /// An unfinished import leaves pages in an entity that does not exist. That is known only once a transaction
+    /// has begun, so a caller that begins none uses [`Self::read_existence`].
     pub fn exists(&self) -> bool {
         self.migration_count.is_some() || self.database.get_size_bytes() > 0
+    }
+
+    /// Like [`Self::exists`], after reading the file's header if necessary. The database must have no session.
+    pub fn read_existence(&self, slot: &Slot) -> Result<bool, CallError> {
+        if self.migration_count.is_none() && self.exists() {
+            slot.get_host().storage.open(&self.database)?.begin()?;
+        }
+        Ok(self.exists())
     }
 
     /// Appends the next record to the log. After a success the caller must publish the commit.

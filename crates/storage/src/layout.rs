@@ -8,14 +8,13 @@
 //!
 //! A marker holds the checksum of the other pages of its region, so that nothing needs to read them.
 
+use pindb_protocol::MARKER_MAGIC;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
 use crate::Database;
 use crate::error::{Result, StorageError};
 
 pub(crate) const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
-/// The last byte is the format version.
-const MARKER_MAGIC: &[u8; 16] = b"pindb marker\0\0\0\x01";
 
 /// Offsets of big-endian fields in the header of a SQLite file.
 pub(crate) const PAGE_COUNT_OFFSET: usize = 28;

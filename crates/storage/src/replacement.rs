@@ -4,7 +4,7 @@
 //! the old file, otherwise after it. The last commit changes page 0 and releases the old file's pages. So
 //! after any earlier commit the entity still has its old database, and a failover needs no recovery step.
 
-use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE};
+use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_page_checksum};
 
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, Marker};
@@ -46,6 +46,22 @@ impl CommitWriter<'_> {
         self.pages.write_page(self.database.get_cache(), page_index, page)
     }
 
+    /// Writes about 65 pages from `first_index` on whose rolling checksum is `checksum`, and returns the index
+    /// after them.
+    fn write_padding(&mut self, first_index: u32, checksum: u64) -> Result<u32> {
+        let mut nonzero_page = ZERO_PAGE;
+        nonzero_page[0] = 1;
+        let checksums = (first_index..).map(|page_index| compute_page_checksum(page_index, &nonzero_page));
+        let subset = find_xor_subset(checksums, checksum)
+            .ok_or(StorageError::InvalidState("no padding has the checksum of the staged pages"))?;
+        let page_count = u128::BITS - subset.leading_zeros();
+        for offset in 0..page_count {
+            let is_selected = subset >> offset & 1 == 1;
+            self.write_page(first_index + offset, if is_selected { &nonzero_page } else { &ZERO_PAGE })?;
+        }
+        Ok(first_index + page_count)
+    }
+
     fn finish(self, page_count: u32, checksum: u64) -> Result<(PreparedCommit, StagedCommit)> {
         let mut builder = DeltaBuilder::default();
         self.pages.visit_pages(|page_index, page_checksum, page| {
@@ -56,6 +72,29 @@ impl CommitWriter<'_> {
             StagedCommit { pages: self.pages, page_count, checksum, layout: None, changes_schema: true };
         Ok((PreparedCommit { deltas: builder.finish(), page_count, checksum }, staged))
     }
+}
+
+/// Returns the bit mask of a subset of the first 128 `values` whose XOR is `target`, by Gaussian elimination over
+/// GF(2). For 128 hash values, the probability that no such subset exists is 2^-64.
+fn find_xor_subset(values: impl Iterator<Item = u64>, target: u64) -> Option<u128> {
+    // Entry `i` is a value with `i` leading zeros, and the subset whose XOR it is.
+    type Basis = [Option<(u64, u128)>; 64];
+    let reduce_value = |basis: &Basis, mut value: u64, mut subset: u128| {
+        while let Some(Some((basis_value, basis_subset))) = basis.get(value.leading_zeros() as usize) {
+            value ^= basis_value;
+            subset ^= basis_subset;
+        }
+        (value, subset)
+    };
+    let mut basis: Basis = [None; 64];
+    for (index, value) in (0..u128::BITS).zip(values) {
+        let (value, subset) = reduce_value(&basis, value, 1 << index);
+        if value != 0 {
+            basis[value.leading_zeros() as usize] = Some((value, subset));
+        }
+    }
+    let (remainder, subset) = reduce_value(&basis, target, 0);
+    (remainder == 0).then_some(subset)
 }
 
 impl Replacement {
@@ -121,6 +160,11 @@ impl Replacement {
                 Marker { file_start: self.old_layout.file_start, region_checksum: head_region_checksum };
             let head_checksum = head_region_checksum ^ writer.write_page(0, &marker.encode())?;
             (self.old_layout.get_file_end(), head_checksum ^ self.old_file_checksum)
+        } else if self.old_layout.file_page_count == 0 {
+            // The padding cancels the staged pages' checksums, so that `EntityMetadata::exists` is false.
+            let marker_index = writer.write_padding(copied_end, new_file_checksum)?;
+            let marker = Marker { file_start: 0, region_checksum: 0 };
+            (marker_index + 1, writer.write_page(marker_index, &marker.encode())?)
         } else {
             let marker = Marker { file_start: 0, region_checksum: new_file_checksum };
             let tail_checksum = new_file_checksum ^ writer.write_page(copied_end, &marker.encode())?;

@@ -180,7 +180,7 @@ async fn read_archived_entity(
         return Err(ApiError::new(ErrorCode::Unavailable, message));
     };
     match node.archive.restore_entity_at(partition, key, target).await {
-        Ok(restored) if restored.metadata.page_count > 0 => Ok(restored),
+        Ok(restored) if restored.metadata.exists() => Ok(restored),
         Ok(_) => Err(ApiError::new(ErrorCode::NotFound, format!("{key} did not exist at that point"))),
         Err(ArchiveError::Invalid(message)) => Err(ApiError::new(ErrorCode::BadRequest, message)),
         Err(error) => Err(convert_read_error(error).into()),
@@ -197,14 +197,13 @@ impl NodeQuery for ArchiveEntity {
     type Reply = PartitionId;
 
     async fn answer(self, node: Arc<Node>) -> Result<PartitionId, CallError> {
-        // A local read proves that this node is the owner, so that every earlier owner's log is archived.
-        node.router
-            .route_request(Request::new(self.0.clone(), Operation::Inspect), Forwarding::Disabled)
-            .await?;
-        let is_archived = node.cluster.archive_log().await.is_ok();
-        node.cluster
-            .get_partition(&self.0)
-            .filter(|_| is_archived)
-            .ok_or_else(|| create_not_owner_error(&self.0))
+        let create_error = || create_not_owner_error(&self.0);
+        node.cluster.archive_log().await.map_err(|_| create_error())?;
+        // A local read proves that this node is the owner, so that every earlier log of the entity is archived. It
+        // comes last, because the node may have replaced its log since the query arrived.
+        let mut request = Request::new(self.0.clone(), Operation::Inspect);
+        request.is_quorum_read = true;
+        node.router.route_request(request, Forwarding::Disabled).await?;
+        node.cluster.get_partition(&self.0).ok_or_else(create_error)
     }
 }

@@ -34,8 +34,8 @@ impl NodeQuery for ListQuery {
     type Reply = EntityListing;
 
     async fn answer(self, node: Arc<Node>) -> Result<EntityListing, CallError> {
-        let Some(runtime) = node.runtime.clone() else { return Ok(EntityListing::default()) };
-        Ok(node.context.tasks.run_blocking(move || runtime.list_entities(&self)).await)
+        let Some(runtime) = &node.runtime else { return Ok(EntityListing::default()) };
+        Ok(runtime.list_entities(self).await)
     }
 }
 

@@ -21,7 +21,7 @@ pub struct DatabaseExport {
 }
 
 fn create_snapshot(slot: &Slot, stored: &StoredEntity) -> Result<Snapshot, CallError> {
-    if !stored.exists() {
+    if !stored.read_existence(slot)? {
         return Err(CallError::not_applied(
             ErrorCode::NotFound,
             format!("entity {} does not exist", slot.key),

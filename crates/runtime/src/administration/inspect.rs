@@ -46,7 +46,7 @@ impl EntityState {
             "SELECT type, name, sql FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB '_pindb_*'";
         let (host, stored) = (slot.get_host(), self.get_stored());
         let (mut applied_migration_count, mut schema) = Default::default();
-        if stored.exists() {
+        if stored.read_existence(slot)? {
             let session = host.storage.open(&stored.database)?;
             session.begin()?;
             applied_migration_count = migrations::read_migration_count(&session)?;

@@ -1,11 +1,19 @@
 //! Lists of a host's entities, from memory.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
 
-use pindb_protocol::{EntityKey, EntityMetadata, PartitionHost, PartitionId};
+use futures::future::join_all;
+use pindb_protocol::{CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use crate::Runtime;
+use crate::partition::Partition;
+
+/// A host whose relays do not answer within this time lists none of its partitions.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListQuery {
@@ -32,35 +40,56 @@ pub struct EntityListing {
     pub partitions: Vec<PartitionId>,
 }
 
-impl Runtime {
-    /// Returns the first matching entities that exist on this host. It scans all of the host's keys, so an async
-    /// caller runs it on a blocking thread.
-    pub fn list_entities(&self, query: &ListQuery) -> EntityListing {
-        let (mut entities, mut partitions) = (BTreeMap::new(), Vec::new());
-        let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
-            if metadata.page_count > 0 && query.matches(key) {
-                entities.insert(key.clone(), metadata);
-                if entities.len() > query.limit {
-                    entities.pop_last();
-                }
+/// Returns the identifier of `log` if a quorum of its relays confirms that it is not sealed (R6).
+async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
+    let (sender, receiver) = oneshot::channel();
+    log.confirm_quorum(Box::new(move |result| _ = sender.send(result)));
+    matches!(tokio::time::timeout(QUORUM_TIMEOUT, receiver).await, Ok(Ok(Ok(())))).then(|| log.log_id())
+}
+
+/// Visits every key of `owned_partitions`, so it blocks for milliseconds.
+fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
+    let (mut entities, mut partitions) = (BTreeMap::new(), Vec::new());
+    let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
+        if query.matches(key) && metadata.exists() {
+            entities.insert(key.clone(), metadata);
+            if entities.len() > query.limit {
+                entities.pop_last();
             }
-        };
-        for partition in self.list_open_partitions() {
-            // The table is read first, because an entity leaves it only once the archive has its latest commit.
-            let slots: Vec<_> = partition.table.lock().slots.values().cloned().collect();
-            let mut cached: HashMap<_, _> =
-                slots.iter().map(|slot| (&slot.key, slot.gate.lock().get_confirmed_metadata())).collect();
-            if partition.is_closed() {
-                continue;
-            }
-            partition.owned.source.visit_entities(&mut |key, archived| {
-                let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
-                add_entity(key, newer.unwrap_or(*archived));
-            });
-            cached.into_iter().for_each(|(key, metadata)| add_entity(key, metadata));
-            partitions.push(partition.owned.partition);
         }
-        EntityListing { entities: entities.into_iter().collect(), partitions }
+    };
+    for partition in owned_partitions {
+        // The table is read first, because an entity leaves it only once the archive has its latest commit.
+        let slots: Vec<_> = partition.table.lock().slots.values().cloned().collect();
+        let mut cached: HashMap<_, _> =
+            slots.iter().map(|slot| (&slot.key, slot.gate.lock().get_confirmed_metadata())).collect();
+        // A partition that has moved is closed, although its log still has a quorum.
+        if partition.is_closed() {
+            continue;
+        }
+        partition.owned.source.visit_entities(&mut |key, archived| {
+            let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
+            add_entity(key, newer.unwrap_or(*archived));
+        });
+        cached.into_iter().for_each(|(key, metadata)| add_entity(key, metadata));
+        partitions.push(partition.owned.partition);
+    }
+    EntityListing { entities: entities.into_iter().collect(), partitions }
+}
+
+impl Runtime {
+    /// Returns the first matching entities of the partitions that this host is proven to own.
+    ///
+    /// The quorum round shows that no other host had acknowledged a write to those partitions when the call began,
+    /// so the scan after it sees every write that was acknowledged by then (P2).
+    pub async fn list_entities(&self, query: ListQuery) -> EntityListing {
+        let mut partitions = self.list_open_partitions();
+        let logs = partitions.iter().map(|partition| &partition.owned.log);
+        let logs: BTreeMap<_, _> = logs.map(|log| (log.log_id(), log.clone())).collect();
+        let confirmations = Vec::from_iter(logs.into_values().map(confirm_log));
+        let confirmed_log_ids = join_all(confirmations).await;
+        partitions.retain(|partition| confirmed_log_ids.contains(&Some(partition.owned.log.log_id())));
+        self.host.tasks.run_blocking(move || scan_partitions(&partitions, &query)).await
     }
 
     /// The busiest entities of the last second with their requests per second, in descending order.

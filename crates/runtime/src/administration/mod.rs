@@ -5,6 +5,7 @@ mod import;
 mod inspect;
 mod listing;
 mod replacement;
+mod staged_pages;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ pub use listing::{EntityListing, ListQuery};
 use pindb_storage::PreparedCommit;
 pub(crate) use replacement::Replacement;
 use serde_json::json;
+pub(crate) use staged_pages::{spawn_archived_page_cleanups, spawn_page_cleanup};
 
 use crate::gate::Output;
 use crate::responder::Responder;
@@ -55,13 +57,14 @@ impl EntityState {
             None => slot.load_archived_metadata(),
         };
         let mut deleted = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
-        let exists = metadata.page_count > 0;
-        if exists {
+        let exists = metadata.exists() && self.stored.as_ref().is_none_or(StoredEntity::exists);
+        let has_pages = metadata.page_count > 0;
+        if has_pages {
             let commit = PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 };
             if let Err(error) =
                 responder.claim().and_then(|()| deleted.append_commit(slot, commit, None, Default::default()))
             {
-                return responder.send(Err(error));
+                return slot.send_output(metadata.sequence, false, Output::Response(responder, Err(error)));
             }
         }
         self.stored = Some(deleted);
@@ -70,6 +73,6 @@ impl EntityState {
             self.disconnect_from_old_database(slot);
         }
         let response = self.create_json_response(&json!({ "deleted": exists }));
-        slot.send_output(response.sequence, exists, Output::Response(responder, Ok(response)));
+        slot.send_output(response.sequence, has_pages, Output::Response(responder, Ok(response)));
     }
 }

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use pindb_protocol::{PartitionSource, RestoreError};
+use pindb_protocol::{AppendRefusal, CommitLog, PartitionSource, RestoreError};
 
 use crate::fixtures::*;
 
@@ -109,6 +109,115 @@ async fn a_failover_during_an_import_keeps_the_old_database() {
 }
 
 #[tokio::test]
+async fn a_failed_import_to_a_new_name_leaves_no_entity() {
+    let mut host = start_host();
+    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
+    let chunks = export_file(&host, "source").await;
+    // Each route is the first to read its name, since an earlier request could load the file's header for it.
+    let names = ["export", "inspect", "delete", "import", "untouched"];
+    for (route, is_failover) in names.into_iter().flat_map(|route| [(route, false), (route, true)]) {
+        let name = format!("{route}-{is_failover}");
+        host.log.set_paused(true);
+        let import = tokio::spawn(import_file(&host, &name, chunks.clone(), ImportOptions::default()));
+        wait_until(async || host.log.get_unconfirmed_bytes(&create_key(&name)) > 7 << 19).await;
+        host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+        host.log.set_paused(false);
+        assert_refused(import.await.unwrap(), ErrorCode::NoQuorum);
+        host.log.set_refusal(None);
+        if is_failover {
+            host.fail_over();
+        }
+        let query = ListQuery { name_prefix: name.clone(), limit: 1, ..Default::default() };
+        assert_eq!(host.runtime.list_entities(query).await.entities, [], "{name}");
+        let execute_operation =
+            async |operation| host.execute_json(Request::new(create_key(&name), operation)).await.unwrap();
+        match route {
+            "export" => {
+                let export = host.runtime.export_database(&create_export_request(&name)).await;
+                assert_refused(export.map(|export| export.size_bytes), ErrorCode::NotFound);
+            }
+            "inspect" => assert_eq!(execute_operation(Operation::Inspect).await["exists"], false),
+            "delete" => assert_eq!(execute_operation(Operation::Delete).await["deleted"], false),
+            "import" => {
+                let options = ImportOptions { requires_new_entity: true, ..Default::default() };
+                import_file(&host, &name, chunks.clone(), options).await.unwrap();
+            }
+            _ => {}
+        }
+    }
+    wait_until(async || {
+        host.archive_log();
+        let mut names = Vec::new();
+        host.source.visit_entities(&mut |key, metadata| {
+            names.extend((metadata.page_count > 0).then(|| key.name().to_owned()));
+        });
+        names == ["import-false", "import-true", "source"]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_listing_needs_a_quorum_and_shows_only_confirmed_commits() {
+    let host = start_host();
+    let spawn_listing = || {
+        let runtime = host.runtime.clone();
+        tokio::spawn(
+            async move { runtime.list_entities(ListQuery { limit: 10, ..Default::default() }).await },
+        )
+    };
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let expected = spawn_listing().await.unwrap();
+    assert_eq!(
+        (&expected.entities[0].0, &expected.partitions[..]),
+        (&create_key("a"), &[TEST_PARTITION][..])
+    );
+
+    host.log.set_paused(true);
+    let listing = spawn_listing();
+    wait_for_unconfirmed(&host, 1).await;
+    let _creation = spawn_request(&host, create_call_request("Counter", "b", "add", &json!([1])));
+    let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+    wait_for_unconfirmed(&host, 3).await;
+    host.log.confirm_next();
+    assert_eq!(listing.await.unwrap(), expected);
+
+    assert_eq!(spawn_listing().await.unwrap(), EntityListing::default(), "the relays are unreachable");
+    host.log.set_paused(false);
+    host.log.seal();
+    assert_eq!(spawn_listing().await.unwrap(), EntityListing::default(), "the host is superseded");
+}
+
+#[tokio::test]
+async fn a_superseded_owner_answers_no_request() {
+    let requests = ["a", "absent"].into_iter().flat_map(|name| {
+        let requests = [Operation::Inspect, Operation::Migrate, Operation::Delete]
+            .map(|operation| Request::new(create_key(name), operation));
+        requests.into_iter().chain([
+            create_call_request("Counter", name, "get", &json!([])),
+            create_call_request("Counter", name, "unknownMethod", &json!([])),
+            create_sql_request("Counter", name, &json!([{ "sql": "SELECT * FROM unknown_table" }])),
+        ])
+    });
+    let mut host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let chunks = export_file(&host, "a").await;
+    for request in requests {
+        host.log.seal();
+        assert_refused(host.runtime.execute(request).await, ErrorCode::NotOwner);
+        host.fail_over();
+    }
+    for name in ["a", "absent"] {
+        host.log.seal();
+        let export = host.runtime.export_database(&create_export_request(name)).await;
+        assert_refused(export.map(|export| export.size_bytes), ErrorCode::NotOwner);
+        host.fail_over();
+    }
+    host.log.seal();
+    let options = ImportOptions { requires_new_entity: true, ..Default::default() };
+    assert_refused(import_file(&host, "a", chunks, options).await, ErrorCode::NotOwner);
+}
+
+#[tokio::test]
 async fn a_file_from_elsewhere_gets_only_the_migrations_that_it_lacks() {
     let host = TestHost::start(create_application(
         create_counter_class().with_migration("ALTER TABLE counter ADD note DEFAULT 'new'"),
@@ -154,17 +263,17 @@ async fn listing_and_inspection_follow_creation_and_deletion() {
             expected
         );
     }
-    let list_keys = |after| {
-        let listing = host.runtime.list_entities(&ListQuery {
+    let list_keys = async |after| {
+        let listing = host.runtime.list_entities(ListQuery {
             class: Some("Counter".into()),
             name_prefix: "a".into(),
             after,
             limit: 2,
         });
-        listing.entities.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
+        listing.await.entities.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
     };
-    assert_eq!(list_keys(None), ["a1", "a3"].map(create_key));
-    assert_eq!(list_keys(Some(create_key("a3"))), [create_key("a4")]);
+    assert_eq!(list_keys(None).await, ["a1", "a3"].map(create_key));
+    assert_eq!(list_keys(Some(create_key("a3"))).await, [create_key("a4")]);
 
     let response =
         host.runtime.execute(create_call_request("Counter", "a2", "add", &json!([7]))).await.unwrap();
