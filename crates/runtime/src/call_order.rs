@@ -1,4 +1,4 @@
-//! Delivers the calls from one instance to one entity in the order in which they were made.
+//! Delivers the calls from one entity to another in the order in which they were made.
 //!
 //! A call must not wait for the result of the one before it, which may depend on it. So the calls travel
 //! concurrently, each names the latest earlier one that has not ended, and the receiver holds it until that
@@ -22,10 +22,11 @@ use crate::responder::CallResult;
 use crate::{CallError, ErrorCode, Operation, Outcome, Request, Router};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
+/// Part of the peer protocol of version 0.2.0, whose nodes send and expect exactly this text.
 const MISSING_PREDECESSOR_MESSAGE: &str = "an earlier call from the same entity has not arrived";
 const STREAMS_PER_GENERATION: usize = 128;
 
-/// A call's position among the calls from one instance to one entity.
+/// A call's position among the calls from one entity to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallOrder {
     stream_id: u64,
@@ -34,14 +35,41 @@ pub struct CallOrder {
     predecessor_index: u64,
 }
 
+impl CallOrder {
+    pub(crate) fn is_in_same_stream(&self, other: &Self) -> bool {
+        self.stream_id == other.stream_id
+    }
+}
+
+/// The receiver's refusal of a call whose predecessor has not arrived. It is the only `Unavailable` error whose
+/// `retry_after_ms` is 0, and the only one after which the sender can repeat the call without reordering it.
+struct MissingPredecessor;
+
+impl MissingPredecessor {
+    fn create_error() -> CallError {
+        Self::create_version_0_2_error().with_retry_after_ms(0)
+    }
+
+    fn matches_error(error: &CallError) -> bool {
+        (error.code, error.retry_after_ms) == (ErrorCode::Unavailable, Some(0))
+            || *error == Self::create_version_0_2_error()
+    }
+
+    /// The refusal as a node of version 0.2.0 sends it during a rolling upgrade.
+    fn create_version_0_2_error() -> CallError {
+        CallError::not_applied(ErrorCode::Unavailable, MISSING_PREDECESSOR_MESSAGE)
+    }
+}
+
 struct CallStream {
     id: u64,
     unfinished_indexes: Mutex<BTreeSet<u64>>,
 }
 
-/// An instance's streams, by target. A stream lasts as long as it has an unfinished call.
+/// A partition's streams, by sender and target. A stream lasts as long as it has an unfinished call, so it also
+/// orders the calls of a sender whose instance a deploy or a reset has replaced.
 #[derive(Default)]
-pub(crate) struct OutgoingStreams(HashMap<EntityKey, Weak<CallStream>>);
+pub(crate) struct OutgoingStreams(Mutex<HashMap<(EntityKey, EntityKey), Weak<CallStream>>>);
 
 /// Dropping it ends the call, so that later ones no longer wait for it.
 pub(crate) struct OutgoingCall {
@@ -52,14 +80,18 @@ pub(crate) struct OutgoingCall {
 }
 
 impl OutgoingStreams {
-    pub fn begin_call(&mut self, host: &Host, key: EntityKey) -> OutgoingCall {
-        let stream = self.0.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if self.0.len() == self.0.capacity() {
-                self.0.retain(|_, stream| stream.strong_count() > 0);
+    pub fn begin_call(&self, host: &Host, sender: &EntityKey, key: EntityKey) -> OutgoingCall {
+        let (mut streams, endpoints) = (self.0.lock(), (sender.clone(), key.clone()));
+        let stream = streams.get(&endpoints).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if streams.len() == streams.capacity() {
+                streams.retain(|_, stream| stream.strong_count() > 0);
+                // The spare capacity amortizes the next scan.
+                let stream_count = streams.len();
+                streams.reserve(stream_count);
             }
             let id = host.environment.generate_random();
             let stream = Arc::new(CallStream { id, unfinished_indexes: Mutex::default() });
-            self.0.insert(key.clone(), Arc::downgrade(&stream));
+            streams.insert(endpoints, Arc::downgrade(&stream));
             stream
         });
         let index = host.allocate_id();
@@ -97,9 +129,7 @@ impl OutgoingCall {
             let mut request = Request::new(self.key.clone(), operation);
             (request.call_depth, request.timeout_ms) = (call_depth, Some(timeout.as_millis() as u64));
             match router.route_request(request).await {
-                Err(error)
-                    if error.code == ErrorCode::Unavailable
-                        && error.message == MISSING_PREDECESSOR_MESSAGE => {}
+                Err(error) if MissingPredecessor::matches_error(&error) => {}
                 result => return result,
             }
         }
@@ -165,7 +195,7 @@ impl IncomingStreams {
         let mut receiver = position.subscribe();
         let predecessor = receiver.wait_for(|position| position.arrived_index >= order.predecessor_index);
         if tokio::time::timeout(PREDECESSOR_TIMEOUT, predecessor).await.is_err() {
-            return Err(CallError::not_applied(ErrorCode::Unavailable, MISSING_PREDECESSOR_MESSAGE));
+            return Err(MissingPredecessor::create_error());
         }
         position.send_if_modified(|position| {
             position.running_count += 1;
@@ -191,5 +221,22 @@ impl IncomingStreams {
             }
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_predecessor_is_identified_by_its_fields_and_across_versions() {
+        let refusal = MissingPredecessor::create_error();
+        assert!(MissingPredecessor::matches_error(&CallError { message: "reworded".into(), ..refusal }));
+        assert!(!MissingPredecessor::matches_error(&CallError::not_applied(refusal.code, "another failure")));
+
+        let released_message = "an earlier call from the same entity has not arrived";
+        let released_refusal = CallError::not_applied(ErrorCode::Unavailable, released_message);
+        assert!(MissingPredecessor::matches_error(&released_refusal));
+        assert_eq!((refusal.code, refusal.message), (released_refusal.code, released_refusal.message));
     }
 }

@@ -8,7 +8,6 @@ use futures::future::AbortHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::application::Class;
-use crate::call_order::OutgoingStreams;
 use crate::idempotency::Fingerprint;
 use crate::job::Job;
 use crate::responder::Responder;
@@ -76,7 +75,6 @@ pub(crate) struct Activity {
     /// The calls with idempotency keys that outlived their first turn.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
     pub operations: BTreeMap<OperationId, PendingOperation>,
-    pub outgoing_streams: OutgoingStreams,
     /// The number of transactions that committed or sent something. Any turn can continue any unanswered call,
     /// so a call is known to have had no effect only if this did not change while it ran.
     pub effect_count: u64,

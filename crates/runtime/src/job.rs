@@ -9,7 +9,7 @@ use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::web_socket::WebSocketSender;
-use crate::{CallError, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId};
+use crate::{CallError, CallOrder, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId};
 
 pub(crate) struct RequestJob {
     pub operation: Operation,
@@ -51,6 +51,11 @@ impl Job {
                 false
             }
         }
+    }
+
+    pub fn get_call_order(&self) -> Option<CallOrder> {
+        let Self::Request(request) = self else { return None };
+        request.operation.get_call_order()
     }
 
     pub fn get_responder(&mut self) -> Option<&mut Responder> {

@@ -15,7 +15,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::CallError;
 use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
-use crate::call_order::IncomingStreams;
+use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::host::Host;
 use crate::idle_entities::IdleEntities;
 use crate::slot::Slot;
@@ -34,6 +34,7 @@ pub(crate) struct Partition {
     pub idle_entities: IdleEntities,
     pub alarms: AlarmQueue,
     pub incoming_streams: IncomingStreams,
+    pub outgoing_streams: OutgoingStreams,
     pub restore_permits: Semaphore,
     pub load: Mutex<PartitionLoad>,
     /// Cancelled when the partition closes.
@@ -60,6 +61,7 @@ impl Partition {
             idle_entities: IdleEntities::default(),
             alarms: AlarmQueue::default(),
             incoming_streams: IncomingStreams::default(),
+            outgoing_streams: OutgoingStreams::default(),
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
             unfinished_work: TaskTracker::new(),

@@ -36,6 +36,13 @@ impl Operation {
         matches!(self, Self::ReadOnlyCall { .. } | Self::Sql { read_only: true, .. })
     }
 
+    pub(crate) fn get_call_order(&self) -> Option<CallOrder> {
+        match self {
+            Self::OrderedCall { order, .. } | Self::ReadOnlyCall { order: Some(order), .. } => Some(**order),
+            _ => None,
+        }
+    }
+
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Call { arguments: body, .. }

@@ -114,12 +114,7 @@ impl Runtime {
         }
         let (byte_count, read_policy) =
             (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
-        let order = match &operation {
-            Operation::OrderedCall { order, .. } | Operation::ReadOnlyCall { order: Some(order), .. } => {
-                Some(**order)
-            }
-            _ => None,
-        };
+        let order = operation.get_call_order();
         let create_job =
             |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
         let slot = self.get_slot(&key)?;

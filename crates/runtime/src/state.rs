@@ -11,7 +11,7 @@ use crate::job::{Job, RequestJob};
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 use crate::web_socket::WebSockets;
-use crate::{Operation, sql};
+use crate::{CallOrder, Operation, sql};
 
 /// Work that holds the database's session across jobs. All other jobs wait for it.
 pub(crate) enum ExclusiveWork {
@@ -28,6 +28,8 @@ pub(crate) struct EntityState {
     pub exclusive_work: Option<ExclusiveWork>,
     /// Jobs that arrived while the entity could not run them, in order.
     pub deferred_jobs: VecDeque<Job>,
+    /// Whether the next job to be handled was the first of `deferred_jobs`, and so precedes all of them.
+    is_next_job_resumed: bool,
     pub is_restoring: bool,
     pub is_in_instance_cache: bool,
     /// Whether a job ran since the last scan for databases to drop.
@@ -69,27 +71,59 @@ impl EntityState {
             return None;
         }
         let job = self.deferred_jobs.pop_front();
+        self.is_next_job_resumed = true;
         if self.deferred_jobs.is_empty() {
             self.deferred_jobs = VecDeque::new();
         }
         job
     }
 
-    fn defer_job(&mut self, mut job: Job) {
-        match &mut job {
-            // An entity that blocks its events must not hold up the partition's other alarms.
-            Job::Alarm(permit) if !self.is_restoring => *permit = None,
-            // Completions go first, because the requests behind them may wait for the calls that they finish.
-            Job::Completion(..) => {
-                let index = self.deferred_jobs.partition_point(|job| matches!(job, Job::Completion(..)));
-                return self.deferred_jobs.insert(index, job);
-            }
-            _ => {}
-        }
-        self.deferred_jobs.push_back(job);
+    /// The index of the first deferred call in the stream of `order`.
+    fn find_deferred_call(&self, order: CallOrder) -> Option<usize> {
+        let mut orders = self.deferred_jobs.iter().map(Job::get_call_order);
+        orders.position(|other| other.is_some_and(|other| other.is_in_same_stream(&order)))
     }
 
-    pub fn handle_job(&mut self, slot: &Arc<Slot>, mut job: Job) {
+    fn defer_job(&mut self, mut job: Job, is_resumed: bool) {
+        // An entity that blocks its events must not hold up the partition's other alarms.
+        if let Job::Alarm(permit) = &mut job
+            && !self.is_restoring
+        {
+            *permit = None;
+        }
+        // Completions go first, because the requests behind them may wait for the calls that they finish. A resumed
+        // job is deferred again if a deploy or a restore has just begun, and stays ahead of the later requests.
+        let index = if is_resumed || matches!(job, Job::Completion(..)) {
+            self.deferred_jobs.partition_point(|job| matches!(job, Job::Completion(..)))
+        } else {
+            self.deferred_jobs.len()
+        };
+        self.deferred_jobs.insert(index, job);
+    }
+
+    pub fn handle_job(&mut self, slot: &Arc<Slot>, job: Job) {
+        let is_resumed = std::mem::take(&mut self.is_next_job_resumed);
+        // After a deploy, old code accepts a call that it may be waiting for, although other jobs are deferred.
+        // The sender's earlier calls must then run first.
+        while let Some(order) = job.get_call_order()
+            && !is_resumed
+            && self.can_run(slot, &job)
+            && let Some(index) = self.find_deferred_call(order)
+        {
+            let predecessor = self.deferred_jobs.remove(index).expect("the index is in the queue");
+            self.run_or_defer_job(slot, predecessor, true, Some(&job));
+        }
+        self.run_or_defer_job(slot, job, is_resumed, None);
+    }
+
+    /// With a `successor`, `job` runs if that one can.
+    fn run_or_defer_job(
+        &mut self,
+        slot: &Arc<Slot>,
+        mut job: Job,
+        is_resumed: bool,
+        successor: Option<&Job>,
+    ) {
         if slot.partition.is_closed() {
             *self = Self::default();
             return;
@@ -103,8 +137,8 @@ impl EntityState {
             self.is_recently_used = true;
             self.activate(slot);
         }
-        if !self.can_run(slot, &job) {
-            return self.defer_job(job);
+        if !self.can_run(slot, successor.unwrap_or(&job)) {
+            return self.defer_job(job, is_resumed);
         }
         if let Some(responder) = job.get_responder() {
             responder.permit.leave_queue();

@@ -379,7 +379,7 @@ impl Turn for ActiveTurn<'_> {
             .router
             .load_full()
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
-        let call = self.activity.outgoing_streams.begin_call(host, key);
+        let call = self.store.slot.partition.outgoing_streams.begin_call(host, &self.store.slot.key, key);
         let (method, call_depth) = (method.to_owned(), self.call_depth + 1);
         let is_read_only = self.read_only_call_id.is_some();
         let operation = async move {

@@ -1,11 +1,14 @@
-//! Calls from one instance to one entity arrive in order.
+//! Calls from one entity to another arrive in order.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{CallError, ErrorCode, Operation, Request, Response, Router, Runtime};
 use serde_json::json;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
 
 use crate::support::*;
 
@@ -61,4 +64,90 @@ async fn call_does_not_wait_for_an_earlier_result_after_many_other_callers() {
          }",
     );
     call_method(&host, "a", "run").await.unwrap();
+}
+
+type HeldCall = (Request, oneshot::Sender<Result<Response, CallError>>);
+
+/// Passes each call between entities to the test, which decides when it arrives.
+struct HoldingRouter(mpsc::UnboundedSender<HeldCall>);
+
+impl Router for HoldingRouter {
+    fn route_request(&self, request: Request) -> BoxFuture<'static, Result<Response, CallError>> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.send((request, sender)).unwrap();
+        Box::pin(async move { receiver.await.unwrap() })
+    }
+}
+
+fn hold_calls(host: &TestHost) -> mpsc::UnboundedReceiver<HeldCall> {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    host.runtime.set_router(Arc::new(HoldingRouter(sender)));
+    receiver
+}
+
+/// Returns once the call is in its entity's queue, or waits for its predecessor.
+async fn deliver_call(host: &TestHost, (request, sender): HeldCall) {
+    let runtime = host.runtime.clone();
+    let mut delivery = Box::pin(async move { _ = sender.send(runtime.execute(request).await) });
+    if futures::poll!(&mut delivery).is_pending() {
+        tokio::spawn(delivery);
+    }
+}
+
+fn spawn_call(host: &TestHost, name: &str, method: &str) -> JoinHandle<Result<Response, CallError>> {
+    let (runtime, request) = (host.runtime.clone(), create_call_request("Test", name, method, &json!([])));
+    tokio::spawn(async move { runtime.execute(request).await })
+}
+
+/// Delivers held calls until `call` has succeeded.
+async fn finish_call(
+    host: &TestHost,
+    held_calls: &mut mpsc::UnboundedReceiver<HeldCall>,
+    mut call: JoinHandle<Result<Response, CallError>>,
+) {
+    loop {
+        tokio::select! {
+            result = &mut call => return drop(result.unwrap().unwrap()),
+            Some(held_call) = held_calls.recv() => deliver_call(host, held_call).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn callback_to_old_code_follows_the_calls_that_the_deploy_deferred() {
+    let members = "startCallback() { return this.env.Test.getByName('sender').callBack(); }
+         callBack() { return this.env.Test.getByName('receiver').append(3); }
+         async sendCalls() {
+           await Promise.all([1, 2].map((value) => this.env.Test.getByName('receiver').append(value)));
+         }";
+    let host = start_class(members);
+    let mut held_calls = hold_calls(&host);
+    let old_call = spawn_call(&host, "receiver", "startCallback");
+    let callback = held_calls.recv().await.unwrap();
+    host.runtime.set_application(load_class(members, &Default::default()));
+    let sender_call = spawn_call(&host, "sender", "sendCalls");
+    for _ in 0..2 {
+        deliver_call(&host, held_calls.recv().await.unwrap()).await;
+    }
+    deliver_call(&host, callback).await;
+    for call in [old_call, sender_call] {
+        finish_call(&host, &mut held_calls, call).await;
+    }
+    assert_eq!(call_method(&host, "receiver", "readLog").await.unwrap(), json!([1, 2, 3]));
+}
+
+#[tokio::test]
+async fn calls_of_new_code_follow_those_of_the_replaced_instance() {
+    let members = "sendFirst() { this.env.Test.getByName('receiver').append(1); }
+         sendSecond() { return this.env.Test.getByName('receiver').append(2); }";
+    let host = start_class(members);
+    let mut held_calls = hold_calls(&host);
+    call_method(&host, "sender", "sendFirst").await.unwrap();
+    let first_call = held_calls.recv().await.unwrap();
+    host.runtime.set_application(load_class(members, &Default::default()));
+    let sender_call = spawn_call(&host, "sender", "sendSecond");
+    deliver_call(&host, held_calls.recv().await.unwrap()).await;
+    deliver_call(&host, first_call).await;
+    finish_call(&host, &mut held_calls, sender_call).await;
+    assert_eq!(call_method(&host, "receiver", "readLog").await.unwrap(), json!([1, 2]));
 }
