@@ -63,12 +63,17 @@ impl Exporter {
         })
     }
 
-    /// The file appears at `path` only once it is complete and matches the entity's checksum.
-    async fn write_file(&self, entity: RestoredEntity, path: PathBuf) -> anyhow::Result<()> {
+    /// The file appears at `path` only once it is complete and matches the entity's checksum. Returns its size,
+    /// or `None` without a file if the entity has only the pages of an unfinished import.
+    async fn write_file(&self, entity: RestoredEntity, path: PathBuf) -> anyhow::Result<Option<u64>> {
         let Self { output_directory, storage, progress } = self.clone();
         tokio::task::spawn_blocking(move || {
             let database = storage.install(&entity)?;
             let mut snapshot = storage.open(&database)?.create_snapshot()?;
+            let size_bytes = snapshot.get_size_bytes();
+            if size_bytes == 0 {
+                return Ok(None);
+            }
             let mut file = NamedTempFile::new_in(output_directory)?;
             while let Some(chunk) = snapshot.read_chunk()? {
                 file.write_all(&chunk)?;
@@ -76,7 +81,7 @@ impl Exporter {
             }
             file.as_file().sync_all()?;
             file.persist_noclobber(&path).with_context(|| format!("cannot create {}", path.display()))?;
-            Ok(())
+            Ok(Some(size_bytes))
         })
         .await?
     }
@@ -108,7 +113,8 @@ pub async fn export_entity(
     );
 
     let exporter = Exporter::new(path.parent().context("the file has no parent directory")?)?;
-    exporter.write_file(entity, path).await?;
+    let size_bytes = exporter.write_file(entity, path).await?;
+    ensure!(size_bytes.is_some(), "{key} did not exist at sequence {sequence}");
     exporter.progress.finish_and_clear();
     println!("Exported {key} at sequence {sequence} ({}).", HumanBytes(exporter.progress.position()));
     Ok(())
@@ -135,22 +141,25 @@ pub async fn export_bucket(
     let results = stream::iter(partitions)
         .map(|partition| stream::once(archive.restore_partition(partition)).try_flatten().boxed())
         .flatten_unordered(CONCURRENT_PARTITIONS)
-        .try_filter(|entity| ready(entity.metadata.page_count > 0 && filter.matches_key(&entity.key)))
+        .try_filter(|entity| ready(entity.metadata.exists() && filter.matches_key(&entity.key)))
         .enumerate()
         .map(|(index, entity)| async move {
             let entity = entity?;
             let (key, mut description) = (entity.key.clone(), describe_entity(&entity.key, &entity.metadata));
             let file_name = format_file_name(index, &key);
-            exporter.write_file(entity, output_directory.join(&file_name)).await.context(key)?;
+            let size_bytes =
+                exporter.write_file(entity, output_directory.join(&file_name)).await.context(key)?;
             description["file"] = file_name.into();
-            anyhow::Ok(format!("{description}\n"))
+            description["size_bytes"] = size_bytes.into();
+            anyhow::Ok(size_bytes.map(|_| format!("{description}\n")))
         })
         .buffer_unordered(CONCURRENT_FILES);
     let mut results = pin!(results);
     let (mut entity_count, mut failure_count) = (0, 0);
     while let Some(result) = results.next().await {
         match result {
-            Ok(line) => {
+            Ok(None) => {}
+            Ok(Some(line)) => {
                 catalog.write_all(line.as_bytes())?;
                 entity_count += 1;
             }

@@ -62,7 +62,8 @@ impl From<ArchiveError> for RestoreError {
         match error {
             ArchiveError::Unavailable(message) => Self::Unavailable(message),
             ArchiveError::Corrupt(message) => Self::Corrupt(message),
-            error => Self::Corrupt(error.to_string()),
+            ArchiveError::Invalid(message) => Self::Invalid(message),
+            error @ ArchiveError::NotFound(_) => Self::Corrupt(error.to_string()),
         }
     }
 }
@@ -72,6 +73,7 @@ impl From<RestoreError> for ArchiveError {
         match error {
             RestoreError::Unavailable(message) => Self::Unavailable(message),
             RestoreError::Corrupt(message) => Self::Corrupt(message),
+            RestoreError::Invalid(message) => Self::Invalid(message),
         }
     }
 }

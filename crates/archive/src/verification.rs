@@ -4,21 +4,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{EntityKey, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence};
+use pindb_protocol::{
+    EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence,
+};
 use serde::Serialize;
 
-use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
 use crate::restore::page_source::visit_pages;
 use crate::restore::reader::PartitionReader;
 use crate::restore::run::Run;
+use crate::restore::stale_reads::retry_stale_read;
 use crate::store::read_cache::ReadMode;
+use crate::{Archive, RestoreTarget};
 
 const CONCURRENT_PARTITIONS: usize = 16;
 const BLOCKS_PER_READ: usize = 128;
-const MAX_ATTEMPTS: usize = 8;
+const MAX_COMMITS_PER_ENTITY: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct VerificationReport {
@@ -89,50 +91,59 @@ impl Archive {
     async fn verify_root(&self, root: PartitionId) -> Result<VerificationReport> {
         let mut report = VerificationReport::default();
         let leaves = report.record_damage(root, self.read_leaf_manifests(root).await)?;
-        let mut pending: Vec<_> = leaves.into_iter().flatten().map(|manifest| (manifest, 1, None)).collect();
-        while let Some((manifest, attempt_count, previous_problems)) = pending.pop() {
-            let partition = manifest.partition;
-            // A running cluster replaces and deletes objects during the check, so only a repeated result is damage.
-            let problems = match self.verify_leaf(&manifest).await {
-                Ok(leaf)
-                    if leaf.problems.is_empty() || Some(&leaf.problems) == previous_problems.as_ref() =>
-                {
-                    report.add_report(leaf);
-                    continue;
-                }
-                result if attempt_count < MAX_ATTEMPTS => result.ok().map(|leaf| leaf.problems),
-                result => {
-                    let problem = result?.problems.remove(0);
-                    return Err(ArchiveError::Unavailable(format!(
-                        "no two checks agree; the last found in {problem}"
-                    )));
-                }
-            };
-            let leaves = self.read_leaf_manifests(partition).await.unwrap_or_else(|_| vec![manifest]);
-            pending.extend(leaves.into_iter().map(|leaf| (leaf, attempt_count + 1, problems.clone())));
+        for leaf in leaves.into_iter().flatten() {
+            report.add_report(self.verify_leaf(leaf.partition).await?);
         }
         Ok(report)
     }
 
-    async fn verify_leaf(&self, manifest: &PartitionManifest) -> Result<VerificationReport> {
-        let partition = manifest.partition;
+    async fn verify_leaf(&self, partition: PartitionId) -> Result<VerificationReport> {
         let mut report = VerificationReport { partition_count: 1, ..Default::default() };
-        let Some(reader) = report.record_damage(partition, self.open_snapshot(manifest.clone()).await)?
-        else {
+        let Some(readers) = report.record_damage(partition, self.open_snapshots(partition).await)? else {
             return Ok(report);
         };
-        report.record_damage(partition, self.verify_history(&reader).await)?;
-        for keys in reader.group_keys() {
-            let entities =
-                report.record_damage(partition, reader.restore_entities(&keys, ReadMode::Direct).await)?;
-            for result in entities.into_iter().flatten() {
-                if let Some(page_count) = report.record_damage(partition, verify_pages(result).await)? {
-                    report.entity_count += u64::from(page_count > 0);
-                    report.database_bytes += u64::from(page_count) * PAGE_BYTES as u64;
-                }
+        let first_readers = &readers;
+        let history = retry_stale_read(|is_retry| async move {
+            let readers =
+                if is_retry { self.open_snapshots(partition).await? } else { first_readers.clone() };
+            for reader in &readers {
+                self.verify_history(reader).await?;
+            }
+            Ok(())
+        });
+        report.record_damage(partition, history.await)?;
+        let mut entities = stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader));
+        while let Some(restored) = entities.next().await {
+            let result = self.verify_entity(partition, restored).await;
+            if let Some(metadata) = report.record_damage(partition, result)?.filter(EntityMetadata::exists) {
+                report.entity_count += 1;
+                report.database_bytes += u64::from(metadata.page_count) * PAGE_BYTES as u64;
             }
         }
         Ok(report)
+    }
+
+    /// Reads the pages that the restore has left to be read on demand. If their commit leaves the retention window
+    /// meanwhile, the entity's latest commit is checked instead.
+    async fn verify_entity(
+        &self,
+        partition: PartitionId,
+        restored: Result<RestoredEntity>,
+    ) -> Result<EntityMetadata> {
+        let mut restored = restored?;
+        for _ in 0..MAX_COMMITS_PER_ENTITY {
+            let RestoredEntity { key, metadata, pages } = &restored;
+            let RestoredPages::OnDemand(source) = pages else { return Ok(*metadata) };
+            match visit_pages(&**source, key, metadata, |_| {}).await {
+                Err(ArchiveError::Invalid(_)) => {}
+                result => return result.map(|()| *metadata),
+            }
+            restored = self.restore_entity_at(partition, key, RestoreTarget::Latest).await?;
+        }
+        Err(ArchiveError::Unavailable(format!(
+            "reading {} takes longer than archive.retention_seconds",
+            restored.key
+        )))
     }
 
     /// Checks the blocks of every layer, and that the commits since the oldest restore point have no gap.
@@ -183,13 +194,4 @@ impl Archive {
         }
         run.summary.index_damage.as_deref().cloned().map_or(Ok(()), Err)
     }
-}
-
-/// Reads the pages that the restore has left to be read on demand, and returns the page count.
-async fn verify_pages(restored: Result<RestoredEntity>) -> Result<u32> {
-    let RestoredEntity { key, metadata, pages } = restored?;
-    if let RestoredPages::OnDemand(source) = pages {
-        visit_pages(&*source, &key, &metadata, |_| {}).await?;
-    }
-    Ok(metadata.page_count)
 }

@@ -16,6 +16,9 @@ pub enum RestoreError {
     /// An object is missing, or a sequence or checksum does not match.
     #[error("archived data is damaged: {0}")]
     Corrupt(String),
+    /// The archive is intact but cannot serve the read, as when its commit has left the retention window.
+    #[error("{0}")]
+    Invalid(String),
 }
 
 /// Reads the pages of a large archived database on demand.

@@ -210,7 +210,7 @@ impl From<StorageError> for CallError {
 impl From<RestoreError> for CallError {
     fn from(error: RestoreError) -> Self {
         let code = match error {
-            RestoreError::Unavailable(_) => ErrorCode::Unavailable,
+            RestoreError::Unavailable(_) | RestoreError::Invalid(_) => ErrorCode::Unavailable,
             RestoreError::Corrupt(_) => ErrorCode::Internal,
         };
         Self::not_applied(code, error.to_string())

@@ -7,6 +7,9 @@ pub enum StorageError {
     /// A page could not be fetched. A later attempt may succeed.
     #[error("the object store is unavailable: {0}")]
     Unavailable(String),
+    /// A page could not be fetched, because the archive no longer serves the commit that the database shows.
+    #[error("{0}")]
+    SourceInvalid(String),
     /// A later attempt may succeed, once databases have been dropped.
     #[error("the page cache has no free memory and no free disk space")]
     CacheFull,
@@ -36,6 +39,7 @@ impl From<RestoreError> for StorageError {
         match error {
             RestoreError::Unavailable(message) => Self::Unavailable(message),
             RestoreError::Corrupt(message) => Self::Corrupt(message),
+            RestoreError::Invalid(message) => Self::SourceInvalid(message),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 
+use super::commit_pages::CommitPages;
 use super::page_source::ArchivedPages;
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
 use super::reader::PartitionReader;
@@ -105,6 +106,14 @@ impl PartitionReader {
             self.start_read_ahead(&key, &replay);
         }
         let overlay = replay.into_chunk_deltas()?;
+        if self.is_snapshot {
+            // Only the owner may read from later layers, because it has cached every page that they change.
+            let (archive, layers) = (self.archive.clone(), self.get_view().layers.clone());
+            let location =
+                ArchivedPages::pin_layers(archive.clone(), key.clone(), metadata.page_count, layers, overlay);
+            let source = CommitPages::new(archive, self.partition, key.clone(), metadata.sequence, location);
+            return Ok(RestoredEntity { key, metadata, pages: RestoredPages::OnDemand(Arc::new(source)) });
+        }
         let mut state = self.state.write();
         let readable_sequence =
             state.overlays.get(&key).map_or(state.get_entity(&key).layer_sequence, |overlay| overlay.0);

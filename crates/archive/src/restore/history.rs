@@ -11,11 +11,13 @@ use pindb_protocol::{
     EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence,
 };
 
+use super::commit_pages::CommitPages;
 use super::entities::is_restored_completely;
 use super::page_source::{ArchivedPages, visit_pages};
 use super::pieces::{PieceQuery, collect_addresses};
 use super::replay::Replay;
 use super::run::{EntityUpdates, LogRun, Run};
+use super::stale_reads::retry_stale_read;
 use super::view::View;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -55,16 +57,7 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
     ) -> Result<RestoredEntity> {
-        let mut missing_paths = Vec::new();
-        loop {
-            match self.restore_from_history(partition, key, target).await {
-                // Garbage collection can remove an object that was replaced after the manifests were read.
-                Err(ArchiveError::NotFound(path)) if !missing_paths.contains(&path) => {
-                    missing_paths.push(path)
-                }
-                result => return result,
-            }
-        }
+        retry_stale_read(|_| self.restore_from_history(partition, key, target)).await
     }
 
     async fn restore_from_history(
@@ -73,6 +66,25 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
     ) -> Result<RestoredEntity> {
+        let (metadata, source) = self.locate_commit(partition, key, target).await?;
+        let pages = if is_restored_completely(&metadata) {
+            let mut image = Vec::with_capacity(metadata.page_count as usize * PAGE_BYTES);
+            visit_pages(&source, key, &metadata, |page| image.extend_from_slice(page)).await?;
+            RestoredPages::Complete(image.into())
+        } else {
+            let source = CommitPages::new(self.clone(), partition, key.clone(), metadata.sequence, source);
+            RestoredPages::OnDemand(Arc::new(source))
+        };
+        Ok(RestoredEntity { key: key.clone(), metadata, pages })
+    }
+
+    /// Reads the manifests, and returns the commit at `target` with the layers and deltas that make up its pages.
+    pub(super) async fn locate_commit(
+        &self,
+        partition: PartitionId,
+        key: &EntityKey,
+        target: RestoreTarget,
+    ) -> Result<(EntityMetadata, ArchivedPages)> {
         let leaf =
             self.read_leaf_manifests(partition).await?.into_iter().find(|leaf| leaf.partition.contains(key));
         let leaf =
@@ -95,16 +107,10 @@ impl Archive {
 
         let metadata = replay.metadata;
         let overlay = self.run_decoder(move || replay.into_chunk_deltas()).await?;
-        let source =
-            ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay);
-        let pages = if is_restored_completely(&metadata) {
-            let mut image = Vec::with_capacity(metadata.page_count as usize * PAGE_BYTES);
-            visit_pages(&source, key, &metadata, |page| image.extend_from_slice(page)).await?;
-            RestoredPages::Complete(image.into())
-        } else {
-            RestoredPages::OnDemand(Arc::new(source))
-        };
-        Ok(RestoredEntity { key: key.clone(), metadata, pages })
+        Ok((
+            metadata,
+            ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay),
+        ))
     }
 
     /// The newest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.

@@ -1,5 +1,6 @@
 //! Reading entities back: from manifests to runs, from runs to pieces, and from pieces to pages.
 
+mod commit_pages;
 pub mod entities;
 pub mod history;
 mod index_rebuild;
@@ -10,4 +11,5 @@ pub mod reader;
 pub mod replay;
 pub mod run;
 pub mod snapshot;
+pub mod stale_reads;
 pub mod view;

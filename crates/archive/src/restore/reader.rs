@@ -9,6 +9,7 @@ use pindb_protocol::partition_manifest::{LayerId, LayerKind, Ownership, Partitio
 use pindb_protocol::{EntityKey, EntityMetadata, Epoch, PartitionId, Sequence};
 
 use super::replay::ChunkDeltas;
+use super::stale_reads::retry_stale_read;
 use super::view::{LogSource, View};
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -18,6 +19,8 @@ pub(crate) struct PartitionReader {
     pub archive: Archive,
     pub partition: PartitionId,
     pub epoch: Epoch,
+    /// Whether the reader is not the owner's. It then cannot exclude checkpoints, so its view never advances.
+    pub is_snapshot: bool,
     pub state: RwLock<ReaderState>,
     /// Notified after each change of `state.view`.
     pub changed: tokio::sync::Notify,
@@ -82,6 +85,7 @@ impl PartitionReader {
             archive: archive.clone(),
             partition,
             epoch,
+            is_snapshot: matches!(source, LogSource::ObjectStore),
             state: RwLock::new(ReaderState { view, entities: BTreeMap::new(), overlays: BTreeMap::new() }),
             changed: tokio::sync::Notify::new(),
             compaction_inputs: Mutex::default(),
@@ -92,7 +96,7 @@ impl PartitionReader {
         let manifest = Versioned { version: 0, body: manifest.clone() };
         match reader.update_view(Some(manifest.clone()), source).await {
             // A merge has replaced a segment.
-            Err(ArchiveError::NotFound(_)) => {
+            Err(ArchiveError::NotFound(_)) if !reader.is_snapshot => {
                 reader.update_view(Some(manifest), LogSource::ObjectStore).await?
             }
             result => result?,
@@ -147,26 +151,24 @@ impl PartitionReader {
         self.update_view(Some(manifest), LogSource::ObjectStore).await
     }
 
-    /// Runs `read` again on a new view if an object is missing, as it is after a merge or a compaction and a
-    /// garbage collection. An object that two new views still name is lost; one view can itself be overtaken.
+    /// Runs `read` again on a new view if the current one may be stale. For a snapshot, that is left to the caller.
     pub async fn read_with_reload<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<T> {
-        let mut missing_paths = Vec::new();
-        loop {
-            match read().await {
-                Err(ArchiveError::NotFound(path))
-                    if missing_paths.iter().filter(|&missing| *missing == path).count() < 2 =>
-                {
-                    missing_paths.push(path)
-                }
-                result => return result,
-            }
-            match Box::pin(self.reload_view()).await {
-                Err(ArchiveError::NotFound(_)) => {}
-                result => result?,
-            }
+        if self.is_snapshot {
+            return read().await;
         }
+        let read = &read;
+        retry_stale_read(|is_retry| async move {
+            if is_retry
+                && let Err(error) = Box::pin(self.reload_view()).await
+                && !matches!(error, ArchiveError::NotFound(_))
+            {
+                return Err(error);
+            }
+            read().await
+        })
+        .await
     }
 }

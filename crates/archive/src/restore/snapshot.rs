@@ -1,60 +1,131 @@
 //! Reads partitions without owning them, also while a cluster is running.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, RestoredEntity};
 
 use super::reader::PartitionReader;
+use super::stale_reads::{ReadAttempts, retry_stale_read};
 use super::view::LogSource;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
-
-const MAX_OPEN_ATTEMPTS: usize = 16;
+use crate::store::read_cache::ReadMode;
 
 impl Archive {
-    /// The archived entities of `partition` and its descendants that are not deleted, in key order.
+    /// The archived entities of `partition` and its descendants that exist, in key order.
     pub async fn list_entities(&self, partition: PartitionId) -> Result<Vec<(EntityKey, EntityMetadata)>> {
         let mut entities = Vec::new();
-        for manifest in self.read_leaf_manifests(partition).await? {
-            let reader = self.open_snapshot(manifest).await?;
+        let mut readers = self.stream_snapshots(partition).await?;
+        while let Some(reader) = readers.try_next().await? {
             entities.extend(
                 reader.state.read().entities.iter().map(|(key, entity)| (key.clone(), entity.metadata)),
             );
         }
-        entities.retain(|(_, metadata)| metadata.page_count > 0);
+        entities.retain(|(_, metadata)| metadata.exists());
         entities.sort_by(|left, right| left.0.cmp(&right.0));
         Ok(entities)
     }
 
-    /// Restores the last archived commit of every entity of `partition` and its descendants, deleted ones included.
+    /// Restores every entity of `partition` and its descendants once, deleted ones included. Each has a commit that
+    /// was its last archived one at some time during the stream. An error does not end the stream.
     pub async fn restore_partition(
         &self,
         partition: PartitionId,
     ) -> Result<BoxStream<'_, Result<RestoredEntity>>> {
-        let readers = stream::iter(self.read_leaf_manifests(partition).await?)
-            .then(|manifest| self.open_snapshot(manifest));
-        Ok(readers.map_ok(|reader| reader.stream_entities(Arc::new(|_| true))).try_flatten().boxed())
+        let readers = self.stream_snapshots(partition).await?;
+        Ok(readers.map_ok(|reader| self.restore_snapshot(reader)).try_flatten().boxed())
     }
 
-    /// Opens a partition from a recent `manifest`. Its owner can record a checkpoint and prune the log meanwhile,
-    /// which would hide records, so the result counts only if the checkpoint is the same afterwards.
-    pub(crate) async fn open_snapshot(
+    /// Like [`Self::restore_partition`], for the entities of the snapshot `reader`.
+    pub(crate) fn restore_snapshot(
         &self,
-        mut manifest: PartitionManifest,
-    ) -> Result<Arc<PartitionReader>> {
-        for _ in 0..MAX_OPEN_ATTEMPTS {
-            let result = PartitionReader::open(self, &manifest, LogSource::ObjectStore).await;
-            match self.read_partition_manifest(manifest.partition).await? {
-                Some(current) if current.checkpoint != manifest.checkpoint => manifest = current,
-                _ => return result,
+        reader: Arc<PartitionReader>,
+    ) -> BoxStream<'_, Result<RestoredEntity>> {
+        let (partition, key_groups) = (reader.partition, reader.group_keys().into_iter());
+        let groups =
+            stream::unfold((key_groups, vec![reader]), move |(mut key_groups, mut readers)| async move {
+                let entities = self.restore_group(partition, &mut readers, key_groups.next()?).await;
+                Some((stream::iter(entities), (key_groups, readers)))
+            });
+        groups.flatten().boxed()
+    }
+
+    /// Restores `keys` from `readers`, which cover `partition` and are replaced if they may be stale.
+    async fn restore_group(
+        &self,
+        partition: PartitionId,
+        readers: &mut Vec<Arc<PartitionReader>>,
+        keys: Vec<EntityKey>,
+    ) -> Vec<Result<RestoredEntity>> {
+        let mut pending: BTreeMap<_, _> =
+            keys.into_iter().map(|key| (key, ReadAttempts::default())).collect();
+        let mut entities = Vec::new();
+        loop {
+            for reader in &*readers {
+                let keys: Vec<_> =
+                    pending.keys().filter(|key| reader.partition.contains(key)).cloned().collect();
+                let results = reader.restore_entities(&keys, ReadMode::Direct).await;
+                let results = results.unwrap_or_else(|error| vec![Err(error); keys.len()]);
+                for (key, result) in keys.iter().zip(results) {
+                    if let Some(result) =
+                        pending.get_mut(key).and_then(|attempts| attempts.record_result(result))
+                    {
+                        pending.remove(key);
+                        entities.push(result);
+                    }
+                }
+            }
+            if pending.is_empty() {
+                return entities;
+            }
+            match self.open_snapshots(partition).await {
+                Ok(opened) => *readers = opened,
+                Err(error) => return entities.into_iter().chain([Err(error)]).collect(),
             }
         }
-        Err(ArchiveError::Unavailable(format!(
-            "partition {} changes faster than it can be read",
-            manifest.partition
-        )))
+    }
+
+    /// Opens the leaves of `partition` one after another.
+    async fn stream_snapshots(
+        &self,
+        partition: PartitionId,
+    ) -> Result<BoxStream<'_, Result<Arc<PartitionReader>>>> {
+        let leaves = stream::iter(self.read_leaf_manifests(partition).await?);
+        let readers = leaves.then(|leaf| self.open_snapshots(leaf.partition));
+        Ok(readers.map_ok(|readers| stream::iter(readers).map(Ok)).try_flatten().boxed())
+    }
+
+    /// Opens `partition` or, if it was split, its leaves.
+    pub(crate) async fn open_snapshots(&self, partition: PartitionId) -> Result<Vec<Arc<PartitionReader>>> {
+        retry_stale_read(|_| async move {
+            let mut readers = Vec::new();
+            for manifest in self.read_leaf_manifests(partition).await? {
+                readers.push(self.open_snapshot(manifest).await?);
+            }
+            Ok(readers)
+        })
+        .await
+    }
+
+    /// Opens a partition from a recent `manifest`, as one attempt of [`retry_stale_read`].
+    ///
+    /// An owner can record a checkpoint and prune the log meanwhile, which hides records without any error. So the
+    /// result counts only if the partition has the same checkpoint afterwards, and has no children with their own.
+    pub(super) async fn open_snapshot(&self, manifest: PartitionManifest) -> Result<Arc<PartitionReader>> {
+        let result = PartitionReader::open(self, &manifest, LogSource::ObjectStore).await;
+        let PartitionManifest { partition, checkpoint, .. } = manifest;
+        if let Some(current) = self.read_partition_manifest(partition).await?
+            && (current.checkpoint.replay_start != checkpoint.replay_start
+                || matches!(current.ownership, Ownership::Split { .. }))
+        {
+            // `replay_start` only advances, so no later attempt has the same error.
+            let problem = format!("the records from {:?} on may have been pruned", checkpoint.replay_start);
+            return Err(ArchiveError::from_damage(partition, problem));
+        }
+        result
     }
 }

@@ -34,7 +34,17 @@ impl Archive {
             return Ok(Bytes::new());
         }
         let path = Path::from(path);
-        let (content, _) = self.retry_request(|| self.send_get(&path, Some(range.clone()))).await?;
+        let result = self.retry_request(|| self.send_get(&path, Some(range.clone()))).await;
+        // S3 answers 416 if the range starts after the object's end, and `object_store` reports that like an outage.
+        if let Err(ArchiveError::Unavailable(_)) = result
+            && let Ok(size_bytes) = self.read_object_size(&path).await
+            && size_bytes < range.end
+        {
+            let problem =
+                format!("the object is truncated to {size_bytes} bytes, expected at least {}", range.end);
+            return Err(ArchiveError::from_damage(path, problem));
+        }
+        let (content, _) = result?;
         if content.len() as u64 != range.end - range.start {
             return Err(ArchiveError::Corrupt(format!(
                 "range {range:?} of {path} has {} bytes",
@@ -42,6 +52,12 @@ impl Archive {
             )));
         }
         Ok(content)
+    }
+
+    fn read_object_size(&self, path: &Path) -> BoxFuture<'static, Result<u64>> {
+        let (store, path) = (self.get_client().store.clone(), path.clone());
+        count_request("get", 0);
+        self.spawn_operation(async move { Ok(apply_timeout(0, store.head(&path)).await?.size) })
     }
 
     /// Deletes an object, if it exists. R11 says when that is allowed.

@@ -38,8 +38,10 @@ async fn damage_to_any_object_is_reported() {
         let first_offset = if original[0] == b'{' { original.len() - 100 } else { 0 };
         corrupt[model.random.random_range(first_offset..original.len())] ^= 1;
         let is_deletable = !path.as_ref().starts_with("partitions");
-        let replacements = [Some(corrupt), Some(original[..original.len() - 1].to_vec())];
-        for replacement in replacements.into_iter().chain(is_deletable.then_some(None)) {
+        let truncations =
+            [original.len() - 1, original.len() / 2, 0].map(|length| original[..length].to_vec());
+        let replacements = [corrupt].into_iter().chain(truncations).map(Some);
+        for replacement in replacements.chain(is_deletable.then_some(None)) {
             match replacement {
                 Some(content) => drop(store.objects.put(&path, content.into()).await.unwrap()),
                 None => store.objects.delete(&path).await.unwrap(),
