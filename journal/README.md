@@ -24,6 +24,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
+| | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
+| | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |

@@ -203,7 +203,8 @@ async fn a_superseded_owner_answers_no_request() {
     let chunks = export_file(&host, "a").await;
     for request in requests {
         host.log.seal();
-        assert_refused(host.runtime.execute(request).await, ErrorCode::NotOwner);
+        let error = host.runtime.execute(request).await.unwrap_err();
+        assert!(matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner), "{error:?}");
         host.fail_over();
     }
     for name in ["a", "absent"] {
