@@ -213,7 +213,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
-        - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred." }
+        - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred, and an ambiguous file is refused." }
       requestBody:
         required: true
         content:
@@ -445,6 +445,8 @@ paths:
       operationId: createDeployment
       summary: Deploy a bundle
       security: [{ token: [deploy] }]
+      parameters:
+        - { name: force, in: query, schema: { type: boolean }, description: "Accept code that lacks a class with entities, or has changed or removed one of its migrations." }
       requestBody:
         required: true
         content:
@@ -460,8 +462,8 @@ paths:
       summary: Deploy earlier code again
       security: [{ token: [deploy] }]
       parameters:
-        - { name: id, in: query, schema: { type: integer }, description: "By default the previous deployment." }
-        - { name: force, in: query, schema: { type: boolean }, description: "Accept code with fewer migrations." }
+        - { name: id, in: query, schema: { type: integer }, description: "By default the latest deployment with other code that was not rolled back." }
+        - { name: force, in: query, schema: { type: boolean }, description: "Accept code that lacks a class with entities, or has changed or removed one of its migrations." }
       responses:
         "200": { $ref: "#/components/responses/NewDeployment" }
         default: { $ref: "#/components/responses/Error" }
@@ -896,7 +898,7 @@ components:
       type: object
       required: [code, message, outcome]
       properties:
-        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         retry_after_ms: { type: integer }

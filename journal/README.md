@@ -27,6 +27,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
+| | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
+| | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Recycled isolates, the bundler and instruction counts |

@@ -15,6 +15,9 @@ pub enum Command {
         /// The directory that contains pindb.toml
         #[arg(default_value = ".")]
         directory: PathBuf,
+        /// Proceed although a class with entities is missing, or has changed or removed a deployed migration
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         connection: ConnectionOptions,
     },
@@ -22,9 +25,9 @@ pub enum Command {
     Deployments(ConnectionOptions),
     /// Deploy the code of an earlier deployment again
     Rollback {
-        /// The deployment's id [default: the one before the current one]
+        /// The deployment's id [default: the latest with other code that was not rolled back]
         id: Option<u64>,
-        /// Proceed although entities with newer migrations will refuse calls
+        /// Proceed although the code lacks a class or a migration that entities have
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -35,9 +38,9 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let (connection, path, body) = match command {
         Command::Deployments(connection) => return list_deployments(connection).await,
-        Command::Deploy { directory, connection } => {
+        Command::Deploy { directory, force, connection } => {
             let bundle = pindb_javascript::bundle_application(&directory)?;
-            (connection, "/v1/deployments".into(), Some(serde_json::to_value(bundle)?))
+            (connection, format!("/v1/deployments?force={force}"), Some(serde_json::to_value(bundle)?))
         }
         Command::Rollback { id, force, connection } => {
             let id_parameter = id.map(|id| format!("&id={id}")).unwrap_or_default();

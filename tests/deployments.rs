@@ -137,3 +137,73 @@ async fn secrets_reach_every_host_and_are_stored_encrypted() {
     cluster.run_command(&["secret", "delete", "API_KEY"]).await.expect_success();
     expect_key(Value::Null).await;
 }
+
+fn create_flight_source(class: &str, migrations: &[&str]) -> String {
+    format!(
+        "import {{ Entity }} from 'pindb:runtime'; export class {class} extends Entity {{ static migrations = {}; }}",
+        json!(migrations)
+    )
+}
+
+#[tokio::test]
+async fn deployment_that_existing_entities_cannot_follow_is_refused() {
+    const TABLE: &str = "CREATE TABLE holds (seat)";
+    const COLUMN: &str = "ALTER TABLE holds ADD fare";
+    const INDEX: &str = "CREATE UNIQUE INDEX unique_seat ON holds (seat)";
+    let cluster =
+        TestCluster::start_with_source(&create_flight_source("Draft", &[]), &CLUSTER_ARGUMENTS).await;
+    let deploy_class = async |class: &str, migrations: &[&str], options: &[&str]| {
+        let directory = write_application(&create_flight_source(class, migrations));
+        cluster.run_command(&[&["deploy", directory.path().to_str().unwrap()], options].concat()).await
+    };
+    let migrate_flights = async || cluster.run_command(&["migrate", "Flight"]).await.expect_success();
+
+    // A class without entities can be renamed and edited.
+    deploy_class("Flight", &["CREATE TABLE draft (id)"], &[]).await.expect_success();
+    deploy_class("Flight", &[TABLE], &[]).await.expect_success();
+    deploy_class("Flight", &[TABLE, COLUMN], &[]).await.expect_success();
+    cluster.run_command(&["sql", "Flight", "a", "INSERT INTO holds VALUES (1, 2)"]).await.expect_success();
+    for (class, migrations, expected_message) in [
+        ("Flight", &[TABLE, INDEX][..], "Flight.migrations[1] differs"),
+        ("Flight", &[TABLE, INDEX, COLUMN], "Flight.migrations[1] differs"),
+        ("Flight", &["CREATE TABLE holds (seat UNIQUE)", COLUMN], "Flight.migrations[0] differs"),
+        ("Flight", &[TABLE], "more migrations"),
+        ("Leg", &[TABLE, COLUMN], "lacks the class Flight"),
+    ] {
+        deploy_class(class, migrations, &[]).await.expect_failure(expected_message);
+    }
+    cluster.run_command(&["rollback", "1"]).await.expect_failure("lacks the class Flight");
+    cluster.run_command(&["rollback", "2"]).await.expect_failure("migrations[0] differs");
+
+    // The applied migrations are remembered across a forced rollback and a forced removal.
+    cluster.run_command(&["rollback", "--force"]).await.expect_success();
+    deploy_class("Flight", &[TABLE, INDEX], &[]).await.expect_failure("migrations[1] differs");
+    deploy_class("Leg", &[], &["--force"]).await.expect_success();
+    deploy_class("Flight", &[TABLE, INDEX], &[]).await.expect_failure("migrations[1] differs");
+    deploy_class("Flight", &["CREATE TABLE holds(\r\n  seat -- such as 1A\r\n);", COLUMN], &[])
+        .await
+        .expect_success();
+    migrate_flights().await;
+
+    let (first, second) = tokio::join!(
+        deploy_class("Flight", &[TABLE, COLUMN, "CREATE TABLE first (id)"], &[]),
+        deploy_class("Flight", &[TABLE, COLUMN, "CREATE TABLE second (id)"], &[]),
+    );
+    assert_ne!(first.is_success, second.is_success, "{first:?} {second:?}");
+    migrate_flights().await;
+    deploy_class("Flight", &[TABLE, COLUMN, "SELECT 1", INDEX], &["--force"]).await.expect_success();
+    assert_eq!(migrate_flights().await, "1 migrated, 0 already current, 0 failed\n");
+}
+
+#[tokio::test]
+async fn each_rollback_goes_further_back() {
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    for version in [2, 3, 3] {
+        deploy_source(&cluster, &create_source(version, "")).await.expect_success();
+    }
+    for expected_version in [2, 1] {
+        cluster.run_command(&["rollback"]).await.expect_success();
+        expect_version(&cluster, expected_version).await;
+    }
+    cluster.run_command(&["rollback"]).await.expect_failure("no earlier bundle");
+}

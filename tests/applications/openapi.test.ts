@@ -218,9 +218,9 @@ test("cluster operations match the description", async () => {
 test("application and token operations match the description", async () => {
   const source = `import { Entity } from "pindb:runtime";
     export class Logger extends Entity { writeLog() { console.log("entry"); } }`;
-  await checkOperation("createDeployment", {
-    body: { format_version: 1, main: "index.js", modules: { "index.js": { source } } },
-  });
+  const body = { format_version: 1, main: "index.js", modules: { "index.js": { source } } };
+  await checkOperation("createDeployment", { body }, 400);
+  await checkOperation("createDeployment", { body, query: { force: "true" } });
   await cluster.callMethod("Logger/a", "writeLog");
   assert.equal(
     (await checkOperation<{ entries: unknown[] }>("queryLogs", { body: { class: "Logger" } })).entries.length,

@@ -14,8 +14,16 @@ use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::compatibility::hash_classes;
+use self::migration_history::MigrationHistory;
+use self::rollback::find_rollback_target;
 use crate::SecurityConfig;
+use crate::node::Node;
 use crate::shared_manifest::{SharedManifest, convert_read_error};
+
+mod compatibility;
+mod migration_history;
+mod rollback;
 
 const MAX_HISTORY_LENGTH: usize = 100;
 const MAX_SECRET_COUNT: usize = 256;
@@ -29,6 +37,14 @@ pub(crate) struct DeploymentManifest {
     pub deployments: Vec<Deployment>,
     /// Values encrypted with the cluster secret, by name.
     pub secrets: BTreeMap<String, String>,
+    /// A node of version 0.2.0 drops this field whenever it writes the manifest, so it is never out of date.
+    migration_history: Option<MigrationHistory>,
+}
+
+impl DeploymentManifest {
+    fn get_next_id(&self) -> u64 {
+        self.deployments.last().map_or(1, |current| current.id + 1)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -143,7 +159,9 @@ impl Deployments {
         {
             if let Some(runtime) = &self.runtime {
                 let bundle_json = self.fetch_bundle(deployment).await?;
-                runtime.set_application(self.load_bundle(bundle_json, &manifest).await?);
+                let application = self.load_bundle(bundle_json, &manifest).await?;
+                let history = manifest.migration_history.unwrap_or_default();
+                runtime.set_edited_application(application, |class| history.get_replaced_hashes(class));
             }
             *self.class_names.write() = Some(deployment.classes.keys().cloned().collect());
             self.loaded_id.store(deployment.id, Ordering::Release);
@@ -153,62 +171,76 @@ impl Deployments {
         Ok(*loaded_version)
     }
 
-    /// Validates a bundle by loading it, then makes it the current deployment.
+    /// Validates a bundle by loading it, then makes it the current deployment. `is_forced` accepts conflicts with
+    /// existing entities.
     pub(crate) async fn create_deployment(
         &self,
+        node: &Node,
         bundle_json: Bytes,
         rollback_to: Option<u64>,
+        is_forced: bool,
     ) -> Result<Deployment, CallError> {
         if self.is_native {
             return Err(reject_request("this node runs an application that is compiled into its binary"));
         }
         let application = self.load_bundle(bundle_json.clone(), &self.read_manifest().await?).await?;
-        let classes: BTreeMap<_, _> = application
-            .list_classes()
-            .iter()
-            .map(|class| (class.name.clone(), class.migrations.len()))
-            .collect();
+        let class_migrations = hash_classes(&*application);
+        let classes = class_migrations.iter().map(|(class, hashes)| (class.clone(), hashes.len())).collect();
         let scratch_directory = self.scratch_directory.clone();
         self.context
             .tasks
             .run_blocking(move || validate_migrations(&*application, &scratch_directory))
             .await?;
         let bundle_hash = hex::encode(digest(&SHA256, &bundle_json));
-        self.archive
-            .put_object(&get_bundle_path(&bundle_hash), bundle_json)
-            .await
-            .map_err(convert_read_error)?;
         let time_ms = self.context.environment.get_wall_time_ms();
         let mut deployment = Deployment { id: 0, time_ms, bundle_hash, classes, rollback_to };
-        self.update_manifest(|manifest| {
-            deployment.id = manifest.deployments.last().map_or(1, |previous| previous.id + 1);
-            manifest.deployments.push(deployment.clone());
-            manifest.deployments.drain(..manifest.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
-            Ok(())
-        })
-        .await?;
-        Ok(deployment)
+        loop {
+            let checked_manifest = self.read_manifest().await?;
+            let history =
+                self.check_compatibility(node, &checked_manifest, &class_migrations, is_forced).await?;
+            let bundle_path = get_bundle_path(&deployment.bundle_hash);
+            self.archive.put_object(&bundle_path, bundle_json.clone()).await.map_err(convert_read_error)?;
+            deployment.id = checked_manifest.get_next_id();
+            let append_deployment = |manifest: &mut DeploymentManifest| {
+                if manifest.get_next_id() != deployment.id {
+                    return Err(CallError::not_applied(
+                        ErrorCode::AlreadyExists,
+                        "a concurrent deployment has this id",
+                    ));
+                }
+                manifest.migration_history = Some(history.clone());
+                manifest.deployments.push(deployment.clone());
+                manifest.deployments.drain(..manifest.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
+                Ok(())
+            };
+            match self.update_manifest(append_deployment).await {
+                // The bundle must be checked against the concurrent deployment too.
+                Err(error) if error.code == ErrorCode::AlreadyExists => {}
+                result => return result.map(|()| deployment),
+            }
+        }
     }
 
-    /// Deploys the code of deployment `id` again, by default that of the one before the current one.
-    pub(crate) async fn roll_back(&self, id: Option<u64>, is_forced: bool) -> Result<Deployment, CallError> {
+    /// Deploys the code of deployment `id` again. Without an `id`, each rollback goes one bundle further back.
+    pub(crate) async fn roll_back(
+        &self,
+        node: &Node,
+        id: Option<u64>,
+        is_forced: bool,
+    ) -> Result<Deployment, CallError> {
         let history = self.read_manifest().await?.deployments;
         let target = match id {
             Some(id) => history.iter().find(|deployment| deployment.id == id),
-            None => history.iter().nth_back(1),
+            None => find_rollback_target(&history),
         };
-        let (Some(target), Some(current)) = (target, history.last()) else {
-            return Err(CallError::not_applied(ErrorCode::NotFound, "the history has no such deployment"));
+        let Some(target) = target else {
+            let message = match id {
+                Some(_) => "the history has no such deployment",
+                None => "the history has no earlier bundle that was not rolled back; name a deployment's id",
+            };
+            return Err(CallError::not_applied(ErrorCode::NotFound, message));
         };
-        let has_newer_schema = |(class, count): &(&String, &usize)| current.classes.get(*class) > Some(count);
-        if let Some((class, _)) = target.classes.iter().find(has_newer_schema).filter(|_| !is_forced) {
-            return Err(reject_request(format!(
-                "class {class} has more migrations now than in deployment {}, so its migrated entities would refuse \
-                 calls with schema_too_new; deploy the old code with the current migrations, or force the rollback",
-                target.id
-            )));
-        }
-        self.create_deployment(self.fetch_bundle(target).await?, Some(target.id)).await
+        self.create_deployment(node, self.fetch_bundle(target).await?, Some(target.id), is_forced).await
     }
 
     pub async fn set_secret(&self, name: &str, value: &str) -> Result<(), CallError> {

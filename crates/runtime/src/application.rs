@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use pindb_protocol::EntityKey;
 
 use crate::initial_database::InitialImage;
+use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
 use crate::{CallError, Entity, EntityError, ErrorCode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,9 +32,28 @@ pub(crate) struct Class {
     pub application: Arc<dyn Application>,
     /// Set once the migrations are known to give every entity the same database.
     pub initial_image: OnceLock<Arc<InitialImage>>,
+    pub migration_hashes: Vec<u64>,
+    /// Earlier versions of the migrations that an operator has declared equivalent to the current ones.
+    replaced_hashes: BTreeSet<u64>,
+    /// A hash of `migration_hashes`.
+    pub migration_digest: u64,
 }
 
 impl Class {
+    /// Fails if a database has applied another migration than this class has at the same index.
+    pub fn check_applied_migrations(&self, applied_hashes: &[u64]) -> Result<(), CallError> {
+        let index = applied_hashes.iter().zip(&self.migration_hashes).position(|(applied, expected)| {
+            applied != expected && *applied != UNKNOWN_HASH && !self.replaced_hashes.contains(applied)
+        });
+        let Some(index) = index else { return Ok(()) };
+        let message = format!(
+            "the database has applied other SQL as migrations[{index}] than the deployed class {} has; \
+             adapt an export of it, and import that with --applied-migrations",
+            self.definition.name
+        );
+        Err(CallError::not_applied(ErrorCode::MigrationFailed, message))
+    }
+
     pub fn check_method(&self, method: &str) -> Result<(), CallError> {
         if self.definition.methods.contains(method) {
             return Ok(());
@@ -47,12 +67,19 @@ impl Class {
 pub(crate) struct Deployment(BTreeMap<String, Arc<Class>>);
 
 impl Deployment {
-    pub fn new(application: &Arc<dyn Application>) -> Self {
+    pub fn new(
+        application: &Arc<dyn Application>,
+        get_replaced_hashes: impl Fn(&str) -> BTreeSet<u64>,
+    ) -> Self {
         let classes = application.list_classes().iter().map(|definition| {
+            let migration_hashes = hash_migrations(&definition.migrations);
             let class = Class {
                 definition: definition.clone(),
                 application: application.clone(),
                 initial_image: OnceLock::new(),
+                replaced_hashes: get_replaced_hashes(&definition.name),
+                migration_digest: migration_hashes.iter().fold(0, |digest, hash| digest ^ hash),
+                migration_hashes,
             };
             (definition.name.clone(), Arc::new(class))
         });

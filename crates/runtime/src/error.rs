@@ -114,6 +114,8 @@ define_error_codes! {
     /// An interactive SQL transaction was rolled back between two of its requests.
     TransactionClosed = "transaction_closed", 422;
     AlreadyExists = "already_exists", 409;
+    /// Existing entities would miss a migration of the deployment, or become unusable.
+    IncompatibleDeployment = "incompatible_deployment", 400;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -10,7 +10,7 @@ use crate::store::StoredEntity;
 
 struct IdleEntity {
     database: IdleDatabase,
-    migration_count: Option<u32>,
+    migration_digest: Option<u64>,
 }
 
 /// Indexed by the hash of the key. An entry is used only if it has the archived size and checksum, so one that is
@@ -23,7 +23,7 @@ impl IdleEntities {
     pub fn try_insert(&self, key: &EntityKey, stored: StoredEntity) -> Option<StoredEntity> {
         match stored.database.try_into_idle() {
             Ok(database) => {
-                let entity = Box::new(IdleEntity { database, migration_count: stored.migration_count });
+                let entity = Box::new(IdleEntity { database, migration_digest: stored.migration_digest });
                 self.0.lock().insert(key.partition_hash(), entity);
                 None
             }
@@ -32,9 +32,9 @@ impl IdleEntities {
     }
 
     pub fn take_entity(&self, key: &EntityKey, archived: EntityMetadata) -> Option<StoredEntity> {
-        let IdleEntity { database, migration_count } = *self.0.lock().remove(&key.partition_hash())?;
+        let IdleEntity { database, migration_digest } = *self.0.lock().remove(&key.partition_hash())?;
         let database = database.resume(archived.page_count, archived.checksum)?;
-        Some(StoredEntity { migration_count, ..StoredEntity::new(database, archived) })
+        Some(StoredEntity { migration_digest, ..StoredEntity::new(database, archived) })
     }
 
     pub fn remove_entity(&self, key: &EntityKey) {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig};
 
 use crate::application::Class;
+use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
 use crate::{Application, CallError, ErrorCode, idempotency};
@@ -17,16 +18,23 @@ const FORMAT_VERSION: u32 = 2;
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) const TABLE_NAME: &str = "_pindb_schema";
+/// `migration_hashes` has 8 little-endian bytes per migration. Version 0.2.0 creates the table without that column,
+/// and raises `migration_count` without extending it.
 const CREATE_TABLE: &str = "CREATE TABLE _pindb_schema \
-    (format_version INTEGER PRIMARY KEY, migration_count INTEGER NOT NULL) WITHOUT ROWID";
+    (format_version INTEGER PRIMARY KEY, migration_count INTEGER NOT NULL, migration_hashes BLOB) WITHOUT ROWID";
+/// Bounds the memory that the `migration_count` of an uploaded file can claim.
+const MAX_MIGRATION_COUNT: u32 = 1 << 20;
 
-pub(crate) fn create_internal_tables(session: &Session, migration_count: u32) -> rusqlite::Result<()> {
+fn create_schema_table(session: &Session, applied_hashes: &[u64]) -> rusqlite::Result<()> {
     session.prepare_internal(CREATE_TABLE)?.execute([])?;
-    idempotency::create_table(session)?;
-    session
-        .prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?)")?
-        .execute([FORMAT_VERSION, migration_count])?;
-    Ok(())
+    let hash_bytes: Vec<u8> = applied_hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect();
+    let row = (FORMAT_VERSION, applied_hashes.len() as u32, hash_bytes);
+    session.prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?, ?)")?.execute(row).map(drop)
+}
+
+pub(crate) fn create_internal_tables(session: &Session, applied_hashes: &[u64]) -> rusqlite::Result<()> {
+    create_schema_table(session, applied_hashes)?;
+    idempotency::create_table(session)
 }
 
 pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
@@ -43,7 +51,7 @@ pub(crate) fn build_initial_commit(
     let session = storage.open(&storage.create_empty())?;
     session.set_interrupt_check(Some(Box::new(should_stop)));
     session.begin()?;
-    create_internal_tables(&session, migrations.len() as u32)?;
+    create_internal_tables(&session, &hash_migrations(migrations))?;
     run_migrations(&session, migrations, 0)?;
     Ok(session.prepare_commit()?.expect("the transaction created tables"))
 }
@@ -79,31 +87,48 @@ pub fn validate_migrations(application: &dyn Application, scratch_directory: &Pa
     })
 }
 
-pub(crate) fn read_migration_count(session: &Session) -> Result<u32, CallError> {
-    let (format_version, migration_count): (u32, u32) = session
-        .prepare_internal("SELECT format_version, migration_count FROM _pindb_schema")?
-        .query_row([], |row| row.try_into())?;
+/// Returns one hash for each migration that the database has applied.
+pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallError> {
+    let (format_version, migration_count, hash_bytes): (u32, u32, Vec<u8>) =
+        session.prepare_internal("SELECT * FROM _pindb_schema")?.query_row([], |row| {
+            let hash_bytes = if row.as_ref().column_count() > 2 { row.get(2)? } else { Vec::new() };
+            Ok((row.get(0)?, row.get(1)?, hash_bytes))
+        })?;
     if format_version != FORMAT_VERSION {
         let message =
             format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
         return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
     }
-    Ok(migration_count)
+    let mut hashes: Vec<_> = hash_bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+    hashes.resize(migration_count.min(MAX_MIGRATION_COUNT) as usize, UNKNOWN_HASH);
+    Ok(hashes)
 }
 
-pub(crate) fn write_migration_count(session: &Session, migration_count: u32) -> rusqlite::Result<()> {
-    session
-        .prepare_internal("UPDATE _pindb_schema SET migration_count = ?")?
-        .execute([migration_count])
-        .map(drop)
+/// Runs and records the migrations of `class` that the database lacks.
+pub(crate) fn apply_pending_migrations(session: &Session, class: &Class) -> Result<(), CallError> {
+    let mut hashes = read_applied_hashes(session)?;
+    let (applied_count, known_count) = (hashes.len(), class.migration_hashes.len());
+    if applied_count > known_count {
+        let message = format!(
+            "the entity has {applied_count} migrations, but the deployed class {} has only {known_count}",
+            class.definition.name
+        );
+        return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
+    }
+    class.check_applied_migrations(&hashes)?;
+    if applied_count < known_count {
+        run_migrations(session, &class.definition.migrations, applied_count)?;
+        hashes.extend(&class.migration_hashes[applied_count..]);
+        session.prepare_internal("DROP TABLE _pindb_schema")?.execute([])?;
+        create_schema_table(session, &hashes)?;
+    }
+    Ok(())
 }
 
 /// Commits the pending migrations of an existing entity, all in one transaction. No request's deadline applies,
 /// so that a long migration ends even if every caller gives up.
 pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class) -> Result<(), CallError> {
-    let migrations = &class.definition.migrations;
-    let known_count = migrations.len() as u32;
-    if !stored.exists() || stored.migration_count == Some(known_count) {
+    if !stored.exists() || stored.migration_digest == Some(class.migration_digest) {
         return Ok(());
     }
     let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
@@ -112,24 +137,9 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
     if !store.stored.exists() {
         return Ok(());
     }
-    let session = &store.session;
-    let result = read_migration_count(session).and_then(|applied_count| {
-        if applied_count > known_count {
-            let message = format!(
-                "the entity has {applied_count} migrations, but the deployed class {} has only {known_count}",
-                class.definition.name
-            );
-            return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
-        }
-        if applied_count < known_count {
-            run_migrations(session, migrations, applied_count as usize)?;
-            write_migration_count(session, known_count)?;
-        }
-        Ok(())
-    });
-    result.map_err(|error| store.abort(error))?;
+    apply_pending_migrations(&store.session, class).map_err(|error| store.abort(error))?;
     store.commit(|| Ok(()))?;
-    store.stored.migration_count = Some(known_count);
+    store.stored.migration_digest = Some(class.migration_digest);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! The runtime's public entry points.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -81,7 +81,17 @@ impl Runtime {
 
     /// Deploys `application`. Calls that have started finish on the code that they started with.
     pub fn set_application(&self, application: Arc<dyn Application>) {
-        self.host.deployment.store(Some(Arc::new(Deployment::new(&application))));
+        self.set_edited_application(application, |_| BTreeSet::new());
+    }
+
+    /// Like [`Self::set_application`], but also serves the entities of a class that have applied one of the migrations
+    /// in `get_replaced_hashes(class)` instead of its current version.
+    pub fn set_edited_application(
+        &self,
+        application: Arc<dyn Application>,
+        get_replaced_hashes: impl Fn(&str) -> BTreeSet<u64>,
+    ) {
+        self.host.deployment.store(Some(Arc::new(Deployment::new(&application, get_replaced_hashes))));
     }
 
     pub fn has_application(&self) -> bool {

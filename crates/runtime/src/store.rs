@@ -20,24 +20,24 @@ pub(crate) struct StoredEntity {
     pub database: Database,
     /// The state after the latest commit, confirmed or not.
     pub metadata: EntityMetadata,
-    /// The number of applied migrations, once it has been read.
-    pub migration_count: Option<u32>,
+    /// The `Class::migration_digest` of the migrations that the database is known to have.
+    pub migration_digest: Option<u64>,
 }
 
 impl StoredEntity {
     pub fn new(database: Database, metadata: EntityMetadata) -> Self {
-        Self { database, metadata, migration_count: None }
+        Self { database, metadata, migration_digest: None }
     }
 
     /// An unfinished import leaves pages in an entity that does not exist. That is known only once a transaction
     /// has begun, so a caller that begins none uses [`Self::read_existence`].
     pub fn exists(&self) -> bool {
-        self.migration_count.is_some() || self.database.get_size_bytes() > 0
+        self.migration_digest.is_some() || self.database.get_size_bytes() > 0
     }
 
     /// Like [`Self::exists`], after reading the file's header if necessary. The database must have no session.
     pub fn read_existence(&self, slot: &Slot) -> Result<bool, CallError> {
-        if self.migration_count.is_none() && self.exists() {
+        if self.migration_digest.is_none() && self.exists() {
             slot.get_host().storage.open(&self.database)?.begin()?;
         }
         Ok(self.exists())
@@ -263,7 +263,7 @@ impl<'a> Store<'a> {
         self.has_committed = result.is_ok();
         if let Some(initial) = self.initial_database.take_if(|_| result.is_ok()) {
             self.stored.database = initial.database;
-            self.stored.migration_count = Some(self.class.definition.migrations.len() as u32);
+            self.stored.migration_digest = Some(self.class.migration_digest);
         }
         result
     }

@@ -175,7 +175,13 @@ impl LocalCluster {
                     Ok(body) => return Ok(body),
                     Err(error) => error.to_string(),
                 },
-                Ok(response) => describe_response(response).await,
+                Ok(response) => match read_error(response).await {
+                    (code, reason) if code == "incompatible_deployment" => {
+                        let data_directory = self.get_cluster_file_path().with_file_name("");
+                        return Err(LocalClusterError::IncompatibleDeployment { reason, data_directory });
+                    }
+                    (_, reason) => reason,
+                },
                 Err(error) if error.is_connect() => continue,
                 Err(error) => error.to_string(),
             };
@@ -296,7 +302,7 @@ async fn wait_until_ok(
         peers.iter().try_for_each(ChildProcess::check_running)?;
         let last_result = match http_client.get(url).timeout(POLL_TIMEOUT).send().await {
             Ok(response) if response.status().is_success() => return Ok(()),
-            Ok(response) => describe_response(response).await,
+            Ok(response) => read_error(response).await.1,
             Err(error) => error.to_string(),
         };
         if start_time.elapsed() > START_TIMEOUT {
@@ -311,10 +317,12 @@ async fn wait_until_ok(
     }
 }
 
-/// Returns the message of an API error, or else the status and the body.
-async fn describe_response(response: reqwest::Response) -> String {
+/// Returns the code and the message of an API error. Any other response has its status and body as the message.
+async fn read_error(response: reqwest::Response) -> (String, String) {
     let status = response.status();
     let body = response.text().await.unwrap_or_default();
     let json: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
-    json["error"]["message"].as_str().map_or_else(|| format!("{status} {}", body.trim()), str::to_owned)
+    let message =
+        json["error"]["message"].as_str().map_or_else(|| format!("{status} {}", body.trim()), str::to_owned);
+    (json["error"]["code"].as_str().unwrap_or_default().to_owned(), message)
 }

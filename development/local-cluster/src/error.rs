@@ -24,6 +24,12 @@ pub enum LocalClusterError {
     StartTimeout { url: String, timeout_s: u64, last_result: String, log_path: PathBuf },
     #[error("cannot deploy the application: {0}")]
     Deployment(String),
+    #[error(
+        "cannot deploy the application: {reason}\nTo discard the local entities instead, stop `pindb dev`, delete {} and \
+         start it again, or pass another --data-directory",
+        data_directory.display()
+    )]
+    IncompatibleDeployment { reason: String, data_directory: PathBuf },
     #[error("cannot create the HTTP client")]
     HttpClient(#[source] reqwest::Error),
 }

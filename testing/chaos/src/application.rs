@@ -25,6 +25,8 @@ pub(crate) fn create_bundle(added_migration_count: usize) -> Bundle {
 
 pub(crate) async fn deploy_application(client: &Client, added_migration_count: usize) -> anyhow::Result<()> {
     let bundle = serde_json::to_value(create_bundle(added_migration_count))?;
-    client.request_json::<Value>(Method::POST, "/v1/deployments", Some(&bundle)).await?;
+    // The first version replaces whichever application the cluster has.
+    let path = format!("/v1/deployments?force={}", added_migration_count == 0);
+    client.request_json::<Value>(Method::POST, &path, Some(&bundle)).await?;
     Ok(())
 }

@@ -28,13 +28,22 @@ async fn list_deployments(State(node): State<Arc<Node>>, _: Deployer) -> ApiResu
     Ok(Json(json!({ "deployments": node.deployments.read_manifest().await?.deployments })))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeploymentQuery {
+    #[serde(default)]
+    force: bool,
+}
+
 async fn create_deployment(
     State(node): State<Arc<Node>>,
     _: Deployer,
+    QueryParameters(query): QueryParameters<DeploymentQuery>,
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        Ok(json!({ "deployment": node.deployments.create_deployment(body.bytes, None).await? }))
+        let deployment = node.deployments.create_deployment(&node, body.bytes, None, query.force).await?;
+        Ok(json!({ "deployment": deployment }))
     })
     .await
 }
@@ -53,7 +62,7 @@ async fn roll_back(
     QueryParameters(query): QueryParameters<RollbackQuery>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        Ok(json!({ "deployment": node.deployments.roll_back(query.id, query.force).await? }))
+        Ok(json!({ "deployment": node.deployments.roll_back(&node, query.id, query.force).await? }))
     })
     .await
 }

@@ -94,6 +94,12 @@ async fn list_entities(
     Ok(Json(json!({ "entities": entities, "next_cursor": next_cursor })))
 }
 
+pub(crate) async fn find_first_entity(node: &Node, class: &str) -> Result<Option<EntityKey>, CallError> {
+    let query = ListQuery { class: Some(class.into()), limit: 1, ..Default::default() };
+    let groups = Vec::from_iter(node.cluster.read_placement_groups().await.map_err(convert_read_error)?);
+    collect_round(node, &query, &groups, &mut BTreeMap::new()).await.map_err(|error| error.error)
+}
+
 /// Adds the entities up to the key through which every host's list is complete. Returns that key, or `None` if
 /// no host has more.
 async fn collect_round(

@@ -1,7 +1,7 @@
 //! Turning an uploaded SQLite file into a database that can replace an entity's.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -10,12 +10,15 @@ use pindb_storage::{Database, Session, Storage};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::migration_inference::{check_schema, infer_migration_count};
+use crate::application::Class;
+use crate::migration_hash::UNKNOWN_HASH;
 use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, migrations};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportOptions {
-    /// The number of the class's migrations that the file already has. By default an exported file says so itself,
-    /// and any other file has the longest prefix of the migrations whose tables, columns and indexes it contains.
+    /// The number of the class's migrations that an uploaded file already has. By default an exported file says so
+    /// itself, and for any other file it is inferred from the schema.
     pub applied_migration_count: Option<u32>,
     /// Sets or deletes the alarm. By default the entity keeps its alarm.
     pub alarm_change: Option<Option<u64>>,
@@ -27,54 +30,82 @@ pub struct ImportOptions {
     pub fingerprint: Option<Fingerprint>,
 }
 
-/// The names of a database's tables, indexes, views and triggers, and of its ordinary tables' columns.
-fn list_schema_names(session: &Session) -> rusqlite::Result<BTreeSet<(String, String)>> {
-    const LIST_NAMES: &str = "SELECT lower(name), '' FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' \
-        UNION SELECT lower(objects.name), lower(columns.name) \
-        FROM (SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*') AS objects, \
-        pragma_table_info(objects.name) AS columns";
-    session.prepare_internal(LIST_NAMES)?.query_map([], |row| row.try_into())?.collect()
+fn list_internal_tables(session: &Session) -> rusqlite::Result<Vec<String>> {
+    const LIST_NAMES: &str =
+        "SELECT name FROM sqlite_schema WHERE type = 'table' AND lower(name) GLOB '_pindb_*'";
+    session.prepare_internal(LIST_NAMES)?.query_map([], |row| row.get(0))?.collect()
 }
 
-fn infer_migration_count(
+/// Returns the hashes of the migrations that an uploaded file has applied.
+fn find_applied_hashes(
     storage: &Storage,
-    file_names: &BTreeSet<(String, String)>,
-    migrations: &[String],
-) -> Result<u32, CallError> {
-    let scratch = storage.open(&storage.create_empty())?;
-    scratch.begin()?;
-    let mut matching_count = 0;
-    for count in 1..=migrations.len() {
-        migrations::run_migrations(&scratch, &migrations[..count], count - 1)?;
-        if list_schema_names(&scratch)?.is_subset(file_names) {
-            matching_count = count as u32;
+    session: &Session,
+    class: &Class,
+    stated_count: Option<u32>,
+) -> Result<Vec<u64>, CallError> {
+    let scripts = &class.definition.migrations;
+    let count = match stated_count {
+        Some(count) => count as usize,
+        None if list_internal_tables(session)?.iter().any(|name| name == migrations::TABLE_NAME) => {
+            let hashes = migrations::read_applied_hashes(session)?;
+            if hashes.contains(&UNKNOWN_HASH)
+                && let Some(applied_scripts) = scripts.get(..hashes.len())
+            {
+                check_schema(storage, session, applied_scripts)?;
+            }
+            return Ok(hashes);
         }
-    }
-    Ok(matching_count)
+        None => infer_migration_count(storage, session, scripts)?,
+    };
+    class.migration_hashes.get(..count).map(Vec::from).ok_or_else(|| {
+        CallError::bad_request(format!(
+            "applied_migrations is {count}, but class {} has only {} migrations",
+            class.definition.name,
+            scripts.len()
+        ))
+    })
 }
 
-/// Gives `database` the runtime's own tables.
-fn prepare_database(
+/// Gives an uploaded file the runtime's own tables, and its pending migrations.
+fn prepare_upload(
+    storage: &Storage,
+    session: &Session,
+    class: &Class,
+    options: ImportOptions,
+) -> Result<(), CallError> {
+    let hashes = find_applied_hashes(storage, session, class, options.applied_migration_count)?;
+    migrations::drop_internal_tables(session)?;
+    if let Some(name) = list_internal_tables(session)?.first() {
+        return Err(CallError::bad_request(format!(
+            "the file's table {name} has a reserved name, so no SQL could read it"
+        )));
+    }
+    migrations::create_internal_tables(session, &hashes)?;
+    // With a stated count the migrations stay pending, so that SQL can first repair the rows that they fail on.
+    match options.applied_migration_count {
+        Some(_) => Ok(()),
+        None => migrations::apply_pending_migrations(session, class),
+    }
+}
+
+fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptions) -> Result<(), CallError> {
+    let hashes = migrations::read_applied_hashes(session)?;
+    class.check_applied_migrations(&hashes)?;
+    if !options.keeps_idempotency_keys {
+        migrations::drop_internal_tables(session)?;
+        migrations::create_internal_tables(session, &hashes)?;
+    }
+    Ok(())
+}
+
+fn edit_database(
     storage: &Storage,
     database: Database,
-    migrations: &[String],
-    options: ImportOptions,
+    edit: impl FnOnce(&Session) -> Result<(), CallError>,
 ) -> Result<Database, CallError> {
     let session = storage.open(&database)?;
     session.begin()?;
-    let names = list_schema_names(&session)?;
-    let is_exported = names.contains(&(migrations::TABLE_NAME.into(), String::new()));
-    let migration_count = match options.applied_migration_count {
-        Some(count) => count,
-        None if is_exported => migrations::read_migration_count(&session)?,
-        None => infer_migration_count(storage, &names, migrations)?,
-    };
-    if is_exported && options.keeps_idempotency_keys {
-        migrations::write_migration_count(&session, migration_count)?;
-    } else {
-        migrations::drop_internal_tables(&session)?;
-        migrations::create_internal_tables(&session, migration_count)?;
-    }
+    edit(&session)?;
     if session.prepare_commit()?.is_some() {
         session.publish();
     }
@@ -101,7 +132,15 @@ impl Runtime {
         }
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
-        self.replace_database(key, options, |_| Ok(import.finish()?)).await
+        let timeout = Duration::from_millis(self.host.config.max_migration_cpu_ms);
+        let load_database = move |storage: &Storage, class: &Class| {
+            edit_database(storage, import.finish()?, |session| {
+                let start_time = Instant::now();
+                session.set_interrupt_check(Some(Box::new(move || start_time.elapsed() > timeout)));
+                prepare_upload(storage, session, class, options)
+            })
+        };
+        self.replace_database(key, options, load_database).await
     }
 
     /// Like [`Self::import_database`], with an archived state of this entity or another one as the source.
@@ -111,7 +150,7 @@ impl Runtime {
         restored: RestoredEntity,
         options: ImportOptions,
     ) -> Result<Response, CallError> {
-        let load_database = move |storage: &Storage| {
+        let load_database = move |storage: &Storage, class: &Class| {
             let database = storage.install(&restored)?;
             if storage.open(&database)?.create_snapshot()?.get_size_bytes() == 0 {
                 let message = format!(
@@ -121,7 +160,7 @@ impl Runtime {
                 return Err(CallError::not_applied(ErrorCode::NotFound, message));
             }
             database.page_in(&|| true)?;
-            Ok(database)
+            edit_database(storage, database, |session| prepare_archived_state(session, class, options))
         };
         self.replace_database(key, options, load_database).await
     }
@@ -133,19 +172,17 @@ impl Runtime {
         error: CallError,
         options: ImportOptions,
     ) -> Result<Response, CallError> {
-        self.replace_database(key, options, |_| Err(error)).await
+        self.replace_database(key, options, |_, _| Err(error)).await
     }
 
     async fn replace_database(
         &self,
         key: &EntityKey,
         options: ImportOptions,
-        load_database: impl FnOnce(&Storage) -> Result<Database, CallError> + Send + 'static,
+        load_database: impl FnOnce(&Storage, &Class) -> Result<Database, CallError> + Send + 'static,
     ) -> Result<Response, CallError> {
         let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
-        let prepare = move || {
-            prepare_database(&storage, load_database(&storage)?, &class.definition.migrations, options)
-        };
+        let prepare = move || load_database(&storage, &class);
         let source = match self.host.pool.run_closure(prepare).await {
             Err(error) if options.fingerprint.is_none() => return Err(error),
             source => source,

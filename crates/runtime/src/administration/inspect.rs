@@ -49,7 +49,7 @@ impl EntityState {
         if stored.read_existence(slot)? {
             let session = host.storage.open(&stored.database)?;
             session.begin()?;
-            applied_migration_count = migrations::read_migration_count(&session)?;
+            applied_migration_count = migrations::read_applied_hashes(&session)?.len() as u32;
             schema = (session.prepare_internal(LIST_OBJECTS)?)
                 .query_map([], |row| {
                     Ok(SchemaObject { kind: row.get(0)?, name: row.get(1)?, sql: row.get(2)? })

@@ -4,6 +4,7 @@ mod export;
 mod import;
 mod inspect;
 mod listing;
+mod migration_inference;
 mod replacement;
 mod staged_pages;
 
@@ -36,7 +37,7 @@ impl EntityState {
         let message = "the entity's database was deleted or replaced during the call";
         self.reset_instance(slot, &CallError::not_applied(ErrorCode::CallInterrupted, message));
         self.web_sockets = Default::default();
-        self.get_stored().migration_count = None;
+        self.get_stored().migration_digest = None;
     }
 
     pub fn handle_migrate(&mut self, slot: &Arc<Slot>, responder: Responder) {

@@ -6,6 +6,7 @@ mod asynchronous_calls;
 mod fixtures;
 mod idempotency;
 mod idle_entities;
+mod imported_files;
 mod isolation;
 mod migrations;
 mod output_gate;

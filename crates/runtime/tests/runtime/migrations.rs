@@ -115,3 +115,17 @@ async fn delete_all_drops_every_table_and_keeps_idempotency_keys() {
     assert_eq!(host.execute_json(request).await.unwrap(), 1);
     assert_eq!(get_value(&host, "Counter", "a").await, 0);
 }
+
+#[tokio::test]
+async fn an_entity_with_another_migration_at_the_same_index_refuses_calls() {
+    let host = TestHost::start(create_application(create_counter_class().with_migration(SECOND_MIGRATION)));
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let edited = create_application(create_counter_class().with_migration("CREATE TABLE other (id)"));
+    host.runtime.set_application(edited.clone());
+    let message = assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
+    assert!(message.contains("migrations[1]"), "{message}");
+
+    let hashes = pindb_runtime::hash_migrations(&[SCHEMA.into(), SECOND_MIGRATION.into()]);
+    host.runtime.set_edited_application(edited, |_| [hashes[1]].into());
+    assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 1);
+}

@@ -67,6 +67,12 @@ impl Import {
         let explain_error = |error| convert_to_import_error(source.get_files().explain_error(error));
         install_math_functions(&source.sqlite)?;
         validation::validate_database(&source.sqlite).map_err(explain_error)?;
+        // Until its first checkpoint, such a database has all its content in the write-ahead log.
+        if header[JOURNAL_VERSIONS_OFFSET] == 2 && list_schema_objects(&source.sqlite)?.is_empty() {
+            let message = "it is in WAL mode and has no table, so its data may be in a -wal file beside it; \
+                run PRAGMA wal_checkpoint(TRUNCATE) before the upload, or use `pindb entity import`";
+            return Err(StorageError::InvalidImport(message.into()));
+        }
         if page_bytes == PAGE_BYTES as u64 && has_entity_format(&header, size_bytes) {
             return extract_database(&source);
         }

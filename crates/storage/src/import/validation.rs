@@ -1,4 +1,5 @@
-//! Checks that an uploaded database is intact, and that its schema obeys the SQL guard.
+//! Checks that an uploaded database is intact, that its schema obeys the SQL guard, and that none of its data
+//! would be ignored.
 
 use rusqlite::Connection;
 
@@ -26,6 +27,28 @@ pub(super) fn validate_database(connection: &Connection) -> Result<()> {
     let report: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     if report != "ok" {
         return Err(StorageError::InvalidImport(format!("its integrity check failed: {report}")));
+    }
+    check_workerd_tables(connection)
+}
+
+/// workerd stores key-value pairs, in V8's serialization format, and alarms in tables that pindb does not read.
+fn check_workerd_tables(connection: &Connection) -> Result<()> {
+    for SchemaObject { name, .. } in
+        list_schema_objects(connection)?.into_iter().filter(|object| object.kind == "table")
+    {
+        let (condition, content) = match name.to_ascii_lowercase().as_str() {
+            "_cf_kv" => ("true", "key-value pairs"),
+            "_cf_alarm" => ("true", "alarms"),
+            // The other keys are workerd's own bookkeeping. A deleted alarm leaves a NULL.
+            "_cf_metadata" => ("key = 1 AND value IS NOT NULL", "alarm"),
+            _ => continue,
+        };
+        if connection.prepare(&format!("SELECT 1 FROM {name} WHERE {condition}"))?.exists([])? {
+            return Err(StorageError::InvalidImport(format!(
+                "its table {name} holds workerd's {content}, which pindb cannot read; \
+                 delete those rows from the file, and recreate them through a method after the import"
+            )));
+        }
     }
     Ok(())
 }

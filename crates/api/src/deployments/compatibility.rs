@@ -1,0 +1,112 @@
+//! Refuses a deployment that the cluster's existing entities could not follow.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
+use tokio::time::Instant;
+
+use super::migration_history::{ClassMigrations, MigrationHistory};
+use super::{Deployment, DeploymentManifest, Deployments};
+use crate::node::Node;
+use crate::routes::find_first_entity;
+
+/// A listing fails while a partition has no owner, as during a failover or right after the cluster's start.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
+const LISTING_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_CONCURRENT_BUNDLE_LOADS: usize = 4;
+
+pub(super) fn hash_classes(application: &dyn Application) -> ClassMigrations {
+    application
+        .list_classes()
+        .iter()
+        .map(|class| (class.name.clone(), hash_migrations(&class.migrations)))
+        .collect()
+}
+
+/// Fails with `conflict` if `class` has an entity.
+async fn check_class_is_empty(node: &Node, class: &str, conflict: &str) -> Result<(), CallError> {
+    let deadline = Instant::now() + LISTING_TIMEOUT;
+    loop {
+        match find_first_entity(node, class).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(key)) => {
+                let message = format!(
+                    "{conflict}. The class has entities such as {key}. `pindb deploy` and `pindb rollback` proceed with --force"
+                );
+                return Err(CallError::not_applied(ErrorCode::IncompatibleDeployment, message));
+            }
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(LISTING_RETRY_INTERVAL).await,
+            Err(error) => {
+                let message =
+                    format!("cannot tell whether class {class} has entities ({error}), and {conflict}");
+                return Err(CallError { message, ..error });
+            }
+        }
+    }
+}
+
+impl Deployments {
+    /// Returns the migration history after `classes` have replaced the current deployment of `manifest`.
+    ///
+    /// An entity may be created after its class was found empty. It then fails the runtime's check of its own hashes.
+    pub(super) async fn check_compatibility(
+        &self,
+        node: &Node,
+        manifest: &DeploymentManifest,
+        classes: &ClassMigrations,
+        is_forced: bool,
+    ) -> Result<MigrationHistory, CallError> {
+        let mut history = match &manifest.migration_history {
+            Some(history) => history.clone(),
+            None => self.rebuild_migration_history(manifest, is_forced).await?,
+        };
+        if let Some(current) = manifest.deployments.last().filter(|_| !is_forced) {
+            for (class, conflict) in history.list_conflicts(&current.classes, classes) {
+                check_class_is_empty(node, &class, &conflict).await?;
+                history.remove_class(&class);
+            }
+        }
+        history.record_deployment(classes);
+        Ok(history)
+    }
+
+    /// Replays the deployments of a manifest that version 0.2.0 wrote last.
+    async fn rebuild_migration_history(
+        &self,
+        manifest: &DeploymentManifest,
+        is_forced: bool,
+    ) -> Result<MigrationHistory, CallError> {
+        let mut deployments: Vec<_> = manifest.deployments.iter().collect();
+        deployments.dedup_by_key(|deployment| deployment.bundle_hash.clone());
+        let loads: Vec<_> =
+            deployments.iter().map(|deployment| self.hash_deployment(deployment, manifest)).collect();
+        let results: Vec<_> = stream::iter(loads).buffered(MAX_CONCURRENT_BUNDLE_LOADS).collect().await;
+        let mut history = MigrationHistory::default();
+        for (index, result) in results.into_iter().enumerate() {
+            match result {
+                Ok(classes) => history.record_deployment(&classes),
+                // An old bundle may need a secret that has since been deleted.
+                Err(error)
+                    if error.code != ErrorCode::Unavailable
+                        && (is_forced || index + 1 < deployments.len()) => {}
+                Err(error) => {
+                    let message = format!(
+                        "cannot compare the migrations with those of deployment {}; --force deploys regardless: {error}",
+                        deployments[index].id
+                    );
+                    return Err(CallError { message, ..error });
+                }
+            }
+        }
+        Ok(history)
+    }
+
+    async fn hash_deployment(
+        &self,
+        deployment: &Deployment,
+        manifest: &DeploymentManifest,
+    ) -> Result<ClassMigrations, CallError> {
+        Ok(hash_classes(&*self.load_bundle(self.fetch_bundle(deployment).await?, manifest).await?))
+    }
+}

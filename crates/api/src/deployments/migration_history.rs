@@ -1,0 +1,72 @@
+//! The migrations that entities may have applied, and the conflicts of a new deployment with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+/// The migration hashes of each class of one bundle.
+pub(super) type ClassMigrations = BTreeMap<String, Vec<u64>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct ClassHistory {
+    /// The migration that was last deployed at each index. A rollback does not shorten the list.
+    hashes: Vec<u64>,
+    /// The migrations that forced deployments have replaced.
+    replaced_hashes: BTreeSet<u64>,
+}
+
+/// It keeps a class that was removed by force, because its entities return with it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
+
+impl MigrationHistory {
+    pub fn get_replaced_hashes(&self, class: &str) -> BTreeSet<u64> {
+        self.0.get(class).map(|history| history.replaced_hashes.clone()).unwrap_or_default()
+    }
+
+    /// For a class that has no entity.
+    pub fn remove_class(&mut self, class: &str) {
+        self.0.remove(class);
+    }
+
+    pub fn record_deployment(&mut self, classes: &ClassMigrations) {
+        for (class, hashes) in classes {
+            let history = self.0.entry(class.clone()).or_default();
+            let shared_count = hashes.len().min(history.hashes.len());
+            history.replaced_hashes.extend(history.hashes.splice(..shared_count, hashes.iter().copied()));
+            history.replaced_hashes.retain(|hash| !hashes.contains(hash));
+        }
+    }
+
+    /// Describes, by class, how deploying `classes` would harm entities. `current_counts` has the number of
+    /// migrations of each class that is deployed now.
+    pub fn list_conflicts(
+        &self,
+        current_counts: &BTreeMap<String, usize>,
+        classes: &ClassMigrations,
+    ) -> BTreeMap<String, String> {
+        let describe_conflict = |class: &String| {
+            let Some(hashes) = classes.get(class) else {
+                return current_counts.contains_key(class).then(|| format!(
+                    "the code lacks the class {class}, whose entities would become unreachable and miss their alarms; \
+                     keep exporting it (after a rename: `export {{ NewName as {class} }}`), or delete its entities"
+                ));
+            };
+            let applied_hashes = self.0.get(class).map_or(&[][..], |history| &history.hashes);
+            if let Some(index) = hashes.iter().zip(applied_hashes).position(|(new, applied)| new != applied) {
+                return Some(format!(
+                    "{class}.migrations[{index}] differs from the one that was deployed at that index, and entities that \
+                     have applied that one would never run it; restore the deployed migration, and append the change as a new one"
+                ));
+            }
+            let deployed_count = current_counts.get(class).copied().unwrap_or(applied_hashes.len());
+            (hashes.len() < deployed_count).then(|| format!(
+                "class {class} was deployed with more migrations ({deployed_count}) than the code has ({}), so its migrated \
+                 entities would refuse calls with schema_too_new; deploy the code with all those migrations",
+                hashes.len()
+            ))
+        };
+        let known_classes = self.0.keys().chain(current_counts.keys());
+        known_classes.filter_map(|class| Some((class.clone(), describe_conflict(class)?))).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! The default target of a rollback.
+
+use super::Deployment;
+
+/// Returns the latest deployment whose bundle is neither the current one nor one that a rollback has abandoned.
+pub(super) fn find_rollback_target(history: &[Deployment]) -> Option<&Deployment> {
+    // The bundles that led to the current one, each at its latest position.
+    let mut lineage: Vec<&Deployment> = Vec::new();
+    for deployment in history {
+        let index = lineage.iter().position(|earlier| earlier.bundle_hash == deployment.bundle_hash);
+        match (deployment.rollback_to, index) {
+            (Some(_), Some(index)) => lineage.truncate(index),
+            (Some(target_id), None) if target_id < history[0].id => lineage.clear(),
+            (None, Some(index)) => _ = lineage.remove(index),
+            (_, None) => {}
+        }
+        lineage.push(deployment);
+    }
+    lineage.into_iter().nth_back(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abandoned_bundle_is_never_the_default_target() {
+        // Each word is a bundle's name, followed by the target's id if it is a rollback. The ids start at 1.
+        for (history, expected) in [
+            ("a", None),
+            ("a b b", Some("a")),
+            ("a b a1", None),
+            ("a b c b2", Some("a")),
+            ("a b c b2 a1", None),
+            ("a b a1 c", Some("a")),
+            ("a b a1 c a3", None),
+            ("a b c b c3", Some("a")),
+            ("a b c d b2", Some("a")),
+            ("a b a1 b2", Some("a")),
+            ("b c a0", None),
+        ] {
+            let create_deployment = |(id, word): (u64, &str)| Deployment {
+                id,
+                time_ms: 0,
+                bundle_hash: word[..1].into(),
+                classes: Default::default(),
+                rollback_to: word[1..].parse().ok(),
+            };
+            let deployments: Vec<_> = (1..).zip(history.split(' ')).map(create_deployment).collect();
+            let target = find_rollback_target(&deployments);
+            assert_eq!(target.map(|target| target.bundle_hash.as_str()), expected, "{history}");
+        }
+    }
+}

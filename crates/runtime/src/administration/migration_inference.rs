@@ -1,0 +1,168 @@
+//! Determines from an uploaded file's schema which migrations it has applied, or refuses to guess.
+
+use std::collections::BTreeSet;
+
+use pindb_storage::{Session, Storage, split_first_statement};
+
+use crate::CallError;
+use crate::migration_hash::normalize_sql;
+use crate::migrations::run_migrations;
+
+/// One description for each table, column, constraint, index, view and trigger. Column types and defaults are left
+/// out, because tools spell them differently.
+type SchemaElements = BTreeSet<String>;
+
+/// Each row has a description, the SQL that defines the element, and the SQL that has its CHECK constraints.
+const LIST_ELEMENTS: &str = "
+    WITH objects AS (SELECT * FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*'),
+    tables AS MATERIALIZED (SELECT name FROM objects WHERE type = 'table' AND rootpage > 0),
+    columns AS (
+        SELECT tables.name || '.' || info.name AS name, \"notnull\" AND NOT pk AS is_required, pk
+        FROM tables, pragma_table_xinfo(tables.name) AS info)
+    SELECT type || ' ' || name, '', iif(type = 'table', sql, '') FROM objects
+    UNION ALL SELECT 'definition of ' || name || ': ', sql, '' FROM objects WHERE type <> 'table' OR rootpage = 0
+    UNION ALL SELECT 'column ' || name, '', '' FROM columns
+    UNION ALL SELECT 'not null constraint on ' || name, '', '' FROM columns WHERE is_required
+    UNION ALL SELECT 'primary key of ' || tables.name || ' (' || group_concat(info.name ORDER BY pk) || ')', '', ''
+        FROM tables, pragma_table_xinfo(tables.name) AS info WHERE pk GROUP BY tables.name
+    UNION ALL SELECT 'unique constraint on ' || tables.name || ' (' || group_concat(info.name ORDER BY seqno) || ')', '', ''
+        FROM tables, pragma_index_list(tables.name) AS list, pragma_index_info(list.name) AS info
+        WHERE origin = 'u' GROUP BY list.name
+    UNION ALL SELECT format('foreign key %s.%s to %s on delete %s', tables.name, \"from\", \"table\", on_delete), '', ''
+        FROM tables, pragma_foreign_key_list(tables.name)";
+
+fn simplify_sql(sql: &str) -> String {
+    normalize_sql(&sql.replace(['"', '`', '[', ']'], " ")).to_lowercase()
+}
+
+/// `sql` is simplified. A parenthesis in a string shifts a constraint's end, but equally in both compared schemas.
+fn list_check_constraints(sql: &str) -> impl Iterator<Item = &str> {
+    sql.match_indices("check(").map(|(start, _)| {
+        let mut depth = 0;
+        let length = sql[start..].find(|character| {
+            depth += i32::from(character == '(') - i32::from(character == ')');
+            depth == 0 && character == ')'
+        });
+        &sql[start..length.map_or(sql.len(), |length| start + length + 1)]
+    })
+}
+
+fn list_schema_elements(session: &Session) -> rusqlite::Result<SchemaElements> {
+    let (mut elements, mut statement) = (SchemaElements::new(), session.prepare_internal(LIST_ELEMENTS)?);
+    for row in statement.query_map([], |row| row.try_into())? {
+        let (description, definition, table_sql): (String, String, String) = row?;
+        let (description, table_sql) = (description.to_lowercase(), simplify_sql(&table_sql));
+        elements.extend(list_check_constraints(&table_sql).map(|check| format!("{check} of {description}")));
+        elements.insert(description + &simplify_sql(&definition));
+    }
+    Ok(elements)
+}
+
+fn list_nonempty_tables(session: &Session) -> rusqlite::Result<BTreeSet<String>> {
+    const LIST_TABLES: &str = "SELECT lower(name), format('SELECT 1 FROM \"%w\"', name) FROM sqlite_schema \
+        WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*' AND lower(name) NOT GLOB '_pindb_*'";
+    let tables: Vec<(String, String)> = session
+        .prepare_internal(LIST_TABLES)?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
+    let mut names = BTreeSet::new();
+    for (name, select) in tables {
+        if session.prepare(&select)?.exists([])? {
+            names.insert(name);
+        }
+    }
+    Ok(names)
+}
+
+fn can_change_rows(migration: &str) -> bool {
+    std::iter::successors(split_first_statement(migration), |(_, tail)| split_first_statement(tail)).any(
+        |(statement, _)| {
+            let keyword = statement
+                .split(|character: char| !character.is_ascii_alphabetic())
+                .next()
+                .unwrap_or_default();
+            ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"].contains(&keyword.to_ascii_uppercase().as_str())
+        },
+    )
+}
+
+fn create_inference_error(reason: &str) -> CallError {
+    CallError::bad_request(format!(
+        "cannot tell how many of the class's migrations the file has applied, because {reason}; \
+         state the count with --applied-migrations, or the query parameter applied_migrations"
+    ))
+}
+
+fn create_scratch_session(storage: &Storage, migrations: &[String]) -> Result<Session, CallError> {
+    let scratch = storage.open(&storage.create_empty())?;
+    scratch.begin()?;
+    run_migrations(&scratch, migrations, 0)?;
+    Ok(scratch)
+}
+
+/// Fails unless `file` has every schema element that `migrations` create.
+pub(super) fn check_schema(
+    storage: &Storage,
+    file: &Session,
+    migrations: &[String],
+) -> Result<(), CallError> {
+    let expected = list_schema_elements(&create_scratch_session(storage, migrations)?)?;
+    let Some(missing) = expected.difference(&list_schema_elements(file)?).next().cloned() else {
+        return Ok(());
+    };
+    Err(create_inference_error(&format!(
+        "it records {} migrations but lacks the {missing}",
+        migrations.len()
+    )))
+}
+
+/// Returns the only number of `migrations` that yields the schema of `file`, apart from elements that no migration
+/// creates.
+fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Result<usize, CallError> {
+    let (file_elements, scratch) = (list_schema_elements(file)?, create_scratch_session(storage, &[])?);
+    let mut schemas = vec![SchemaElements::new()];
+    for index in 0..migrations.len() {
+        run_migrations(&scratch, &migrations[..=index], index)?;
+        schemas.push(list_schema_elements(&scratch)?);
+    }
+    let actual: SchemaElements = file_elements
+        .into_iter()
+        .filter(|element| schemas.iter().any(|schema| schema.contains(element)))
+        .collect();
+    let matching_counts: Vec<_> = (0..schemas.len()).filter(|&count| schemas[count] == actual).collect();
+    let reason = match matching_counts[..] {
+        [count] => return Ok(count),
+        [first, .., last] => format!("the schema is the same after {first} and after {last} migrations"),
+        [] => {
+            let (count, nearest) = (schemas.iter().enumerate().skip(1))
+                .min_by_key(|(_, schema)| schema.symmetric_difference(&actual).count())
+                .expect("every file matches a class without migrations");
+            let element = nearest.symmetric_difference(&actual).next().expect("the schemas differ");
+            let verb = if actual.contains(element) { "has" } else { "lacks" };
+            format!("unlike the schema after {count} migrations, it {verb} the {element}")
+        }
+    };
+    Err(create_inference_error(&reason))
+}
+
+/// A schema does not show whether rows were changed, so the count never includes a migration that can change rows. The
+/// exception is the first one, which has only its own rows to change.
+pub(super) fn infer_migration_count(
+    storage: &Storage,
+    file: &Session,
+    migrations: &[String],
+) -> Result<usize, CallError> {
+    let count = match_schema(storage, file, migrations)?;
+    if let Some(index) = (1..count).find(|&index| can_change_rows(&migrations[index])) {
+        return Err(create_inference_error(&format!(
+            "it has the schema of {count} migrations, which does not show whether migrations[{index}] changed its rows"
+        )));
+    }
+    let seeded_tables = list_nonempty_tables(&create_scratch_session(storage, &migrations[..count])?)?;
+    match seeded_tables.difference(&list_nonempty_tables(file)?).next() {
+        Some(table) => Err(create_inference_error(&format!(
+            "it has the schema of {count} migrations, but not the rows that they insert into {table}"
+        ))),
+        None => Ok(count),
+    }
+}

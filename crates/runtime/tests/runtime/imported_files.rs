@@ -1,0 +1,104 @@
+//! An import, restore or fork never skips a migration or ignores data.
+
+use futures::stream;
+use pindb_protocol::PartitionSource;
+
+use crate::fixtures::*;
+
+const FILE: &str = "CREATE TABLE counter (value INTEGER); INSERT INTO counter VALUES (5)";
+const MULTIPLY: &str = "UPDATE counter SET value = value * 10";
+const ADD_NOTE: &str = "ALTER TABLE counter ADD note";
+const UNIQUE_INDEX: &str = "CREATE UNIQUE INDEX one ON counter (value)";
+/// The table as version 0.2.0 creates it.
+const RELEASED_TABLE: &str = "CREATE TABLE _pindb_schema \
+    (format_version INTEGER PRIMARY KEY, migration_count INTEGER NOT NULL) WITHOUT ROWID; \
+    INSERT INTO _pindb_schema VALUES (2, 2)";
+
+/// `migrations` follow `SCHEMA`.
+fn start_with_migrations(migrations: &[&str]) -> TestHost {
+    let class = migrations.iter().fold(create_counter_class(), |class, sql| class.with_migration(sql));
+    TestHost::start(create_application(class))
+}
+
+async fn import_scripts(
+    host: &TestHost,
+    scripts: &[&str],
+    count: Option<u32>,
+) -> Result<Response, CallError> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    // The connection stays open, so that no checkpoint precedes the upload.
+    let connection = rusqlite::Connection::open(file.path()).unwrap();
+    connection.execute_batch(&scripts.join(";")).unwrap();
+    let chunks = stream::iter([Ok(std::fs::read(file.path()).unwrap().into())]);
+    let options = ImportOptions { applied_migration_count: count, ..Default::default() };
+    host.runtime.import_database(&create_key("a"), chunks, options).await
+}
+
+#[tokio::test]
+async fn a_file_is_refused_if_a_migration_or_its_data_could_be_skipped() {
+    let cases: [(&[&str], &[&str], &str); _] = [
+        (&[MULTIPLY], &[FILE], "the same after 1 and after 2"),
+        (&[MULTIPLY, ADD_NOTE], &[FILE], "the same after 1 and after 2"),
+        (&[MULTIPLY, ADD_NOTE], &[FILE, ADD_NOTE], "whether migrations[1] changed its rows"),
+        (&[], &[FILE, "DELETE FROM counter"], "rows that they insert into counter"),
+        (&[UNIQUE_INDEX], &[FILE, "CREATE INDEX one ON counter (value)"], "index one"),
+        (&[UNIQUE_INDEX, ADD_NOTE], &[FILE, ADD_NOTE], "counter.note"),
+        (&[UNIQUE_INDEX], &[FILE, "INSERT INTO counter VALUES (5)"], "migrations[1] failed"),
+        (&["CREATE TABLE t (a UNIQUE)"], &[FILE, "CREATE TABLE t (a)"], "cannot tell"),
+        (
+            &["CREATE TABLE t (a PRIMARY KEY, b)"],
+            &[FILE, "CREATE TABLE t (a, b, PRIMARY KEY (a, b))"],
+            "primary key of t (a)",
+        ),
+        (&["CREATE TABLE t (a CHECK (a > 0))"], &[FILE, "CREATE TABLE t (a)"], "check(a>0)"),
+        (&["CREATE TABLE t (a NOT NULL)"], &[FILE, "CREATE TABLE t (a)"], "not null"),
+        (&["CREATE TABLE t (a REFERENCES u)"], &[FILE, "CREATE TABLE t (a)"], "foreign key"),
+        (&[UNIQUE_INDEX], &[FILE, RELEASED_TABLE], "records 2 migrations but lacks"),
+        (&[], &[FILE, RELEASED_TABLE], "has only 1"),
+        (&[], &[FILE, "CREATE TABLE _pindb_notes AS SELECT 1"], "reserved name"),
+        (&[], &[FILE, "CREATE TABLE _cf_KV AS SELECT 'a' AS key, x'ff0f' AS value"], "key-value pairs"),
+        (&[], &[FILE, "CREATE TABLE _cf_METADATA AS SELECT 1 AS key, 9 AS value"], "alarm"),
+        (&[], &["PRAGMA journal_mode = WAL", FILE], "-wal file"),
+    ];
+    for (migrations, scripts, expected_message) in cases {
+        let host = start_with_migrations(migrations);
+        let error = import_scripts(&host, scripts, None).await.expect_err(expected_message);
+        assert!(error.message.contains(expected_message), "{scripts:?}: {error}");
+        assert_eq!(host.log.take_confirmed_records(), []);
+    }
+}
+
+#[tokio::test]
+async fn an_accepted_file_gets_exactly_the_migrations_that_it_lacks() {
+    let drop_note = "ALTER TABLE counter DROP note; UPDATE counter SET value = 7";
+    let quoted_index = "create unique index if not exists \"One\" on [counter](`value`)";
+    let no_alarm =
+        "CREATE TABLE _cf_KV (key, value); CREATE TABLE _cf_METADATA AS SELECT 1 AS key, NULL AS value";
+    for (migrations, scripts, count, expected_value) in [
+        (&[MULTIPLY][..], &[FILE][..], Some(1), 50),
+        (&[MULTIPLY], &[FILE], Some(2), 5),
+        (&[ADD_NOTE, drop_note], &[FILE, ADD_NOTE], None, 7),
+        (&[UNIQUE_INDEX], &[FILE, quoted_index, ADD_NOTE, no_alarm], None, 5),
+        (&[MULTIPLY, MULTIPLY], &[FILE, RELEASED_TABLE], None, 50),
+    ] {
+        let host = start_with_migrations(migrations);
+        import_scripts(&host, scripts, count).await.unwrap();
+        assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), expected_value, "{scripts:?}");
+    }
+    assert_refused(import_scripts(&start_host(), &[FILE], Some(2)).await, ErrorCode::BadRequest);
+}
+
+#[tokio::test]
+async fn a_database_with_other_migrations_is_neither_imported_nor_restored() {
+    let (source, target, key) =
+        (start_with_migrations(&["SELECT 1"]), start_with_migrations(&[MULTIPLY]), create_key("a"));
+    call_counter(&source, "add", json!([1])).await.unwrap();
+    let export =
+        source.runtime.export_database(&Request::new(key.clone(), Operation::Inspect)).await.unwrap();
+    let import = target.runtime.import_database(&key, export.chunks, ImportOptions::default()).await;
+    assert_refused(import, ErrorCode::MigrationFailed);
+    source.archive_log();
+    let archived = source.source.restore_entity(&key).await.unwrap();
+    let restore = target.runtime.restore_database(&key, archived, ImportOptions::default()).await;
+    assert_refused(restore, ErrorCode::MigrationFailed);
+}
