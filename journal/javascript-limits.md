@@ -37,4 +37,5 @@ oxc's parser has no depth limit, and a stack overflow aborts the process.
 | Size the stack by the length of the source | A 16 MiB bundle would need gigabytes. Not built. |
 | **Compile with QuickJS first** | Its parser checks its stack. It costs a second compilation of each module with async code. |
 
-Both parsers build `a+a+…` in a loop, so the tree's depth is checked too. A node refuses 14 patterns at 2 million levels each.
+Both parsers build `a+a+…` in a loop, so the tree's depth is checked too. A node refused 14 patterns at 2 million levels each.
+Since modules are [no longer rewritten](javascript-transactions.md), a node parses them only with QuickJS, and compiles a second time only to explain a failure.

@@ -1,10 +1,46 @@
 # What an exception in an async method rolls back
 
-The promise is that the code between two awaits is one transaction, which an uncaught exception rolls back. The runtime's
+## A turn is a transaction
+
+The earlier rule, described at the end of this page, took source rewriting and about 1,100 lines of prediction, and small programs still
+broke it. A timer that resolved a call and then threw left that call acknowledged without its row. So did a `storage.transaction` that woke
+another call. A `switch` in a `finally` block changed what committed. The rules X1 to X4 of docs/guarantees.md replace it. They are decided at
+the end of the turn, from what happened, and need only to know which handler each job belongs to.
+
+### Patching QuickJS
+
+QuickJS's promise hooks do not fire when a native promise is awaited, so they cannot attribute jobs. `crates/quickjs` patches in an async context.
+
+| Way to apply a patch | Result |
+|---|---|
+| Copy the engine into the repository | Over 60,000 lines that are not ours. Not built. |
+| `[patch.crates-io]` with a generated directory | Cargo needs the directory before any build script runs, which breaks `cargo install --git`. Not built. |
+| **Compile a patched `quickjs.c` in a build script, and link it before the stock archive** | It compiles that file twice. A wrong link order is a link error, not a silent fallback. |
+
+The context is a JavaScript object, not an integer, so the garbage collector frees a handler's record with its last continuation.
+
+### Choices within the rules
+
+These were compared by reasoning and by `random_programs.rs`.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who fails when a savepoint is rolled back? | Only calls that ran inside it. A batch that is flushed in `transactionSync` resolves calls that run just after the rollback, and they would succeed without their rows. | Also those that it woke, the owner's own earlier continuations included. |
+| Does a write that a savepoint has undone count for X2? | No, as before. | Yes. It is simpler, and it only matters for a handler that fails anyway. |
+| What happens to calls that wait for cancelled code? | Nothing. One failure in a promise queue would block the entity until `host.background_work_timeout_ms`. | Discarding a job rejects each promise that loses its last resolver. A lock made of a flag is not seen that way, so the instance is also reset when a call passes its deadline. |
+| Does a failure without a rollback cancel the call's other code? | Yes, to report `not_applied`. It would stop a saga that has lost a race with a timeout. | No. The outcome is `unknown` instead. |
+| When can a failed call have left work for others, such as an entry in a batch? | Always. Every validation error beside a waiting call would be `unknown`. | If it outlived its first turn or left a promise unresolved. An idle `Entity` is then dropped, which keeps `not_applied`. |
+
+The generated programs found one fault that we had not foreseen (seed 537). A call with a key queued a write on a shared generator and returned.
+Its entity did not exist yet, so its result was not stored, and the retry wrote again. The instance now keeps such results until its first commit.
+
+## The earlier rule: the code between two awaits
+
+The promise was that the code between two awaits is one transaction, which an uncaught exception rolls back. The runtime's
 unit is the turn: one event and all promise jobs that follow from it. Those jobs can belong to several calls, for example
 when two calls await one promise, and QuickJS has no async context that says which.
 
-These options were compared by reasoning. Only the last was built, and each counterexample is now a test in
+These options were compared by reasoning. Only the last was built, and each counterexample became a test in
 `crates/javascript/tests/javascript/transactions.rs`.
 
 | Option | Counterexample |
@@ -27,7 +63,7 @@ writes of unrelated jobs. It now starts only when the job queue is empty.
 [The independent review](independent-review.md) later found that the chosen rule could lose an acknowledged write. It
 now tracks which call each job belongs to, and instruments modules when they load.
 
-## Code that runs while the exception propagates
+### Code that runs while the exception propagates
 
 Waiting for the exception to arrive committed a helper's partial writes whenever anything needed a transaction first: a
 `finally` block that used storage or awaited, or merely another call that resumed in the same turn. Again the options were
@@ -48,7 +84,7 @@ Two more faults of the same kind turned up. A `for await` loop awaits its iterat
 it, and so does a `finally` block with an `await`; both now report the exception first. And an early rollback may include the
 constructor's writes, which ends the instance and cancels the timer that the `finally` block waits for, so such a call fails at once.
 
-## Commit only on evidence of a catch
+### Commit only on evidence of a catch
 
 Prediction alone committed whenever it failed, so every path that it did not know was a half-applied commit: `Promise.race`, a
 promise executor, an async generator, a helper that nobody awaits. More links would have left the next path open. The default had

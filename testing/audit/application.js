@@ -237,7 +237,7 @@ export class Ledger extends Entity {
     await paths[pathIndex]();
   }
 
-  // Nothing waits for the helper. The call succeeds unless it shares the helper's transaction.
+  // Nothing waits for the helper. The call succeeds only if it is answered before the helper fails.
   async appendAroundUnawaitedFailure(id, target, helperIndex) {
     const firstRow = insertRow(this.ctx, `${id}.0`);
     const failAfter = async (promise) => {
@@ -249,7 +249,7 @@ export class Ledger extends Entity {
       () => void failAfter(Promise.resolve()),
       () => void failAfter(scheduler.wait(2)),
       () => void failAfter(scheduler.wait(30)),
-      () => Promise.race([failAfter(scheduler.wait(2)), Promise.resolve()]),
+      () => void setTimeout(() => this.#writeAndThrow(id, target), 2),
     ];
     await helpers[helperIndex]();
     await scheduler.wait(10);

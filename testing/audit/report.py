@@ -32,7 +32,7 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "idempotency": (ledger_checks.check_idempotency, "A request applies at most once; a retry gets the first result"),
     "transactions": (ledger_checks.check_transactions, "A turn or SQL batch is atomic and isolated"),
     "hrana": (ledger_checks.check_hrana, "An interactive transaction is atomic and isolated"),
-    "rollback": (ledger_checks.check_rollback, "An exception discards the writes and calls since the last await"),
+    "rollback": (ledger_checks.check_rollback, "An exception discards the writes and calls of its turn"),
     "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
     "call_order": (ledger_checks.check_call_order, "Calls from one instance to one entity arrive once, in order"),
     "tables": (table_checks.check_tables, "Overwrites and deletions survive eviction, failover and archiving"),

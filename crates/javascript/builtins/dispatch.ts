@@ -4,15 +4,15 @@
 import "./globals.ts";
 
 import { env, getClass } from "./classes.ts";
+import { createContext, setContext } from "./context.ts";
 import { parseError } from "./errors.ts";
-import { closedGate } from "./gate.ts";
-import { finishHandlers, type Responder, runHandler } from "./handler.ts";
+import { type Responder, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
 import { parseExactJson, queueResult } from "./json.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
-import { completeOperation, getSession, hasOperations, type Instance, startSession } from "./session.ts";
+import { completeOperation, getSession, type Instance, startSession } from "./session.ts";
 import { EntityState } from "./state.ts";
-import { handlerPromises, recordConstruction, runJobs } from "./transaction.ts";
+import { beginTurn, finishTurn } from "./turn.ts";
 
 export { registerClasses, setVariables } from "./classes.ts";
 
@@ -20,40 +20,22 @@ export function attachEntity(className: string, name: string): void {
   startSession(getClass(className), name);
 }
 
-function finishTurn(): boolean {
-  runJobs();
-  finishHandlers();
-  if (handlerPromises.size > 0 || closedGate !== undefined) return false;
-  // No handler is left that could return these.
-  getSession().webSockets?.unboundSockets.clear();
-  return !hasOperations();
-}
-
 function runEvent(
   callId: number,
-  handler: typeof invokeMethod,
+  invoke: typeof invokeMethod,
   respond?: Responder,
   method?: string,
   parameters?: unknown,
 ): boolean {
-  const session = getSession();
-  let readOnlyCallId: number | undefined;
-  if (session.instance === undefined) {
-    // The constructor belongs to no call, so it may write before a read-only one.
-    readOnlyCallId = host.getReadOnlyCall();
-    host.setReadOnlyCall(undefined);
-    session.instance = new session.entityClass.construct(new EntityState(session), env);
-    recordConstruction(session);
-    if (closedGate === undefined) host.setReadOnlyCall(readOnlyCallId);
-  }
-  const instance = session.instance;
-  if (closedGate === undefined) runHandler(callId, handler, respond, instance, method, parameters);
-  else
-    void closedGate.promise.then(() => {
-      host.setReadOnlyCall(readOnlyCallId);
-      runHandler(callId, handler, respond, instance, method, parameters);
-    });
-  return finishTurn();
+  const session = beginTurn();
+  const runsConstructor = session.instance === undefined;
+  if (runsConstructor) setContext(createContext(session));
+  const instance = (session.instance ??= new session.entityClass.construct(new EntityState(session), env));
+  session.unansweredCallCount++;
+  setContext(createContext(session, callId));
+  if (session.gate === undefined) runHandler(invoke, respond, instance, method, parameters);
+  else void session.gate.opened.promise.then(() => runHandler(invoke, respond, instance, method, parameters));
+  return finishTurn(session, runsConstructor);
 }
 
 function invokeMethod(instance: Instance, method: string, parameters: unknown): unknown {
@@ -88,14 +70,19 @@ export function handleUnparsedCall(callId: number, method: string, json: string)
 }
 
 export function handleAlarm(callId: number, retryCount: number): boolean {
-  return runEvent(callId, (instance) =>
-    invokeMethod(instance, "alarm", [{ retryCount, isRetry: retryCount > 0 }]),
-  );
+  const session = getSession();
+  session.isAlarmWaiting = true;
+  return runEvent(callId, (instance) => {
+    session.isAlarmWaiting = false;
+    return invokeMethod(instance, "alarm", [{ retryCount, isRetry: retryCount > 0 }]);
+  });
 }
 
 export function handleOperationSuccess(operationId: number, value: unknown): boolean {
+  const session = beginTurn();
+  host.resetUnresolvedPromiseCount();
   completeOperation(operationId, value, undefined);
-  return finishTurn();
+  return finishTurn(session, false);
 }
 
 export function handleOperationFailure(
@@ -103,12 +90,14 @@ export function handleOperationFailure(
   description: string,
   propertiesJson: string,
 ): boolean {
+  const session = beginTurn();
+  host.resetUnresolvedPromiseCount();
   completeOperation(
     operationId,
     undefined,
     Object.assign(parseError(description), JSON.parse(propertiesJson) as object),
   );
-  return finishTurn();
+  return finishTurn(session, false);
 }
 
 export function handleWebSocketOpen(

@@ -1,29 +1,60 @@
-// `blockConcurrencyWhile`. The runtime holds back later events; this module holds back the current one.
+// `blockConcurrencyWhile`. The runtime holds back later events; this module runs the callbacks one at a time.
 
+import { getContext, type Handler, setContext } from "./context.ts";
 import { describeError } from "./errors.ts";
 import { host } from "./host.ts";
+import { getSession } from "./session.ts";
 
-let blockCount = 0;
+/** Cloudflare resets an object whose callback takes longer. */
+const DURABLE_OBJECT_TIMEOUT_MS = 30_000;
 
-/** Set while events are blocked. */
-export let closedGate: PromiseWithResolvers<void> | undefined;
+interface SectionQueue {
+  /** Resolves when the queue's last section has finished. */
+  tail?: Promise<void>;
+}
+
+/** One callback. The callbacks that it starts form its own queue, so that it can await them. */
+export interface Section extends SectionQueue {
+  handler: Handler;
+  parent: Section | undefined;
+}
+
+export interface Gate extends SectionQueue {
+  /** The sections that are running or waiting. */
+  sections: Set<Section>;
+  opened: PromiseWithResolvers<void>;
+}
 
 export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
-  if (blockCount++ === 0) {
-    closedGate = Promise.withResolvers();
-    host.setEventsBlocked(true);
-  }
+  const session = getSession();
+  const context = getContext();
+  host.setEventsBlocked(true);
+  const gate: Gate = (session.gate ??= { sections: new Set(), opened: Promise.withResolvers() });
+
+  let parent = context.section;
+  while (parent !== undefined && !gate.sections.has(parent)) parent = parent.parent;
+  const section: Section = { handler: context.handler, parent };
+  const queue = parent ?? gate;
+  const predecessor = queue.tail;
+  const finished: PromiseWithResolvers<void> = Promise.withResolvers();
+  queue.tail = finished.promise;
+  gate.sections.add(section);
   try {
-    // The callback must not see a constructor's half-initialized instance.
-    await undefined;
+    // This waits also without a predecessor: the callback must not see a constructor's half-initialized instance.
+    await predecessor;
+    setContext({ ...context, section });
+    if (parent === undefined && session.entityClass.isDurableObject)
+      host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);
     return await callback();
   } catch (error) {
     host.abort(describeError(error));
     throw error;
   } finally {
-    if (--blockCount === 0) {
-      closedGate?.resolve();
-      closedGate = undefined;
+    finished.resolve(section.tail);
+    gate.sections.delete(section);
+    if (gate.sections.size === 0) {
+      gate.opened.resolve();
+      session.gate = undefined;
       host.setEventsBlocked(false);
     }
   }

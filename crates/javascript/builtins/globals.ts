@@ -1,21 +1,9 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
-import "./promises.ts";
 import "./sparse-arrays.ts";
 
 import { formatStackTrace } from "./errors.ts";
-import { trackRejection } from "./handler.ts";
 import { host, type LazyModules, loadModule } from "./host.ts";
-import { getResumedGenerator } from "./promises.ts";
-import { forwardException, forwardIteration, guardPromise, linkWaiter } from "./propagation.ts";
-import {
-  continueJob,
-  finishAwait,
-  getCurrentJob,
-  recordCatch,
-  recordPropagation,
-  recordThrow,
-} from "./transaction.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
@@ -50,24 +38,6 @@ defineLazyGlobals("web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequest
 defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
 defineGlobal("process", { env: { NODE_ENV: "production" } });
-
-defineGlobal("__pindbLatestPromise", undefined);
-defineGlobal("__pindbGetJob", getCurrentJob);
-defineGlobal("__pindbContinueJob", continueJob);
-defineGlobal("__pindbLink", linkWaiter);
-defineGlobal("__pindbGuard", guardPromise);
-defineGlobal("__pindbForward", forwardException);
-defineGlobal("__pindbForwardIteration", forwardIteration);
-defineGlobal("__pindbGetGenerator", getResumedGenerator);
-defineGlobal("__pindbRestorePromise", (promise: unknown, value: unknown) => {
-  Reflect.set(globalThis, "__pindbLatestPromise", promise);
-  return value;
-});
-defineGlobal("__pindbRecordCatch", recordCatch);
-defineGlobal("__pindbFinishAwait", finishAwait);
-defineGlobal("__pindbRecordPropagation", recordPropagation);
-defineGlobal("__pindbRecordThrow", recordThrow);
-defineGlobal("__pindbTrackRejection", trackRejection);
 
 // Alarms follow the node's clock, which a fault test can shift.
 const getSystemTime = Date.now;

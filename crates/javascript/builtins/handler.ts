@@ -1,109 +1,172 @@
-// Runs application handlers, and turns their results and exceptions into responses and rollbacks.
+// Runs the application's handlers, and decides at the end of a turn what their failures roll back.
+//
+// docs/guarantees.md states the rules X1 to X4.
 
+import {
+  addTurnHandler,
+  attributeWrites,
+  currentTurnId,
+  getContext,
+  type Handler,
+  turnHandlers,
+} from "./context.ts";
 import { describeError } from "./errors.ts";
 import { host } from "./host.ts";
-import { nativeThen } from "./promises.ts";
-import { linkWaiter } from "./propagation.ts";
-import { currentSession } from "./session.ts";
-import {
-  beginHandler,
-  endTransaction,
-  getCurrentJob,
-  handlerPromises,
-  keepTransaction,
-  recordRejection,
-  rollBackCurrentJob,
-  rollBackJobThatEnded,
-  rollBackJobThatThrew,
-} from "./transaction.ts";
+import type { Session } from "./session.ts";
 
 /** Queues the response for a handler's result. */
 export type Responder = (callId: number, result: unknown) => void;
 
-const unhandledRejections = new Map<Promise<unknown>, { reason: unknown; handlerId: number }>();
+interface TurnFailures {
+  /** The description of the first failure of each handler that failed or left a rejection unhandled. */
+  causes: Map<Handler, string>;
+  /** The error responses. Each replaces a result that was queued for the same call. */
+  responses: Map<Handler, string>;
+  /** Whether a client or another entity receives the outcome of one of `responses`. */
+  hasCaller: boolean;
+}
 
-function reportFailure(callId: number | undefined, ...errors: unknown[]): void {
-  const description = errors.map(describeError).join("\nafter the rollback for ");
-  if (callId === undefined) host.log("error", `uncaught exception: ${description}`);
-  else host.queueFailure(callId, description);
+const nativeThen = Reflect.get(Promise.prototype, "then");
+
+export let turnFailures: TurnFailures | undefined;
+
+/** The handler that began in the current turn. */
+let newHandler: Handler | undefined;
+
+export function beginFailureTracking(): void {
+  turnFailures = newHandler = undefined;
+}
+
+function getTurnFailures(): TurnFailures {
+  return (turnFailures ??= { causes: new Map(), responses: new Map(), hasCaller: false });
 }
 
 /**
- * Runs `handler(first, second, third)`; separate arguments cost less than a closure or an array. If there is a
- * `callId`, `respond` answers it, by default with `null`.
+ * Runs `invoke(first, second, third)` for the current context's call; separate arguments cost less than a closure
+ * or an array. `respond` answers the call, by default with `null`.
  */
 export function runHandler<First, Second, Third>(
-  callId: number | undefined,
-  handler: (first: First, second: Second, third: Third) => unknown,
+  invoke: (first: First, second: Second, third: Third) => unknown,
   respond?: Responder,
   first?: First,
   second?: Second,
   third?: Third,
 ): void {
-  const handlerId = beginHandler();
+  const handler = (newHandler = getContext().handler);
+  host.resetUnresolvedPromiseCount();
   try {
-    const result = handler(first as First, second as Second, third as Third);
-    if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
-      awaitResult(callId, handlerId, Promise.resolve(result), respond);
-    } else if (callId !== undefined) {
-      if (respond) respond(callId, result);
-      else host.queueJson(callId, "null");
-      keepTransaction();
-    }
+    const result = invoke(first as First, second as Second, third as Third);
+    if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function")
+      awaitResult(handler, Promise.resolve(result), respond);
+    else queueResult(handler, result, respond);
   } catch (error) {
-    rollBackCurrentJob();
-    reportFailure(callId, error);
+    recordCallError(handler, error, respond);
   }
 }
 
-function awaitResult(
-  callId: number | undefined,
-  handlerId: number,
-  promise: Promise<unknown>,
-  respond?: Responder,
-): void {
-  if (host.isRejected(promise)) rollBackCurrentJob();
-  handlerPromises.set(handlerId, promise);
-  const session = currentSession;
-  // The rollback may cause a second exception in a `finally` block, which must not hide the first.
-  let expected: { error: unknown } | undefined;
-  const expectFailure = (error: unknown): void => {
-    expected ??= { error };
-    // An instance that ended with the rollback has no operations left through which the error could arrive.
-    if (session !== currentSession && handlerPromises.delete(handlerId)) reportFailure(callId, error);
-  };
-  void linkWaiter({ handlerId, promise: undefined, latestLink: undefined, expectFailure }, promise);
+function awaitResult(handler: Handler, promise: Promise<unknown>, respond?: Responder): void {
   void nativeThen.call(
     promise,
     (result) => {
-      handlerPromises.delete(handlerId);
-      runHandler(callId, () => result, respond);
+      try {
+        queueResult(handler, result, respond);
+      } catch (error) {
+        recordCallError(handler, error, respond);
+      }
     },
-    (error: unknown) => {
-      rollBackJobThatThrew(error, handlerId);
-      if (!handlerPromises.delete(handlerId)) return;
-      if (expected === undefined || Object.is(expected.error, error)) reportFailure(callId, error);
-      else reportFailure(callId, error, expected.error);
-    },
+    (error: unknown) => recordCallError(handler, error, respond),
   );
 }
 
-export function trackRejection(promise: Promise<unknown>, reason: unknown, isHandled: boolean): void {
-  if (isHandled) return void unhandledRejections.delete(promise);
-  unhandledRejections.set(promise, { reason, handlerId: getCurrentJob().handlerId });
-  recordRejection(reason, promise);
+function queueResult(handler: Handler, result: unknown, respond?: Responder): void {
+  if (handler.callId === undefined || handler.isCancelled) return;
+  if (respond) respond(handler.callId, result);
+  else host.queueJson(handler.callId, "null");
+  markAnswered(handler);
 }
 
-function reportUnhandledRejections(): void {
-  for (const { reason, handlerId } of unhandledRejections.values()) {
-    rollBackJobThatEnded(reason, handlerId);
-    reportFailure(undefined, reason);
+function markAnswered(handler: Handler): void {
+  if (handler.responseTurnId === undefined) handler.session.unansweredCallCount--;
+  handler.responseTurnId = currentTurnId;
+}
+
+function recordCallError(handler: Handler, error: unknown, respond?: Responder): void {
+  failHandler(handler, describeError(error));
+  getTurnFailures().hasCaller ||= respond !== undefined;
+}
+
+function recordCause(handler: Handler, description: string): void {
+  const { causes } = getTurnFailures();
+  addTurnHandler(handler);
+  if (!causes.has(handler)) causes.set(handler, description);
+}
+
+/** Also fails the call of `handler`, unless an earlier turn has answered it. */
+function failHandler(handler: Handler, description: string): void {
+  recordCause(handler, description);
+  const { responses } = getTurnFailures();
+  const canRespond =
+    handler.callId !== undefined && (handler.responseTurnId ?? currentTurnId) === currentTurnId;
+  if (!canRespond || responses.has(handler)) return;
+  markAnswered(handler);
+  responses.set(handler, description);
+}
+
+/** Records an unhandled rejection, or the exception of a timer or microtask. It fails a call only by a rollback. */
+export function recordUncaughtError(handler: Handler | undefined, error: unknown): void {
+  const description = describeError(error);
+  host.log("error", `uncaught exception: ${description}`);
+  if (handler !== undefined)
+    recordCause(handler, `${description}\nThe turn was rolled back, because nothing caught this exception.`);
+}
+
+/** Fails the call of `handler` with `description`, and keeps its remaining jobs and timers from running (X3). */
+export function cancelHandler(handler: Handler, description: string): void {
+  const { session } = handler;
+  if (handler.callId !== undefined && handler.responseTurnId === undefined) recordDiscardedCode(session);
+  handler.isCancelled = session.isStale = true;
+  failHandler(handler, description);
+  // A `blockConcurrencyWhile` callback that cannot finish ends the instance, like one that throws.
+  for (const section of session.gate?.sections ?? [])
+    if (section.handler === handler)
+      host.abort(getTurnFailures().causes.values().next().value ?? description);
+}
+
+export function recordDiscardedCode(session: Session): void {
+  if (!session.hasDiscardedCode) host.reportDiscardedCode();
+  session.hasDiscardedCode = true;
+}
+
+/** X2. In the turn that ran the constructor, the constructor's writes count as those of the event's handler. */
+export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConstructor: boolean): void {
+  const hasWrites = attributeWrites() > 0;
+  const hasWritten = (handler: Handler): boolean => handler.firstWriteIndex !== undefined;
+  if (hasWrites && !hasRunConstructor && !failures.causes.keys().some(hasWritten)) return;
+  // Without writes this only ends the write transaction that a failed statement may have opened.
+  host.rollBack();
+  if (!hasWrites) return;
+  for (const handler of turnHandlers) {
+    const description =
+      failures.causes.get(handler) ??
+      "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back";
+    cancelHandler(handler, description);
   }
-  unhandledRejections.clear();
 }
 
-/** Precedes the commit and the queued responses, which follow each turn. */
-export function finishHandlers(): void {
-  if (unhandledRejections.size > 0) reportUnhandledRejections();
-  endTransaction();
+/**
+ * Whether `handler` may have left work in the instance's memory that other code will do, such as an entry in a
+ * batch (X4). That is ruled out only for a call that ran in a single turn and left no promise unresolved.
+ */
+function mayHaveQueuedWork(handler: Handler): boolean {
+  return handler !== newHandler || host.getUnresolvedPromiseCount() > 0;
+}
+
+/** Whether the outcome of a failed call can be `not_applied` only if the instance ends. */
+export function needsInstanceEnd(failures: TurnFailures): boolean {
+  return failures.hasCaller && failures.responses.keys().some(mayHaveQueuedWork);
+}
+
+export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean): void {
+  for (const [handler, description] of failures.responses)
+    host.queueFailure(handler.callId as number, description, !hasInstanceEnded && mayHaveQueuedWork(handler));
 }

@@ -1,5 +1,7 @@
 // The functions that `src/host/` implements in Rust.
 
+import type { Context } from "./context.ts";
+
 export type SqlValue = ArrayBuffer | bigint | number | string | null;
 
 export type SqlRow = Record<string, SqlValue>;
@@ -11,11 +13,33 @@ export interface Host {
   isCommonJs(name: string): boolean;
   mapPosition(moduleName: string, line: number, column: number): string;
   isRejected(promise: Promise<unknown>): boolean;
-  isPending(promise: Promise<unknown>): boolean;
   getClassId(value: unknown): number;
-  /** Returns the promise that `reject`, a promise's own function, rejects. */
-  getRejectTarget(reject: object): Promise<unknown>;
-  runJob(): boolean;
+
+  // jobs.rs
+  setAsyncContext(context: Context | undefined): void;
+  /** Returns `null` if no job is pending, and throws if the instance has ended. */
+  getNextAsyncContext(): Context | undefined | null;
+  getEnqueuedJobCount(): number;
+  getLastAsyncContexts(jobCount: number): (Context | undefined)[];
+  runJob(): void;
+  /** Rejects with `reason` each promise that only the next job could have settled. */
+  discardJob(reason: Error): void;
+  resetUnresolvedPromiseCount(): void;
+  getUnresolvedPromiseCount(): number;
+  hasUnhandledRejections(): boolean;
+  takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
+
+  // transaction.rs
+  rollBack(): void;
+  startSync(): number;
+  beginSavepoint(): void;
+  releaseSavepoint(): void;
+  rollBackSavepoint(keepsOutputs: boolean): void;
+  getStoredAlarm(): number | undefined;
+  restartEventBlock(timeoutMs: number): void;
+  reportDiscardedCode(): void;
+  endInstance(): void;
+  abort(message: string): void;
 
   // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.
   createExec<Storage, Cursor>(
@@ -41,14 +65,9 @@ export interface Host {
     generalEncoder: (value: unknown) => string | undefined,
   ): (callId: number, result: unknown) => void;
   queueJson(callId: number, json: string): void;
-  queueFailure(callId: number, message: string): void;
+  queueFailure(callId: number, message: string, hasQueuedWork: boolean): void;
 
   // entity.rs
-  abort(message: string): void;
-  commit(): void;
-  rollBack(): void;
-  beginSavepoint(): void;
-  endSavepoint(keepsChanges: boolean): void;
   deleteAll(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
@@ -61,9 +80,8 @@ export interface Host {
   setReadOnlyCall(callId: number | undefined): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
 
-  // writes.rs. `hasWrittenSince` returns `undefined` for a promise that an earlier job created.
-  hasJobWritten(): boolean;
-  hasWrittenSince(promise: Promise<unknown>): boolean | undefined;
+  // writes.rs
+  getWriteCount(): number;
 
   // web_socket.rs
   hasWebSockets(): boolean;

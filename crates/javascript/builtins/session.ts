@@ -1,5 +1,7 @@
 // The entity that this isolate currently serves, and the operations that it waits for.
 
+import { getContext, type Handler } from "./context.ts";
+import type { Gate } from "./gate.ts";
 import { host } from "./host.ts";
 import type { WebSocketRegistry } from "./web-socket.ts";
 
@@ -16,22 +18,38 @@ export interface EntityClass {
 export interface Session {
   entityClass: EntityClass;
   name: string;
-  instance?: Instance;
+  instance: Instance | undefined;
+  unansweredCallCount: number;
+  /** The unfinished entity calls, timers and tasks, by operation id. */
+  operations?: Map<number, Operation>;
+  /** The operation id of each pending timer, by timer id. */
+  timers?: Map<number, number>;
   webSockets?: WebSocketRegistry;
+  /** Set while events are blocked. */
+  gate?: Gate;
+  /** Whether an alarm has been delivered, and its handler waits for the constructor. */
+  isAlarmWaiting?: boolean;
+  /** Whether the instance ends as soon as only cancelled handlers have work left. */
+  isStale?: boolean;
+  /** Whether a cancelled handler had code left to run, which may have been about to release a lock. */
+  hasDiscardedCode?: boolean;
 }
 
-type CompletionHandler = (value: unknown, error: Error | undefined) => void;
+/** It runs outside any handler's context, so it may only settle a promise or enqueue a job. */
+type CompletionCallback = (value: unknown, error: Error | undefined) => void;
+
+interface Operation {
+  handler: Handler;
+  onCompleted: CompletionCallback;
+}
 
 /** `undefined` while the application's modules are evaluated. */
 export let currentSession: Session | undefined;
 
-const operations = new Map<number, CompletionHandler>();
-
 export function startSession(entityClass: EntityClass, name: string): void {
-  if (operations.size > 0) [...operations.keys()].forEach(cancelOperation);
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
   if (currentSession !== undefined) currentSession.instance = undefined;
-  currentSession = { entityClass, name, instance: undefined, webSockets: undefined };
+  currentSession = { entityClass, name, instance: undefined, unansweredCallCount: 0 };
 }
 
 export function getSession(): Session {
@@ -40,12 +58,8 @@ export function getSession(): Session {
   return currentSession;
 }
 
-export function hasOperations(): boolean {
-  return operations.size > 0;
-}
-
-export function watchOperation(operationId: number, handler: CompletionHandler): void {
-  operations.set(operationId, handler);
+export function watchOperation(operationId: number, onCompleted: CompletionCallback): void {
+  (getSession().operations ??= new Map()).set(operationId, { handler: getContext().handler, onCompleted });
 }
 
 export function waitForOperation<T>(operationId: number): Promise<T> {
@@ -55,11 +69,12 @@ export function waitForOperation<T>(operationId: number): Promise<T> {
 }
 
 export function completeOperation(operationId: number, value: unknown, error: Error | undefined): void {
-  const handler = operations.get(operationId);
-  operations.delete(operationId);
-  handler?.(value, error);
+  const { operations } = getSession();
+  const operation = operations?.get(operationId);
+  operations?.delete(operationId);
+  operation?.onCompleted(value, error);
 }
 
 export function cancelOperation(operationId: number): void {
-  if (operations.delete(operationId)) host.cancelOperation(operationId);
+  if (currentSession?.operations?.delete(operationId)) host.cancelOperation(operationId);
 }

@@ -1,14 +1,23 @@
 // `ctx.storage`. The async methods take effect before they return, in the caller's transaction.
 
+import { getContext } from "./context.ts";
 import { host, loadModule } from "./host.ts";
 import type { KeyValueStorage, ListOptions } from "./key-value.ts";
-import type { Session } from "./session.ts";
+import { type Session, waitForOperation } from "./session.ts";
 import { SqlStorage } from "./sql.ts";
-import { beginSavepoint, endSavepoint, enterTransaction, waitForEmptyJobQueue } from "./transaction.ts";
+import {
+  beginSavepoint,
+  endSavepoint,
+  enterTransaction,
+  openSavepoints,
+  waitForEmptyJobQueue,
+} from "./transaction.ts";
 
 export class EntityStorage {
   readonly #session: Session;
   #keyValueStorage: KeyValueStorage | undefined;
+  /** Set on the argument of a `transaction` callback, once it may no longer be used. */
+  #closedReason: string | undefined;
   readonly sql: SqlStorage;
 
   constructor(session: Session) {
@@ -17,12 +26,13 @@ export class EntityStorage {
   }
 
   get kv(): KeyValueStorage {
+    this.#checkOpen();
     return (this.#keyValueStorage ??= new (loadModule("key-value").KeyValueStorage)(this.sql));
   }
 
   transactionSync<T>(callback: () => T): T {
     let keepsChanges = false;
-    beginSavepoint(this.#session);
+    const savepoint = beginSavepoint(this.#session);
     try {
       const result = callback();
       if (result instanceof Promise && !this.#session.entityClass.isDurableObject) {
@@ -31,24 +41,31 @@ export class EntityStorage {
       keepsChanges = true;
       return result;
     } finally {
-      endSavepoint(keepsChanges);
+      endSavepoint(savepoint, keepsChanges);
     }
   }
 
   async transaction<T>(
     callback: (transaction: EntityStorage & { rollback(): void }) => Promise<T>,
   ): Promise<T> {
+    this.#checkOpen();
     await waitForEmptyJobQueue();
-    let isRolledBack = false;
-    const rollback = (): void => void (isRolledBack = true);
-    beginSavepoint(this.#session);
+    const transaction = new EntityStorage(this.#session);
+    let keepsChanges = true;
+    const rollback = (): void => {
+      if (keepsChanges) transaction.#checkOpen();
+      keepsChanges = false;
+      transaction.#closedReason = "the transaction was rolled back";
+    };
+    const savepoint = beginSavepoint(this.#session);
     try {
-      return await callback(Object.assign(new EntityStorage(this.#session), { rollback }));
+      return await callback(Object.assign(transaction, { rollback }));
     } catch (error) {
       rollback();
       throw error;
     } finally {
-      endSavepoint(!isRolledBack);
+      transaction.#closedReason ??= "the transaction has ended; await its operations inside the callback";
+      endSavepoint(savepoint, keepsChanges);
     }
   }
 
@@ -71,14 +88,15 @@ export class EntityStorage {
   }
 
   async deleteAll(): Promise<void> {
-    enterTransaction(this.#session);
+    this.#checkOpen();
     host.deleteAll();
     host.setAlarm(undefined);
   }
 
   getAlarmSync(): number | null {
-    enterTransaction(this.#session);
-    return host.getAlarm() ?? null;
+    this.#checkOpen();
+    // The alarm reads as absent only once its handler has begun.
+    return (this.#session.isAlarmWaiting ? host.getStoredAlarm() : host.getAlarm()) ?? null;
   }
 
   async getAlarm(): Promise<number | null> {
@@ -97,17 +115,26 @@ export class EntityStorage {
     if (!("alarm" in (instance ?? entityClass.construct.prototype))) {
       throw new TypeError(`setAlarm() requires that ${entityClass.name} has an alarm() method`);
     }
-    enterTransaction(this.#session);
+    this.#checkOpen();
     host.setAlarm(Math.max(timeMs, Date.now()));
     return Promise.resolve();
   }
 
   async deleteAlarm(): Promise<void> {
-    enterTransaction(this.#session);
+    this.#checkOpen();
     host.setAlarm(undefined);
   }
 
+  /** Resolves in a later turn, once the current one is durable. */
   async sync(): Promise<void> {
-    // Nothing leaves an entity before its writes are durable, so the wait would be unobservable.
+    this.#checkOpen();
+    if (openSavepoints.some(({ id }) => id <= getContext().savepointId))
+      throw new Error("storage.sync() cannot commit inside a transaction");
+    return waitForOperation(host.startSync());
+  }
+
+  #checkOpen(): void {
+    enterTransaction(this.#session);
+    if (this.#closedReason !== undefined) throw new Error(this.#closedReason);
   }
 }

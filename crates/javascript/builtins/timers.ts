@@ -1,33 +1,50 @@
 // Timers. They live in an instance's memory, so only an alarm survives a failover.
 
-import { runHandler } from "./handler.ts";
+import { type Context, enqueueJob, getContext } from "./context.ts";
 import { host } from "./host.ts";
-import { cancelOperation, getSession, watchOperation } from "./session.ts";
+import { cancelOperation, currentSession, getSession, watchOperation } from "./session.ts";
 
 type Callback = (...parameters: unknown[]) => unknown;
 
-const MAX_DELAY_MS = 2 ** 31 - 1;
+interface Timer {
+  id: number;
+  /** The callback belongs to the handler that started the timer. */
+  context: Context;
+  callback: Callback;
+  parameters: unknown[];
+  delayMs: number;
+  repeats: boolean;
+}
 
-const operationIds = new Map<number, number>();
+const MAX_DELAY_MS = 2 ** 31 - 1;
+const RESOLVE_FUNCTION_CLASS_ID = host.getClassId(Promise.withResolvers().resolve);
+
 let lastTimerId = 0;
 
-function startTimer(callback: Callback, delayMs: unknown, parameters: unknown[], repeats: boolean): number {
+function scheduleTimer(timer: Timer): void {
+  const operationId = host.startTimer(timer.delayMs);
+  (getSession().timers ??= new Map()).set(timer.id, operationId);
+  watchOperation(operationId, () => fireTimer(timer));
+}
+
+function fireTimer(timer: Timer): void {
+  const { context, callback, parameters, repeats } = timer;
+  getSession().timers?.delete(timer.id);
+  // Resolving a promise runs no code of the timer's handler, and other handlers may share that promise.
+  if (!repeats && host.getClassId(callback) === RESOLVE_FUNCTION_CLASS_ID)
+    return void callback(...parameters);
+  enqueueJob(context, () => {
+    if (repeats) scheduleTimer(timer);
+    callback(...parameters);
+  });
+}
+
+function startTimer(callback: Callback, delay: unknown, parameters: unknown[], repeats: boolean): number {
   if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
   getSession();
-  const timerId = ++lastTimerId;
-  const scheduleCallback = (): void => {
-    const operationId = host.startTimer(
-      Math.min(Math.max(Number(delayMs) || 0, repeats ? 1 : 0), MAX_DELAY_MS),
-    );
-    operationIds.set(timerId, operationId);
-    watchOperation(operationId, () => {
-      if (repeats) scheduleCallback();
-      else operationIds.delete(timerId);
-      runHandler(undefined, () => callback(...parameters));
-    });
-  };
-  scheduleCallback();
-  return timerId;
+  const delayMs = Math.min(Math.max(Number(delay) || 0, repeats ? 1 : 0), MAX_DELAY_MS);
+  scheduleTimer({ id: ++lastTimerId, context: getContext(), callback, parameters, delayMs, repeats });
+  return lastTimerId;
 }
 
 export function setTimeout(callback: Callback, delayMs?: number, ...parameters: unknown[]): number {
@@ -39,8 +56,8 @@ export function setInterval(callback: Callback, delayMs?: number, ...parameters:
 }
 
 export function clearTimeout(timerId: number): void {
-  const operationId = operationIds.get(timerId);
-  operationIds.delete(timerId);
+  const operationId = currentSession?.timers?.get(timerId);
+  currentSession?.timers?.delete(timerId);
   if (operationId !== undefined) cancelOperation(operationId);
 }
 

@@ -42,7 +42,12 @@ pub fn load_application(
     if bundle.format_version != Bundle::FORMAT_VERSION {
         return Err(LoadError::UnsupportedVersion(bundle.format_version));
     }
-    let result = run_on_parser_stack(|| Program::new(bundle, config).and_then(evaluate_program));
+    let result = run_on_parser_stack(|| {
+        let program = Program::new(bundle, config);
+        let modules = program.modules.clone();
+        evaluate_program(program)
+            .map_err(|error| modules.find_compilation_error().map_or(error, EntityError::from))
+    });
     Ok(Arc::new(result.unwrap_or_else(|error| Err(error.into())).map_err(LoadError::Evaluation)?))
 }
 

@@ -18,9 +18,9 @@ macro_rules! include_builtins {
 pub(crate) static BUILTINS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     let modules = include_builtins!(
         "classes" "clone" "cloudflare" "commonjs" "console" "crypto" "dispatch" "encoding" "errors" "events"
-        "exceptions" "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace"
-        "promises" "propagation" "runtime" "session" "sparse-arrays" "sql" "state" "storage" "timers"
-        "transaction" "url" "web-socket"
+        "context" "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace"
+        "runtime" "session" "sparse-arrays" "sql" "state" "storage" "timers"
+        "transaction" "turn" "url" "web-socket"
     );
     modules
         .map(|(name, text)| (name, strip_types(name, text).expect("built-in modules compile").source))

@@ -68,7 +68,7 @@ fn dispatch_completion(dispatch: &Object<'_>, operation_id: u64, output: Operati
         call_export(dispatch, "handleOperationFailure", (operation_id, description, properties.to_string()))
     };
     match output {
-        OperationOutput::Timer => call_export(dispatch, SUCCESS, (operation_id,)),
+        OperationOutput::Timer | OperationOutput::Synced => call_export(dispatch, SUCCESS, (operation_id,)),
         OperationOutput::EntityCall(Ok(json)) => {
             call_export(dispatch, SUCCESS, (operation_id, &*String::from_utf8_lossy(&json)))
         }

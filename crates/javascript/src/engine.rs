@@ -4,11 +4,9 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use pindb_runtime::EntityError;
-use rquickjs::promise::PromiseHookType;
 use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, Value, qjs};
 
 use crate::allocator::{HeapUsage, LimitedAllocator};
-use crate::dispatch::call_export;
 use crate::host::{self, Activity};
 use crate::module_table::ModuleTable;
 
@@ -25,8 +23,7 @@ impl Engine {
         let runtime = Runtime::new_with_alloc(LimitedAllocator { usage: usage.clone() })?;
         runtime.set_max_stack_size(MAX_STACK_BYTES);
         runtime.set_loader(modules.clone(), modules.clone());
-        runtime.set_host_promise_rejection_tracker(Some(Box::new(track_rejection)));
-        runtime.set_promise_hook(Some(Box::new(track_promise)));
+        runtime.set_host_promise_rejection_tracker(Some(Box::new(host::track_rejection)));
         let context = Context::full(&runtime)?;
         let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
@@ -59,34 +56,6 @@ impl Drop for Engine {
     fn drop(&mut self) {
         // SAFETY: the pointer is null.
         unsafe { self.usage.set_context(std::ptr::null_mut()) };
-    }
-}
-
-fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: Value<'js>, is_handled: bool) {
-    if call_export::<()>(&ctx.globals(), "__pindbTrackRejection", (promise, reason, is_handled)).is_err() {
-        // The stack or the heap is exhausted, which costs only a log message here.
-        ctx.catch();
-    }
-}
-
-fn track_promise<'js>(ctx: Ctx<'js>, event: PromiseHookType, promise: Value<'js>, _parent: Value<'js>) {
-    match event {
-        // An async function's promise is created just before its code starts, which is how the code learns of it.
-        PromiseHookType::Init => {
-            host::record_promise_creation(&promise);
-            if ctx.globals().set("__pindbLatestPromise", promise).is_err() {
-                // The heap is exhausted, which ends the instance.
-                ctx.catch();
-            }
-        }
-        // The `then` method of a thenable threw.
-        PromiseHookType::After if ctx.has_exception() => {
-            let error = ctx.catch();
-            if call_export::<()>(&ctx.globals(), "__pindbRecordThrow", (error.clone(),)).is_ok() {
-                ctx.throw(error);
-            }
-        }
-        _ => {}
     }
 }
 

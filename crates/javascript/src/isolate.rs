@@ -30,15 +30,15 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    pub fn new(bundle: &Bundle, config: &JavaScriptConfig) -> Result<Self, EntityError> {
-        Ok(Self {
-            modules: ModuleTable::new(bundle)?,
+    pub fn new(bundle: &Bundle, config: &JavaScriptConfig) -> Self {
+        Self {
+            modules: ModuleTable::new(bundle),
             fetch_client: Arc::new(FetchClient::new(config)),
             config: config.clone(),
             main: bundle.main.clone(),
             bindings: bundle.bindings.clone(),
             variables_json: serde_json::Value::from_iter(bundle.variables.clone()).to_string(),
-        })
+        }
     }
 }
 
@@ -110,6 +110,7 @@ impl Isolate {
             if let Some(key) = key {
                 attach_entity(&dispatch, &key)?;
             }
+            host::clear_async_context(ctx.into());
             let is_idle = dispatch_event(&dispatch, event)?;
             host::send_responses(ctx)?;
             Ok(is_idle)

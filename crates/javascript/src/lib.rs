@@ -13,7 +13,6 @@ mod config;
 mod dispatch;
 mod engine;
 mod host;
-mod instrumentation;
 mod isolate;
 mod module_table;
 mod nesting;

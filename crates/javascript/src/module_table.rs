@@ -5,15 +5,14 @@ use std::fmt::Write;
 use std::sync::{Arc, OnceLock};
 
 use oxc_sourcemap::{SourceMap, Token};
-use pindb_runtime::EntityError;
 use rquickjs::loader::{ImportAttributes, Loader, Resolver};
 use rquickjs::module::WriteOptions;
 use rquickjs::{Ctx, Exception, Module};
 use serde_json::Value;
 
 use crate::builtins::{BUILTIN_PREFIX, BUILTINS, COMMONJS_MODULE, find_public_builtin};
-use crate::instrumentation::{Insertion, instrument_module};
-use crate::{Bundle, ModuleFormat};
+use crate::nesting::check_compilation;
+use crate::{Bundle, BundleError, ModuleFormat};
 
 /// Marks the ES module through which `import` reaches a CommonJS module.
 const FACADE_PREFIX: &str = "pindb:facade/";
@@ -29,27 +28,13 @@ struct ModuleEntry {
     imports: BTreeMap<String, String>,
     /// Ordered by generated position.
     source_map_tokens: Vec<Token>,
-    insertions: Vec<Insertion>,
-}
-
-impl ModuleEntry {
-    /// Returns what `column_index` was before instrumentation.
-    fn subtract_insertions(&self, line_index: u32, column_index: u32) -> u32 {
-        let first_index = self.insertions.partition_point(|insertion| insertion.line_index < line_index);
-        (self.insertions[first_index..].iter())
-            .take_while(|insertion| {
-                insertion.line_index == line_index && insertion.column_index < column_index
-            })
-            .map(|insertion| insertion.length.min(column_index - insertion.column_index))
-            .fold(column_index, u32::saturating_sub)
-    }
 }
 
 #[derive(Clone)]
 pub(crate) struct ModuleTable(Arc<HashMap<String, ModuleEntry>>);
 
 impl ModuleTable {
-    pub fn new(bundle: &Bundle) -> Result<Self, EntityError> {
+    pub fn new(bundle: &Bundle) -> Self {
         let mut entries = HashMap::new();
         for (name, module) in &bundle.modules {
             let source = match module.format {
@@ -59,7 +44,6 @@ impl ModuleTable {
                     format!("export default function (exports, require, module) {{{}\n}}", module.source)
                 }
             };
-            let (source, insertions) = instrument_module(name, source)?;
             let source_map =
                 module.source_map.as_deref().and_then(|json| SourceMap::from_json_string(json).ok());
             let entry = ModuleEntry {
@@ -68,7 +52,6 @@ impl ModuleTable {
                 format: module.format,
                 imports: module.imports.clone(),
                 source_map_tokens: source_map.iter().flat_map(SourceMap::get_tokens).collect(),
-                insertions,
             };
             entries.insert(name.clone(), entry);
         }
@@ -78,7 +61,13 @@ impl ModuleTable {
                 ModuleEntry { source: source.clone().into(), ..ModuleEntry::default() },
             );
         }
-        Ok(Self(Arc::new(entries)))
+        Self(Arc::new(entries))
+    }
+
+    /// Explains a failed load. QuickJS's own error does not tell deep nesting from a syntax error.
+    pub fn find_compilation_error(&self) -> Option<BundleError> {
+        let mut uncompiled = self.0.iter().filter(|(_, entry)| entry.bytecode.get().is_none());
+        uncompiled.find_map(|(name, entry)| check_compilation(name, entry.source.get()?).err())
     }
 
     pub fn is_commonjs(&self, name: &str) -> bool {
@@ -130,7 +119,7 @@ impl ModuleTable {
     pub fn map_position(&self, name: &str, line: u32, column: u32) -> String {
         let Some(entry) = self.0.get(name) else { return format!("{name}:{line}:{column}") };
         let (tokens, line_index) = (&entry.source_map_tokens, line.saturating_sub(1));
-        let column_index = entry.subtract_insertions(line_index, column.saturating_sub(1));
+        let column_index = column.saturating_sub(1);
         let tokens = &tokens[tokens.partition_point(|token| token.get_dst_line() < line_index)..];
         let preceding_count = tokens.partition_point(|token| {
             (token.get_dst_line(), token.get_dst_col()) <= (line_index, column_index)

@@ -46,12 +46,29 @@ pub enum Event<'a> {
     WebSocket { call_id: CallId, socket_id: WebSocketId, event: WebSocketEvent },
 }
 
+/// The result of one call.
+pub struct Answer {
+    pub call_id: CallId,
+    pub result: Result<Bytes, EntityError>,
+    /// Whether the instance's memory may hold work of the call that runs later. An error then has the outcome
+    /// `unknown` (X4). The runtime itself accounts for commits and unfinished operations.
+    pub has_queued_work: bool,
+}
+
+impl Answer {
+    pub fn get_byte_count(&self) -> usize {
+        self.result.as_ref().map_or_else(|error| error.message.len(), Bytes::len)
+    }
+}
+
 pub type TaskOutput = Box<dyn Any + Send>;
 
 pub enum OperationOutput {
     /// The callee's JSON result.
     EntityCall(Result<Bytes, CallError>),
     Timer,
+    /// The transaction that called [`Turn::start_sync`] is durable.
+    Synced,
     Task(TaskOutput),
     /// The entity call or task never started, because the transaction that requested it was rolled back.
     RolledBack,
@@ -113,7 +130,12 @@ pub trait Turn {
     fn commit(&mut self);
 
     /// Commits the open transaction, whatever `result` is, and answers the call.
-    fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>);
+    fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>) {
+        self.respond_to_all(&mut [Answer { call_id, result, has_queued_work: false }]);
+    }
+
+    /// The same for several distinct calls, whose stored results are part of the one commit.
+    fn respond_to_all(&mut self, answers: &mut [Answer]);
 
     /// Discards the open transaction with its alarm change, entity calls, tasks and WebSocket messages.
     fn roll_back(&mut self);
@@ -127,11 +149,18 @@ pub trait Turn {
     /// Ends the innermost nested transaction and discards its changes.
     fn roll_back_savepoint(&mut self) -> Result<(), EntityError>;
 
+    /// Exempts the entity calls, tasks and WebSocket messages so far from a rollback of the innermost nested
+    /// transaction.
+    fn keep_savepoint_outputs(&mut self);
+
     /// Drops every application table. The class's migrations run again before the database's next use.
     fn delete_all(&mut self) -> Result<(), EntityError>;
 
     /// The alarm's Unix time. It is `None` while the alarm's handler runs, until the handler sets it.
     fn get_alarm_time_ms(&self) -> Option<u64>;
+
+    /// The alarm's Unix time, also while its handler runs.
+    fn get_stored_alarm_time_ms(&self) -> Option<u64>;
 
     /// Sets or deletes the alarm, as a part of the open transaction.
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>);
@@ -153,11 +182,26 @@ pub trait Turn {
     /// [`Turn::start_task`] for I/O that has no effect, which a read-only call may start.
     fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError>;
 
+    /// Starts an operation that completes once the open transaction is durable.
+    fn start_sync(&mut self) -> Result<OperationId, EntityError>;
+
     /// Suppresses the operation's completion event, and stops it if it is a timer or a task.
     fn cancel_operation(&mut self, operation_id: OperationId);
 
     /// While blocked, the instance receives only the completions of operations started since it blocked.
     fn set_events_blocked(&mut self, is_blocked: bool);
+
+    /// Blocks events as if they had not been blocked before. The instance is reset if it has not unblocked them
+    /// after `timeout`.
+    fn restart_event_block(&mut self, timeout: Duration);
+
+    /// Reports that unfinished code was discarded, so that other calls may wait for it forever. The instance is then
+    /// dropped once it is idle, and reset once one of its calls has passed its deadline.
+    fn report_discarded_code(&mut self);
+
+    /// Drops the instance once its calls are answered. No operation completes any more. Timers stop, and the entity
+    /// calls and tasks of committed transactions go on.
+    fn end_instance(&mut self);
 
     /// The open WebSockets, or those that have `tag`.
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId>;

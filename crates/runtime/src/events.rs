@@ -16,7 +16,8 @@ use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
-    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Turn, WebSocketEvent, migrations,
+    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Response, Turn, WebSocketEvent,
+    migrations,
 };
 
 /// The time for a handler that no caller waits for, such as an alarm's.
@@ -86,6 +87,13 @@ impl EntityState {
                 Ok(()) => first_call.retries.push(responder),
                 Err(error) => self.send_response(slot, responder, Err(error)),
             };
+        }
+        if let (Some(fingerprint), Some(instance)) = (&fingerprint, &self.instance)
+            && let Some(result) = instance.activity.unstored_results.find_body(fingerprint)
+        {
+            let sequence = self.get_stored().metadata.sequence;
+            let result = result.and_then(|body| responder.claim().map(|()| Response { body, sequence }));
+            return self.send_response(slot, responder, result);
         }
         let call = PendingCall {
             call_depth,

@@ -12,6 +12,7 @@ use crate::idempotency::Fingerprint;
 use crate::job::Job;
 use crate::responder::Responder;
 use crate::slot::Slot;
+use crate::unstored_results::UnstoredResults;
 use crate::{CallId, Entity, EntityError, OperationId, WebSocketId};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +37,9 @@ pub(crate) struct PendingCall {
     pub is_read_only: bool,
     /// The first effect that a read-only call attempted. It replaces the call's result.
     pub read_only_error: Option<Box<EntityError>>,
+    /// Set once the open transaction has the call's result: whether the call may have had or may still have an
+    /// effect outside that transaction.
+    pub has_other_effect: Option<bool>,
 }
 
 pub(crate) struct PendingOperation {
@@ -74,15 +78,20 @@ pub(crate) struct Activity {
     pub calls: BTreeMap<CallId, PendingCall>,
     /// The calls with idempotency keys that outlived their first turn.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
+    pub unstored_results: UnstoredResults,
     pub operations: BTreeMap<OperationId, PendingOperation>,
     /// The number of transactions that committed or sent something. Any turn can continue any unanswered call,
     /// so a call is known to have had no effect only if this did not change while it ran.
     pub effect_count: u64,
     /// While events are blocked, only operations with a greater id may complete.
     pub blocked_since_id: Option<u64>,
+    /// The time by which the instance must unblock its events.
+    pub block_deadline: Option<Instant>,
     pub running_alarm: Option<RunningAlarm>,
     /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
     pub is_stale: bool,
+    /// See [`crate::Turn::report_discarded_code`].
+    pub has_discarded_code: bool,
 }
 
 impl Activity {
@@ -136,11 +145,25 @@ impl Instance {
     pub fn find_expired_timeout(&mut self, slot: &Slot, has_deferred_jobs: bool) -> Option<&'static str> {
         let (config, now) = (&slot.get_host().config, Instant::now());
         let work_timeout = Duration::from_millis(config.background_work_timeout_ms);
-        let mut deadlines =
-            self.activity.calls.values().filter_map(|call| Some(call.responder.as_ref()?.deadline));
-        if now > self.last_deadline + work_timeout || deadlines.any(|deadline| now > deadline + work_timeout)
-        {
+        let has_call_overdue_by = |delay: Duration| {
+            let mut responders = self.activity.calls.values().filter_map(|call| call.responder.as_ref());
+            now > self.last_deadline + delay || responders.any(|responder| now > responder.deadline + delay)
+        };
+        if has_call_overdue_by(work_timeout) {
             return Some("the entity was reset because its work outlasted host.background_work_timeout_ms");
+        }
+        if self.activity.has_discarded_code
+            && !self.activity.calls.is_empty()
+            && has_call_overdue_by(Duration::ZERO)
+        {
+            return Some(
+                "the entity was reset because a call passed its deadline after a rollback had cancelled other code",
+            );
+        }
+        if self.activity.block_deadline.is_some_and(|deadline| now > deadline) {
+            return Some(
+                "the entity was reset because a blockConcurrencyWhile() callback passed its timeout",
+            );
         }
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
         (has_deferred_jobs

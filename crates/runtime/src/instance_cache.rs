@@ -45,16 +45,25 @@ impl InstanceCache {
 
     pub fn insert(&self, slot: Arc<Slot>) {
         let capacity = slot.get_host().config.max_cached_instances;
-        let mut retained_slot = Some(slot);
-        for attempt in 0.. {
+        self.slots.lock().push_back(slot);
+        self.evict_instances(capacity, MAX_EVICTION_ATTEMPTS);
+    }
+
+    /// Runs once a second. It evicts the instances that were busy when later ones were inserted.
+    pub fn evict_excess(&self, capacity: usize) {
+        let slot_count = self.slots.lock().len();
+        self.evict_instances(capacity, slot_count);
+    }
+
+    fn evict_instances(&self, capacity: usize, max_attempt_count: usize) {
+        for _ in 0..max_attempt_count {
             let mut slots = self.slots.lock();
-            slots.extend(retained_slot.take());
-            if slots.len() <= capacity || attempt == MAX_EVICTION_ATTEMPTS {
-                return;
-            }
-            let candidate = slots.pop_front();
+            let is_full = slots.len() > capacity;
+            let Some(candidate) = slots.pop_front_if(|_| is_full) else { return };
             drop(slots);
-            retained_slot = candidate.filter(|slot| !try_evict(slot));
+            if !try_evict(&candidate) {
+                self.slots.lock().push_back(candidate);
+            }
         }
     }
 

@@ -45,6 +45,7 @@ mod state;
 mod store;
 pub mod testing;
 mod turn;
+mod unstored_results;
 mod web_socket;
 
 pub use administration::{

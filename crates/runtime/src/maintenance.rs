@@ -47,6 +47,7 @@ pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
 fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     let host = &runtime.host;
     runtime.remove_closed_partitions();
+    host.instances.evict_excess(host.config.max_cached_instances);
     host.instances.check_timeouts();
     host.instances.measure_turnover(host.config.max_cached_instances);
     let partitions = runtime.list_open_partitions();

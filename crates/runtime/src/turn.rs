@@ -1,7 +1,7 @@
 //! The implementation of [`Turn`]: it ties responses, operations and messages to their transaction.
 
 use std::collections::Bound;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,13 +17,15 @@ use crate::responder::Responder;
 use crate::store::Store;
 use crate::web_socket::WebSockets;
 use crate::{
-    CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Response, TaskOutput,
-    Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    Answer, CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Response,
+    TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
 };
 
 /// Something that leaves the entity if the open transaction commits.
 enum Effect {
     Operation(OperationId, BoxFuture<'static, ()>),
+    /// The completion of a sync. It passes the output gate, but nothing outside the entity observes it.
+    Sync(OperationId, BoxFuture<'static, ()>),
     WebSocketFrame(WebSocketId, WebSocketFrame),
 }
 
@@ -75,7 +77,7 @@ impl<'a> ActiveTurn<'a> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
-        result.and_then(|()| self.end_transaction(None)).map_err(|error| self.store.abort(error))?;
+        result.and_then(|()| self.end_transaction()).map_err(|error| self.store.abort(error))?;
         if let Some(call_id) = self.new_call_id
             && let Some(call) = self.activity.calls.get(&call_id)
         {
@@ -93,14 +95,22 @@ impl<'a> ActiveTurn<'a> {
         }
     }
 
+    /// Whether the open transaction sends anything out of the entity.
+    fn has_outputs(&self) -> bool {
+        self.effects.iter().any(|effect| !matches!(effect, Effect::Sync(..)))
+    }
+
     /// Commits, and sends the transaction's effects to the output gate.
-    fn end_transaction(&mut self, answered_call_id: Option<CallId>) -> Result<(), CallError> {
+    fn end_transaction(&mut self) -> Result<(), CallError> {
         if !self.savepoints.is_empty() {
             return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
         }
-        let has_started_calls = self.record_started_calls(answered_call_id)?;
+        if !self.activity.unstored_results.is_empty() && (self.has_outputs() || self.store.has_changes()) {
+            self.activity.unstored_results.insert_rows(&mut self.store)?;
+        }
+        let has_started_calls = self.record_started_calls()?;
         let new_call = self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
-        if !self.effects.is_empty() {
+        if self.has_outputs() {
             claim_call(new_call)?;
         }
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
@@ -112,10 +122,12 @@ impl<'a> ActiveTurn<'a> {
         if has_alarm_change && let Some(alarm) = &mut self.activity.running_alarm {
             alarm.is_superseded = true;
         }
-        self.activity.effect_count += u64::from(self.store.has_committed || !self.effects.is_empty());
+        self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
         for effect in self.effects.drain(..) {
             match effect {
-                Effect::Operation(_, task) => self.store.send_output(Output::Task(task)),
+                Effect::Operation(_, task) | Effect::Sync(_, task) => {
+                    self.store.send_output(Output::Task(task))
+                }
                 Effect::WebSocketFrame(socket_id, frame) => {
                     if let Some(frame) = self.web_sockets.prepare_frame(socket_id, frame) {
                         self.store.send_output(Output::WebSocketFrame(frame));
@@ -128,13 +140,13 @@ impl<'a> ActiveTurn<'a> {
 
     /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
     /// that a retry after a failover does not repeat it. Returns whether there were any.
-    fn record_started_calls(&mut self, answered_call_id: Option<CallId>) -> Result<bool, CallError> {
+    fn record_started_calls(&mut self) -> Result<bool, CallError> {
         let mut fingerprints = (self.activity.calls.iter().rev())
             .take_while(|(_, call)| call.initial_effect_count == self.activity.effect_count)
-            .filter(|(call_id, _)| Some(**call_id) != answered_call_id)
+            .filter(|(_, call)| call.has_other_effect.is_none())
             .filter_map(|(_, call)| call.fingerprint)
             .peekable();
-        if fingerprints.peek().is_none() || (self.effects.is_empty() && !self.store.has_changes()) {
+        if fingerprints.peek().is_none() || (!self.has_outputs() && !self.store.has_changes()) {
             return Ok(false);
         }
         fingerprints
@@ -142,26 +154,40 @@ impl<'a> ActiveTurn<'a> {
         Ok(true)
     }
 
-    fn answer_call(&mut self, call_id: CallId, result: Result<Bytes, EntityError>) -> Result<(), CallError> {
-        let Some(call) = self.activity.calls.get(&call_id) else { return self.end_transaction(None) };
-        let slot = self.store.slot;
-        slot.get_host()
-            .check_response_size(result.as_ref().map_or_else(|error| error.message.len(), Bytes::len))?;
+    fn answer_calls(&mut self, answers: &[Answer]) -> Result<(), CallError> {
+        // The stored result of one call is no effect of the others.
+        let has_changes = self.has_outputs() || self.store.has_changes();
+        let initial_effect_count = self.activity.effect_count;
+        answers.iter().try_for_each(|answer| self.record_result(answer, has_changes))?;
+        self.end_transaction()?;
+        let has_committed_changes = has_changes && self.activity.effect_count != initial_effect_count;
+        answers.iter().for_each(|answer| self.send_answer(answer, has_committed_changes));
+        Ok(())
+    }
+
+    /// Adds the end of a call to the open transaction. `has_changes` says whether application code has written in it.
+    fn record_result(&mut self, answer: &Answer, has_changes: bool) -> Result<(), CallError> {
+        let Some(call) = self.activity.calls.get_mut(&answer.call_id) else { return Ok(()) };
+        self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
         let had_effect = call.initial_effect_count != self.activity.effect_count;
-        let later_ids = (Bound::Excluded(OperationId(call_id.0)), Bound::Unbounded);
-        let has_unfinished_work = self.activity.operations.range(later_ids).next().is_some();
+        let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
+        let has_unfinished_work = (answer.has_queued_work && answer.result.is_err())
+            || self.activity.operations.range(later_ids).next().is_some();
+        call.has_other_effect = Some(had_effect || has_unfinished_work);
         if has_unfinished_work {
             claim_call(Some(call))?;
         }
         if let Some(fingerprint) = call.fingerprint {
-            let has_effect =
-                had_effect || has_unfinished_work || !self.effects.is_empty() || self.store.has_changes();
+            let has_effect = had_effect || has_unfinished_work || has_changes;
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
             }
-            match &result {
+            match &answer.result {
                 Ok(body) if has_effect || self.store.stored.exists() => {
                     fingerprint.insert_row(&mut self.store, Progress::Succeeded(body))?;
+                }
+                Ok(body) if answer.has_queued_work || self.new_call_id != Some(answer.call_id) => {
+                    self.activity.unstored_results.insert(fingerprint, body.clone());
                 }
                 Err(error) if has_effect => {
                     fingerprint.insert_row(&mut self.store, Progress::Failed(&error.message))?
@@ -169,26 +195,29 @@ impl<'a> ActiveTurn<'a> {
                 _ => {}
             }
         }
-        if call.kind == CallKind::Alarm && result.is_ok() {
+        if call.kind == CallKind::Alarm && answer.result.is_ok() {
             self.store.transaction.alarm_change = Some(self.get_alarm_time_ms());
         }
-        self.end_transaction(Some(call_id))?;
+        Ok(())
+    }
 
-        let call = self.activity.calls.remove(&call_id).expect("the call was found above");
-        let has_effect = has_unfinished_work || call.initial_effect_count != self.activity.effect_count;
-        self.clean_up_call(&call, result.as_ref().err());
-        let result = match result {
-            Ok(body) => Ok(Response { body, sequence: self.store.get_sequence() }),
-            Err(error) if has_effect => Err(CallError::from(error).into_unknown()),
-            Err(error) => Err(error.into()),
-        };
+    fn send_answer(&mut self, answer: &Answer, has_committed_changes: bool) {
+        let Some(call) = self.activity.calls.remove(&answer.call_id) else { return };
+        let has_effect = has_committed_changes
+            || call.has_other_effect == Some(true)
+            || (answer.result.is_ok() && self.store.has_committed);
+        self.clean_up_call(&call, answer.result.as_ref().err());
         for responder in call.responder.into_iter().chain(call.retries) {
             if !has_effect {
                 responder.release_claim();
             }
-            self.store.send_output(Output::Response(responder, result.clone()));
+            let result = match answer.result.clone() {
+                Ok(body) => Ok(Response { body, sequence: self.store.get_sequence() }),
+                Err(error) if has_effect => Err(CallError::from(error).into_unknown()),
+                Err(error) => Err(error.into()),
+            };
+            self.store.send_output(Output::Response(responder, result));
         }
-        Ok(())
     }
 
     fn clean_up_call(&mut self, call: &PendingCall, error: Option<&EntityError>) {
@@ -255,7 +284,7 @@ impl<'a> ActiveTurn<'a> {
 
     fn discard_effects(&mut self, first_index: usize) {
         for effect in self.effects.drain(first_index..) {
-            if let Effect::Operation(operation_id, _) = effect {
+            if let Effect::Operation(operation_id, _) | Effect::Sync(operation_id, _) = effect {
                 self.store.slot.enqueue(Job::Completion(operation_id, OperationOutput::RolledBack));
             }
         }
@@ -303,15 +332,18 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn commit(&mut self) {
-        self.run_unless_failed(|turn| turn.end_transaction(None));
+        self.run_unless_failed(|turn| turn.end_transaction());
     }
 
-    fn respond(&mut self, call_id: CallId, result: Result<Bytes, EntityError>) {
+    fn respond_to_all(&mut self, answers: &mut [Answer]) {
         self.check_refused_statement();
-        let read_only_error =
-            self.activity.calls.get_mut(&call_id).and_then(|call| call.read_only_error.take());
-        let result = read_only_error.map_or(result, |error| Err(*error));
-        self.run_unless_failed(|turn| turn.answer_call(call_id, result));
+        for answer in answers.iter_mut() {
+            let call = self.activity.calls.get_mut(&answer.call_id);
+            if let Some(error) = call.and_then(|call| call.read_only_error.take()) {
+                answer.result = Err(*error);
+            }
+        }
+        self.run_unless_failed(|turn| turn.answer_calls(answers));
     }
 
     fn roll_back(&mut self) {
@@ -343,6 +375,12 @@ impl Turn for ActiveTurn<'_> {
         Ok(self.get_session()?.rollback_savepoint()?)
     }
 
+    fn keep_savepoint_outputs(&mut self) {
+        if let Some(savepoint) = self.savepoints.last_mut() {
+            savepoint.effect_count = self.effects.len();
+        }
+    }
+
     fn delete_all(&mut self) -> Result<(), EntityError> {
         self.check_effect("delete its data")?;
         self.begin_savepoint()?;
@@ -356,6 +394,10 @@ impl Turn for ActiveTurn<'_> {
         let is_running = self.activity.running_alarm.as_ref().is_some_and(|alarm| !alarm.is_superseded);
         let committed_time_ms = self.store.stored.metadata.alarm_time_ms.filter(|_| !is_running);
         self.store.transaction.alarm_change.unwrap_or(committed_time_ms)
+    }
+
+    fn get_stored_alarm_time_ms(&self) -> Option<u64> {
+        self.store.get_alarm_time_ms()
     }
 
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>) {
@@ -408,6 +450,13 @@ impl Turn for ActiveTurn<'_> {
         self.start_gated_operation(OperationKind::Task, task.map(OperationOutput::Task))
     }
 
+    fn start_sync(&mut self) -> Result<OperationId, EntityError> {
+        let (operation_id, task) =
+            self.register_operation(OperationKind::Task, async { OperationOutput::Synced })?;
+        self.effects.push(Effect::Sync(operation_id, task));
+        Ok(operation_id)
+    }
+
     fn cancel_operation(&mut self, operation_id: OperationId) {
         if let Some(operation) = self.activity.operations.remove(&operation_id)
             && operation.kind != OperationKind::EntityCall
@@ -417,9 +466,24 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn set_events_blocked(&mut self, is_blocked: bool) {
+        self.activity.block_deadline.take_if(|_| !is_blocked);
         let blocked_since_id = self.activity.blocked_since_id;
         self.activity.blocked_since_id =
             is_blocked.then(|| blocked_since_id.unwrap_or_else(|| self.store.slot.get_host().allocate_id()));
+    }
+
+    fn restart_event_block(&mut self, timeout: Duration) {
+        self.activity.blocked_since_id = Some(self.store.slot.get_host().allocate_id());
+        self.activity.block_deadline = Some(Instant::now() + timeout);
+    }
+
+    fn report_discarded_code(&mut self) {
+        (self.activity.is_stale, self.activity.has_discarded_code) = (true, true);
+    }
+
+    fn end_instance(&mut self) {
+        self.activity.is_stale = true;
+        self.activity.operations.clear();
     }
 
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId> {

@@ -12,7 +12,7 @@ use oxc_resolver::{ResolveError, ResolveOptions, Resolver};
 use self::analysis::ImportKind;
 use self::manifest::Manifest;
 pub use self::manifest::load_development_secrets;
-pub(crate) use self::transpile::{parse_script, strip_types};
+pub(crate) use self::transpile::strip_types;
 use crate::builtins::find_public_builtin;
 use crate::nesting::run_on_parser_stack;
 use crate::{Bundle, BundleModule, ModuleFormat};

@@ -1,4 +1,4 @@
-//! Transactions, alarms, timers, entity calls and logging.
+//! Alarms, timers, entity calls and logging.
 
 use std::time::Duration;
 
@@ -7,28 +7,14 @@ use pindb_runtime::{CallId, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::scope::{count_outgoing_message, fail_scope, with_raw_turn, with_scope, with_turn};
-use super::writes::{count_writes, record_savepoint_end, record_savepoint_start};
+use super::scope::{count_outgoing_message, with_raw_turn, with_scope, with_turn};
+use super::writes::count_writes;
 use crate::raw::{Call, OwnedValue, RawContext, RawResult};
 
 /// Longer `console` messages are truncated.
 const MAX_LOG_MESSAGE_BYTES: usize = 16 << 10;
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
-    host.define("abort", fail_scope)?;
-
-    host.define("commit", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.commit()))?;
-    host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
-    host.define("beginSavepoint", |ctx: Ctx<'js>| {
-        with_turn(&ctx, |turn| turn.begin_savepoint()).map(|()| record_savepoint_start())
-    })?;
-    host.define("endSavepoint", |ctx: Ctx<'js>, keeps_changes: bool| {
-        record_savepoint_end(keeps_changes);
-        with_turn(
-            &ctx,
-            |turn| if keeps_changes { turn.release_savepoint() } else { turn.roll_back_savepoint() },
-        )
-    })?;
     host.define("deleteAll", |ctx: Ctx<'js>| {
         with_turn(&ctx, |turn| turn.delete_all()).map(|()| count_writes(1))
     })?;

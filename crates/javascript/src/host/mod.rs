@@ -5,11 +5,13 @@ mod cursor;
 mod encoding;
 mod entity;
 mod fetch;
+mod jobs;
 mod json;
 mod modules;
 mod responses;
 mod scope;
 mod sql;
+mod transaction;
 mod url;
 mod web_socket;
 mod writes;
@@ -20,10 +22,10 @@ use rquickjs::function::IntoJsFunc;
 use rquickjs::{Ctx, Function, Object, Result, TypedArray, Value};
 
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
-pub(crate) use self::modules::{declare_importer, import_module, run_job};
+pub(crate) use self::jobs::{clear_async_context, run_job, track_rejection};
+pub(crate) use self::modules::{declare_importer, import_module};
 pub(crate) use self::responses::send_responses;
 pub(crate) use self::scope::{Activity, defer_panic, run_in_scope, should_stop};
-pub(crate) use self::writes::record_promise_creation;
 use crate::isolate::Program;
 use crate::raw::{NativeFunction, RawContext};
 
@@ -34,9 +36,11 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     encoding::install_functions(&host)?;
     entity::install_functions(&host)?;
     fetch::install_functions(&host, program.fetch_client.clone())?;
+    jobs::install_functions(&host)?;
     modules::install_functions(&host, &program.modules)?;
     responses::install_functions(&host)?;
     sql::install_functions(&host)?;
+    transaction::install_functions(&host)?;
     url::install_functions(&host)?;
     web_socket::install_functions(&host)?;
     writes::install_functions(&host)?;

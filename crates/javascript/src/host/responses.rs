@@ -1,23 +1,26 @@
-//! A turn's responses. A response commits, so it is queued until the turn's exceptions have reached their handlers.
+//! A turn's responses. They are queued until its end, since a rollback can still replace them.
 
-use pindb_runtime::{CallId, EntityError};
+use std::collections::BTreeSet;
+
+use pindb_runtime::{Answer, CallId, EntityError};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
 use super::entity::use_turn;
+use super::jobs::count_unresolved_promises;
 use super::json::format_json;
 use super::scope::{count_outgoing_bytes, with_scope};
 use crate::raw::{Call, Kind, OwnedValue, RawResult};
 
-pub(super) type QueuedResponse = (CallId, std::result::Result<Vec<u8>, String>);
-
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define_native(c"createQueueResult", create_queue_result)?;
-    host.define("queueJson", |call_id: u64, json: String| {
-        queue_response((CallId(call_id), Ok(json.into())))
-    })?;
-    host.define("queueFailure", |call_id: u64, message: String| {
-        queue_response((CallId(call_id), Err(message)))
+    host.define("queueJson", |call_id: u64, json: String| queue_json(call_id, json.into()))?;
+    host.define("queueFailure", |call_id: u64, message: String, has_queued_work: bool| {
+        queue_answer(Answer {
+            call_id: CallId(call_id),
+            result: Err(EntityError::new(message)),
+            has_queued_work,
+        })
     })
 }
 
@@ -31,20 +34,29 @@ fn queue_result<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
         unreachable!("a call id is a number")
     };
     let json = format_json(call.get_argument(1), object_prototype, general_encoder)?;
-    queue_response((CallId(call_id as u64), Ok(json)));
+    queue_json(call_id as u64, json);
     Ok(call.context.create_undefined())
 }
 
-fn queue_response(response: QueuedResponse) {
-    count_outgoing_bytes(response.1.as_ref().map_or_else(String::len, Vec::len));
-    with_scope(|scope| scope.responses.push(response));
+fn queue_json(call_id: u64, json: Vec<u8>) {
+    queue_answer(Answer { call_id: CallId(call_id), result: Ok(json.into()), has_queued_work: false });
 }
 
+fn queue_answer(answer: Answer) {
+    count_outgoing_bytes(answer.get_byte_count());
+    with_scope(|scope| scope.responses.push(answer));
+}
+
+/// Commits the turn. A call's failure replaces its result.
 pub(crate) fn send_responses(ctx: &Ctx<'_>) -> Result<()> {
-    let responses = with_scope(|scope| std::mem::take(&mut scope.responses)).unwrap_or_default();
-    use_turn(ctx, |turn| {
-        for (call_id, result) in responses {
-            turn.respond(call_id, result.map(Into::into).map_err(EntityError::new));
-        }
-    })
+    let mut answers = with_scope(|scope| std::mem::take(&mut scope.responses)).unwrap_or_default();
+    if answers.len() > 1 {
+        let failed_ids: BTreeSet<_> =
+            answers.iter().filter(|answer| answer.result.is_err()).map(|answer| answer.call_id).collect();
+        answers.retain(|answer| answer.result.is_err() || !failed_ids.contains(&answer.call_id));
+    }
+    if count_unresolved_promises(ctx) > 0 {
+        answers.iter_mut().for_each(|answer| answer.has_queued_work |= answer.result.is_ok());
+    }
+    use_turn(ctx, |turn| turn.respond_to_all(&mut answers))
 }

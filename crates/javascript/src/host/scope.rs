@@ -5,11 +5,11 @@ use std::cell::Cell;
 use std::ptr::NonNull;
 use std::time::Instant;
 
-use pindb_runtime::{EntityError, ErrorCode, Turn};
+use pindb_runtime::{Answer, EntityError, ErrorCode, Turn};
 use rquickjs::{Ctx, Result};
 
-use super::responses::QueuedResponse;
-use super::writes::{JobWrites, count_writes};
+use super::jobs::UnhandledRejections;
+use super::writes::count_writes;
 use crate::allocator::HeapUsage;
 use crate::raw::{RawContext, RawResult, Thrown};
 
@@ -29,8 +29,9 @@ pub(super) struct Scope<'a> {
     outgoing_bytes: usize,
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,
-    pub responses: Vec<QueuedResponse>,
-    pub job_writes: JobWrites,
+    pub responses: Vec<Answer>,
+    pub write_count: usize,
+    pub rejections: UnhandledRejections,
     panic_payload: Option<Box<dyn Any + Send>>,
 }
 
@@ -76,7 +77,8 @@ pub(crate) fn run_in_scope<'a, T>(
         outgoing_bytes: 0,
         failure: None,
         responses: Vec::new(),
-        job_writes: JobWrites::default(),
+        write_count: 0,
+        rejections: UnhandledRejections::default(),
         panic_payload: None,
     };
     let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));

@@ -43,7 +43,16 @@ fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
     };
     let query =
         Query { call, cursor_prototype, single_write_cursor, binds_integers, write_count: Cell::new(0) };
-    let cursor = with_raw_turn(call.context, |turn| query.execute(turn.get_session()?, sql));
+    let cursor = with_raw_turn(call.context, |turn| {
+        let session = turn.get_session()?;
+        let initial_change_count = session.get_total_changes();
+        query.execute(session, sql).inspect_err(|_| {
+            // A statement with `OR FAIL` keeps its earlier rows, and one with `OR ROLLBACK` ends the transaction.
+            let has_written =
+                session.get_total_changes() != initial_change_count || session.get_failure().is_some();
+            query.write_count.update(|write_count| write_count + usize::from(has_written));
+        })
+    });
     count_writes(query.write_count.get());
     cursor
 }

@@ -123,6 +123,24 @@ async fn instance_limit_refuses_new_entities() {
     call_method(&host, "a", "run").await.unwrap();
 }
 
+#[tokio::test]
+async fn host_accepts_new_entities_after_a_burst_that_reached_the_instance_limit() {
+    let config = JavaScriptConfig { max_instances: 8, ..Default::default() };
+    let application = load_class("run() { return scheduler.wait(200); }", &config);
+    let host = TestHost::start_with_config(
+        application,
+        HostConfig { max_cached_instances: 2, ..Default::default() },
+    );
+    futures::future::join_all((0..10).map(async |index| call_method(&host, &index.to_string(), "run").await))
+        .await;
+    let retry = async {
+        while call_method(&host, "a", "readLog").await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), retry).await.unwrap();
+}
+
 /// QuickJS collects cycles only once the heap has grown by half, which this instance's limit does not allow.
 #[tokio::test]
 async fn results_of_async_calls_are_freed_without_a_cycle_collection() {

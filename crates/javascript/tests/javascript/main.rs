@@ -1,9 +1,12 @@
 //! JavaScript applications on the real runtime and storage, with an in-memory log.
 
 mod call_order;
+mod concurrent_calls;
+mod durable_objects;
 mod limits;
 mod modules;
 mod nesting;
+mod random_programs;
 mod read_only;
 mod support;
 mod transactions;

@@ -146,7 +146,7 @@ async fn embedded_applications_run() {
 }
 
 #[tokio::test]
-async fn instrumentation_does_not_shift_columns() {
+async fn async_function_has_the_columns_of_a_synchronous_one() {
     let helper = "export async function fail() { await null; await null; throw new Error(); }";
     for name in ["helper.js", "helper.ts"] {
         let main =

@@ -35,6 +35,11 @@ fn node_refuses_a_deeply_nested_module() {
     for source in list_nested_sources(2_000_000) {
         let bundle = json!({ "format_version": 1, "main": "index.js", "modules": { "index.js": { "source": source } } });
         let result = load_application(&serde_json::from_value(bundle).unwrap(), &JavaScriptConfig::default());
+        // QuickJS compiles a chain of operators or calls without recursion.
+        if source.contains("a+a") || source.contains(".a()") {
+            result.unwrap();
+            continue;
+        }
         // QuickJS looks ahead over 256 levels of a binding pattern, and reports a deeper one as a syntax error.
         let expected = if source.contains("let [") { "variable name expected" } else { "nested too deeply" };
         assert_contains(&result.err().unwrap().to_string(), expected);

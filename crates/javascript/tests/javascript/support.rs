@@ -7,6 +7,10 @@ use pindb_runtime::testing::TestHost;
 use pindb_runtime::{Application, CallError};
 use serde_json::{Value, json};
 
+pub const ENTITY_IMPORT: &str = r#"import { Entity } from "pindb:runtime";"#;
+/// Replaces `ENTITY_IMPORT` to make the class `Test` a `DurableObject`.
+pub const DURABLE_OBJECT_IMPORT: &str = r#"import { DurableObject as Entity } from "cloudflare:workers";"#;
+
 /// Loads `files`, the first of which is the main module. The bundle passes through JSON, as in a deployment.
 pub fn load_files(files: &[(&str, &str)], config: &JavaScriptConfig) -> Result<Arc<dyn Application>, String> {
     let directory = tempfile::tempdir().unwrap();
@@ -24,7 +28,7 @@ pub fn load_files(files: &[(&str, &str)], config: &JavaScriptConfig) -> Result<A
 /// Returns a main module with `prelude` on line 1, and a class `Test` with `members` and a table `log (value)`.
 pub fn format_main_module(prelude: &str, members: &str) -> String {
     format!(
-        r#"import {{ Entity }} from "pindb:runtime"; {prelude}
+        r#"{ENTITY_IMPORT} {prelude}
         export class Test extends Entity {{
           static migrations = ["CREATE TABLE log (value)"];
           sql = this.ctx.storage.sql;
@@ -41,6 +45,11 @@ pub fn load_class(members: &str, config: &JavaScriptConfig) -> Arc<dyn Applicati
 
 pub fn start_class(members: &str) -> TestHost {
     TestHost::start(load_class(members, &JavaScriptConfig::default()))
+}
+
+pub fn start_durable_object(members: &str) -> TestHost {
+    let source = format_main_module("", members).replace(ENTITY_IMPORT, DURABLE_OBJECT_IMPORT);
+    TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap())
 }
 
 /// Calls `Test/<name>` without arguments.

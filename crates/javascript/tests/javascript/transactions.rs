@@ -31,6 +31,8 @@ async fn exception_before_any_await_rolls_back_everything() {
         "run() { this.append(1); return Promise.reject('failure'); }",
         "run() { this.append(1); return { toJSON() { throw new Error('failure'); } }; }",
         "async run() { this.append(1); throw new Error('failure'); }",
+        "async run() { this.append(1); return { toJSON() { throw new Error('failure'); } }; }",
+        "run() { this.append(1); queueMicrotask(() => { throw new Error('failure'); }); }",
         "async run() { this.append(1); throw { reason: 'failure' }; }",
         "async run() { await this.#a(); } async #a() { await this.#b(); }
          async #b() { this.append(1); throw new Error('failure'); }",
@@ -43,14 +45,19 @@ async fn exception_before_any_await_rolls_back_everything() {
 }
 
 #[tokio::test]
-async fn exception_rolls_back_only_the_code_since_the_last_await() {
-    for pause in ["null", "scheduler.wait(1)", "this.ctx.storage.get('key')"] {
+async fn exception_rolls_back_exactly_its_turn() {
+    for (pause, expected_outcome, expected_log) in [
+        ("null", NotApplied, json!([])),
+        ("this.ctx.storage.get('key')", NotApplied, json!([])),
+        ("scheduler.wait(1)", Unknown, json!([1])),
+        ("this.ctx.storage.sync()", Unknown, json!([1])),
+    ] {
         let body = format!("this.append(1); await {pause}; this.append(2); throw new Error('failure');");
-        check_failure(&format!("async run() {{ {body} }}"), Unknown, json!([1])).await;
+        check_failure(&format!("async run() {{ {body} }}"), expected_outcome, expected_log.clone()).await;
         check_failure(
             &format!("async run() {{ await this.#a(); }} async #a() {{ {body} }}"),
-            Unknown,
-            json!([1]),
+            expected_outcome,
+            expected_log,
         )
         .await;
     }
@@ -96,8 +103,10 @@ async fn code_that_runs_while_an_exception_propagates_does_not_commit_the_writes
         for (clauses, expected_outcome, expected_log) in [
             ("finally { this.readLog(); }", NotApplied, json!([])),
             ("finally { for (;;) break; this.append(2); }", NotApplied, json!([])),
-            ("finally { await scheduler.wait(1); }", NotApplied, json!([])),
-            ("finally { await null; this.append(2); await null; }", Unknown, json!([2])),
+            ("finally { await scheduler.wait(1); }", Unknown, json!([1])),
+            ("finally { await null; this.append(2); await null; }", NotApplied, json!([])),
+            ("finally { switch (1) { case 1: this.readLog(); break; } }", NotApplied, json!([])),
+            ("catch (cause) { if (cause) throw new Error('failure', { cause }); }", NotApplied, json!([])),
             ("catch (error) { this.append(2); throw error; }", NotApplied, json!([])),
         ] {
             let members = format!("{HELPERS} async run() {{ try {{ {attempt} }} {clauses} }}");
@@ -107,17 +116,25 @@ async fn code_that_runs_while_an_exception_propagates_does_not_commit_the_writes
 }
 
 #[tokio::test]
-async fn exception_that_the_rollback_causes_does_not_hide_the_first() {
-    let body = "try { await this.failLater(); } finally { this.sql.exec('SELECT * FROM log').one(); }";
-    check_failure(&format!("{HELPERS} async run() {{{body}}}"), NotApplied, json!([])).await;
+async fn rows_that_a_failed_statement_keeps_are_rolled_back_with_the_call() {
+    for resolution in ["FAIL", "ROLLBACK", "ABORT"] {
+        let host = start_class(&format!(
+            "run() {{ this.sql.exec('INSERT OR {resolution} INTO log VALUES (1), (1)'); }}"
+        ));
+        host.run_sql("Test", "a", "CREATE UNIQUE INDEX log_by_value ON log (value)").await.unwrap();
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        assert_contains(&error.message, "UNIQUE");
+        assert_eq!(error.outcome, NotApplied, "{resolution}");
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]), "{resolution}");
+    }
 }
 
 #[tokio::test]
-async fn call_fails_at_once_if_its_rollback_includes_the_constructor() {
+async fn rollback_of_the_first_turn_includes_the_constructor() {
     for attempt in ["this.fail()", "await this.failNow()"] {
         let members = format!(
             "{HELPERS} constructor(ctx, env) {{ super(ctx, env); this.append('constructed'); }}
-             async run() {{ try {{ {attempt} }} finally {{ this.append(2); await scheduler.wait(1e6); }} }}"
+             async run() {{ try {{ {attempt} }} finally {{ this.append(2); scheduler.wait(1e6); }} }}"
         );
         check_failure(&members, NotApplied, json!(["constructed"])).await;
     }
@@ -149,15 +166,12 @@ async fn call_that_succeeds_keeps_the_writes_of_a_helper_that_threw() {
 }
 
 #[tokio::test]
-async fn unhandled_rejection_rolls_back_only_code_that_it_ended() {
+async fn unhandled_rejection_in_a_turn_without_writes_fails_no_call() {
     let host = start_class(
-        "async run() { this.append(1); this.#fail(); this.#failLater(); await this.done.promise; await scheduler.wait(1); }
-         done = Promise.withResolvers();
-         async #fail() { throw new Error('failure'); }
-         async #failLater() { await scheduler.wait(1); this.append(2); this.done.resolve(); throw new Error('failure'); }",
+        "async run() { this.append(1); await scheduler.wait(1); Promise.reject(); await scheduler.wait(1); this.append(2); }",
     );
     call_method(&host, "a", "run").await.unwrap();
-    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]));
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1, 2]));
 }
 
 #[tokio::test]
@@ -205,7 +219,7 @@ async fn caught_exception_rolls_back_nothing() {
 }
 
 #[tokio::test]
-async fn calls_that_resume_in_one_turn_commit_and_roll_back_separately() {
+async fn calls_that_resume_in_one_turn_are_rolled_back_together() {
     check_calls_that_resume_together("run").await;
     check_calls_that_resume_together("runAsHelper").await;
 }
@@ -224,8 +238,8 @@ async fn check_calls_that_resume_together(method: &str) {
     );
     let calls = (0..6).map(|value| host.call_method("Test", "a", method, json!([value])));
     let successes: Vec<bool> = futures::future::join_all(calls).await.iter().map(Result::is_ok).collect();
-    assert_eq!(successes, [true, false, true, false, true, false]);
-    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([0, 2, 4]));
+    assert_eq!(successes, [false; 6]);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
 }
 
 #[tokio::test]

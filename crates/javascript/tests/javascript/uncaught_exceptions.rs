@@ -1,4 +1,4 @@
-//! Code that writes and then throws commits only if the exception is caught, whichever path the exception takes.
+//! X2 holds whichever path an exception takes.
 
 use pindb_runtime::Outcome;
 use pindb_runtime::testing::TestHost;
@@ -17,11 +17,10 @@ const HELPERS: &str = "failed = Promise.withResolvers();
 const THROWERS: [&str; 4] = ["fail", "failNow", "failSoon", "failLater"];
 
 /// Expressions whose promise is rejected with the exception of `attempt()`.
-const PATHS: [&str; 21] = [
+const PATHS: [&str; 20] = [
     "(async () => attempt())()",
     "Promise.race([(async () => attempt())(), new Promise(() => {})])",
     "Promise.race([(async () => { try { await attempt(); } finally { this.readLog(); } })()])",
-    "Promise.race([(async () => { try { await attempt(); } finally { await scheduler.wait(1); } })()])",
     "Promise.all(new Set([(async () => attempt())()]))",
     "new Promise((resolve) => resolve(attempt()))",
     "new Promise((resolve, reject) => attempt().then(resolve, reject))",
@@ -77,20 +76,17 @@ async fn exception_that_fails_the_call_rolls_back_on_every_path() {
 }
 
 #[tokio::test]
-async fn exception_that_nothing_waits_for_rolls_back_and_a_successful_call_keeps_its_writes() {
-    for statement in ["PATH;", "await Promise.race([null, scheduler.wait(1).then(() => PATH)]);"] {
-        let body = format!(
-            "this.append(1); {statement} await this.failed.promise; this.append(2); await scheduler.wait(1);"
-        );
-        for (mut host, body) in start_each_path(&body) {
-            let result = call_method(&host, "a", "run").await;
-            let log = read_log_after_failover(&mut host, "a").await;
-            match result.map_err(|error| error.outcome) {
-                Ok(_) => assert_eq!(log, json!([1, 2]), "{body}"),
-                Err(Outcome::NotApplied) => assert_eq!(log, json!([]), "{body}"),
-                Err(Outcome::Unknown) => assert!(log == json!([1]) || log == json!([]), "{log}: {body}"),
-            }
-        }
+async fn exception_that_nothing_waits_for_rolls_back_its_turn_and_fails_the_call() {
+    for (mut host, body) in
+        start_each_path("this.append(1); PATH; await this.failed.promise; this.append(2);")
+    {
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        assert_contains(&error.message, "failure");
+        let expected = match body.contains("failLater") {
+            true => (Outcome::Unknown, json!([1])),
+            false => (Outcome::NotApplied, json!([])),
+        };
+        assert_eq!((error.outcome, read_log_after_failover(&mut host, "a").await), expected, "{body}");
     }
 }
 
@@ -110,11 +106,8 @@ async fn caught_exception_commits_on_every_path() {
     }
 }
 
-/// Parts of the paths in which a built-in hides the `catch` until the exception arrives.
-const OPAQUE_PATHS: [&str; 3] = ["Array.fromAsync((", "extends Promise", "{ then:"];
-
 #[tokio::test]
-async fn exception_that_is_caught_after_a_waiting_finally_block_commits_or_fails_the_call() {
+async fn exception_that_is_caught_after_a_waiting_finally_block_commits() {
     for statement in [
         "try { await PATH; } finally { await scheduler.wait(1); }",
         "await PATH.finally(() => scheduler.wait(1));",
@@ -125,22 +118,9 @@ async fn exception_that_is_caught_after_a_waiting_finally_block_commits_or_fails
         {
             let result = call_method(&host, "a", "run").await;
             let log = read_log_after_failover(&mut host, "a").await;
-            assert!(
-                result.is_ok() || OPAQUE_PATHS.iter().any(|path| body.contains(path)),
-                "{result:?}: {body}"
-            );
-            assert_eq!(log, if result.is_ok() { json!(["half", 1]) } else { json!([]) }, "{body}");
+            assert!(result.is_ok(), "{result:?}: {body}");
+            assert_eq!(log, json!(["half", 1]), "{body}");
         }
-    }
-}
-
-#[tokio::test]
-async fn caught_exception_commits_although_it_also_rejects_an_unused_promise() {
-    let body = "try { const result = PATH; result.finally(() => {}); await result; } catch {} await scheduler.wait(1);";
-    for (mut host, body) in start_each_path(body) {
-        let result = call_method(&host, "a", "run").await;
-        assert!(result.is_ok(), "{result:?}: {body}");
-        assert_eq!(read_log_after_failover(&mut host, "a").await, json!(["half"]), "{body}");
     }
 }
 
@@ -150,6 +130,8 @@ async fn helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares()
         "run() { this.append(1); this.failNow(); return 1; }",
         "async run() { const result = this.failNow(); await scheduler.wait(1); await result; }",
         "async run() { await this.ctx.storage.transaction(async () => { this.failNow(); }); }",
+        "async run() { const result = this.failNow(); result.finally(() => {}); await result.catch(() => {}); }",
+        "run() { this.append(1); this.ctx.storage.transaction(() => this.failSoon()); }",
     ] {
         let mut host = start_class(&format!("{HELPERS} {method}"));
         let error = call_method(&host, "a", "run").await.unwrap_err();
@@ -160,23 +142,7 @@ async fn helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares()
 }
 
 #[tokio::test]
-async fn uncaught_exception_that_leaves_no_writes_fails_no_call() {
-    for helper in [
-        "this.readLog(); throw new Error('failure');",
-        "this.sql.exec('INSERT INTO log VALUES (abs(-9223372036854775808))');",
-        "this.ctx.storage.transactionSync(() => this.fail());",
-        "await this.ctx.storage.transaction(() => this.failSoon());",
-    ] {
-        let mut host = start_class(&format!(
-            "{HELPERS} async #help() {{ {helper} }} run() {{ this.append(1); this.#help(); this.append(2); }}"
-        ));
-        call_method(&host, "a", "run").await.unwrap();
-        assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, 2]), "{helper}");
-    }
-}
-
-#[tokio::test]
-async fn loser_of_a_race_that_throws_is_rolled_back_alone() {
+async fn race_handles_the_rejection_of_its_loser() {
     let mut host = start_class(&format!(
         "{HELPERS} hasEnded = false;
          async run() {{
@@ -188,7 +154,7 @@ async fn loser_of_a_race_that_throws_is_rolled_back_alone() {
          }}"
     ));
     call_method(&host, "a", "run").await.unwrap();
-    assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, 2]));
+    assert_eq!(read_log_after_failover(&mut host, "a").await, json!([1, "half", 2]));
 }
 
 #[tokio::test]

@@ -1,0 +1,32 @@
+//! Control of the turn's transaction, of its savepoints and of the instance's life.
+
+use std::time::Duration;
+
+use rquickjs::{Ctx, Result};
+
+use super::HostObject;
+use super::entity::use_turn;
+use super::scope::{fail_scope, with_turn};
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
+    host.define("startSync", |ctx: Ctx<'js>| with_turn(&ctx, |turn| Ok(turn.start_sync()?.0)))?;
+    host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;
+    host.define("releaseSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.release_savepoint()))?;
+    host.define("rollBackSavepoint", |ctx: Ctx<'js>, keeps_outputs: bool| {
+        with_turn(&ctx, |turn| {
+            if keeps_outputs {
+                turn.keep_savepoint_outputs();
+            }
+            turn.roll_back_savepoint()
+        })
+    })?;
+    host.define("getStoredAlarm", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.get_stored_alarm_time_ms()))?;
+
+    host.define("restartEventBlock", |ctx: Ctx<'js>, timeout_ms: u64| {
+        use_turn(&ctx, |turn| turn.restart_event_block(Duration::from_millis(timeout_ms)))
+    })?;
+    host.define("reportDiscardedCode", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.report_discarded_code()))?;
+    host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
+    host.define("abort", fail_scope)
+}

@@ -1,0 +1,112 @@
+//! What a rollback does to the other calls of its instance (X3), and when a failure is `not_applied` (X4).
+
+use futures::future::join_all;
+use pindb_runtime::Outcome::{self, NotApplied, Unknown};
+use pindb_runtime::testing::{TestHost, create_call_request};
+use serde_json::json;
+
+use crate::support::*;
+
+const HELPERS: &str = "first = Promise.withResolvers(); second = Promise.withResolvers();
+    async waitForFirst() { await this.first.promise; this.append('first'); await scheduler.wait(1); this.append('late'); }
+    async waitForSecond() { await this.second.promise; await scheduler.wait(20); this.append('second'); }
+    resolveSecond() { this.second.resolve(); }";
+
+/// Starts `methods` in order, and returns the outcome of each, or `None` for a success.
+async fn run_methods(host: &TestHost, methods: &[&str]) -> Vec<Option<Outcome>> {
+    let results = join_all(methods.iter().map(|method| call_method(host, "a", method))).await;
+    results.into_iter().map(|result| result.err().map(|error| error.outcome)).collect()
+}
+
+#[tokio::test]
+async fn rollback_of_a_turn_cancels_the_calls_that_resumed_in_it_and_no_others() {
+    let members =
+        format!("{HELPERS} run() {{ this.append(1); this.first.resolve(); throw new Error('failure'); }}");
+    let host = start_class(&members);
+    assert_eq!(run_methods(&host, &["waitForFirst", "run"]).await, [Some(NotApplied); 2]);
+    let outcomes = run_methods(&host, &["waitForFirst", "waitForSecond", "run", "resolveSecond"]).await;
+    assert_eq!(outcomes, [Some(Unknown), None, Some(Unknown), None]);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["second"]));
+}
+
+#[tokio::test]
+async fn rollback_of_a_savepoint_cancels_the_calls_that_it_resumed() {
+    for transaction in [
+        "transactionSync(() => { START; throw 1; })",
+        "transaction(async () => { START; await null; throw 1; })",
+    ] {
+        let transaction = transaction.replace("START", "this.append(1); this.first.resolve()");
+        let members = format!(
+            "{HELPERS} async run() {{ try {{ await this.ctx.storage.{transaction}; }} catch {{ this.append(2); }} }}"
+        );
+        for host in [start_class(&members), start_durable_object(&members)] {
+            let outcomes =
+                run_methods(&host, &["waitForFirst", "waitForSecond", "run", "resolveSecond"]).await;
+            assert_eq!(outcomes, [Some(Unknown), None, None, None], "{transaction}");
+            assert_eq!(
+                call_method(&host, "a", "readLog").await.unwrap(),
+                json!([2, "second"]),
+                "{transaction}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn synchronous_failure_beside_a_waiting_call_is_not_applied() {
+    let host =
+        start_class(&format!("{HELPERS} async run() {{ this.append(1); throw new Error('failure'); }}"));
+    assert_eq!(
+        run_methods(&host, &["waitForSecond", "run", "resolveSecond"]).await,
+        [None, Some(NotApplied), None]
+    );
+}
+
+#[tokio::test]
+async fn failure_that_leaves_work_with_a_live_instance_has_an_unknown_outcome() {
+    for statement in [
+        "this.second.promise.then(() => this.append(1));",
+        "await Promise.race([this.waitForSecond(), scheduler.wait(1)]);",
+        "this.callback = () => this.append(1); await scheduler.wait(1);",
+    ] {
+        let host =
+            start_class(&format!("{HELPERS} async run() {{ {statement} throw new Error('failure'); }}"));
+        let (_, outcomes) = tokio::join!(biased; call_method(&host, "a", "waitForSecond"), async {
+            [run_methods(&host, &["run"]).await, run_methods(&host, &["resolveSecond"]).await].concat()
+        });
+        assert_eq!(outcomes, [Some(Unknown), None], "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn promise_of_cancelled_code_is_rejected_so_that_a_queue_goes_on() {
+    let host = start_class(
+        "queue = Promise.resolve(); start = Promise.withResolvers();
+         enqueue(task) { const result = this.queue.then(task); this.queue = result.catch(() => {}); return result; }
+         fail() { return this.enqueue(async () => { await this.start.promise; this.append(1); throw new Error('failure'); }); }
+         wait() { return this.enqueue(async () => { const append = () => this.append(2); await scheduler.wait(1); append(); }); }
+         run() { this.start.resolve(); }",
+    );
+    let outcomes = run_methods(&host, &["fail", "wait", "wait", "run"]).await;
+    assert_eq!(outcomes, [Some(Unknown), Some(Unknown), Some(NotApplied), Some(Unknown)]);
+    assert_eq!(run_methods(&host, &["wait"]).await, [None]);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([2]));
+}
+
+#[tokio::test]
+async fn calls_that_end_in_one_turn_share_one_commit() {
+    let host = start_class(
+        "barrier = Promise.withResolvers();
+         async run(value) { if (value === 2) this.barrier.resolve(); await this.barrier.promise; this.append(value); }",
+    );
+    for _attempt in 0..2 {
+        let calls = (0..3).map(|value| {
+            let mut request = create_call_request("Test", "a", "run", &json!([value]));
+            request.idempotency_key = Some(value.to_string());
+            host.runtime.execute(request)
+        });
+        let sequences: Vec<_> =
+            join_all(calls).await.into_iter().map(|result| result.unwrap().sequence.0).collect();
+        assert_eq!(sequences, [1; 3]);
+    }
+}

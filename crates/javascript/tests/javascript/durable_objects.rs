@@ -1,0 +1,90 @@
+//! Commits, gates and alarms of a `DurableObject`.
+
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn sync_commits_and_an_exception_keeps_the_writes() {
+    for (ending, expected_log) in [
+        ("throw new Error('failure');", json!([1, 2])),
+        ("this.ctx.abort('failure');", json!([1])),
+        ("await this.ctx.blockConcurrencyWhile(() => { throw new Error('failure'); });", json!([1])),
+    ] {
+        let mut host = start_durable_object(&format!(
+            "async run() {{ this.append(1); await this.ctx.storage.sync(); this.append(2); {ending} }}"
+        ));
+        assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "failure");
+        host.fail_over();
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log, "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn callbacks_that_block_concurrency_run_one_at_a_time_and_can_nest() {
+    let members = "async run() {
+        const events = [];
+        const block = (name, ...children) => this.ctx.blockConcurrencyWhile(async () => {
+          events.push(name);
+          await scheduler.wait(1);
+          await Promise.all(children.map((child) => block(child)));
+          events.push(name.toUpperCase());
+        });
+        await Promise.all([block('a', 'b', 'c'), block('d')]);
+        return events.join('');
+      }";
+    for host in [start_class(members), start_durable_object(members)] {
+        assert_eq!(call_method(&host, "a", "run").await.unwrap(), "abBcCAdD");
+    }
+}
+
+#[tokio::test]
+async fn constructor_sees_the_alarm_that_starts_it() {
+    let mut host = start_durable_object(
+        "constructor(ctx, env) {
+           super(ctx, env);
+           ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); this.time = await ctx.storage.getAlarm(); });
+         }
+         run() { return this.ctx.storage.setAlarm(Date.now() + 1000); }
+         async alarm() { this.append(`${typeof this.time} ${await this.ctx.storage.getAlarm()}`); }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+    host.fail_over();
+    while host.run_sql("Test", "a", "SELECT value FROM log").await.unwrap() == json!([]) {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["number null"]));
+}
+
+#[tokio::test]
+async fn transaction_refuses_writes_after_its_rollback_and_can_nest() {
+    let host = start_durable_object(
+        "async run() {
+           const { storage } = this.ctx;
+           const message = await storage.transaction(async (outer) => {
+             await outer.put('outer', 1);
+             return storage.transaction(async (inner) => {
+               await inner.put('inner', 1);
+               inner.rollback();
+               await inner.put('late', 1);
+             }).catch((error) => error.message);
+           });
+           return [message, ...(await storage.list()).keys()];
+         }",
+    );
+    assert_eq!(
+        call_method(&host, "a", "run").await.unwrap(),
+        json!(["the transaction was rolled back", "outer"])
+    );
+}
+
+#[tokio::test]
+async fn entity_call_in_a_failed_transaction_is_sent_only_by_a_durable_object() {
+    let members = "run() {
+        let call;
+        try { this.ctx.storage.transactionSync(() => { call = this.env.Test.getByName('b').append(1); throw 1; }); } catch {}
+        return call.then(() => 'sent', (error) => error.outcome);
+      }";
+    assert_eq!(call_method(&start_durable_object(members), "a", "run").await.unwrap(), "sent");
+    assert_eq!(call_method(&start_class(members), "a", "run").await.unwrap(), "not_applied");
+}
