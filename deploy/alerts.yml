@@ -60,6 +60,13 @@ groups:
           summary: "{{ $labels.instance }} cannot load some entities from the archive."
           runbook: docs/runbooks.md#pindbrestoresfailing
 
+      - alert: PindbEntityQuarantined
+        expr: max by (job) (pindb_host_quarantined_entities) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} entities have each crashed two nodes, and refuse calls until they are released."
+          runbook: docs/runbooks.md#pindbentityquarantined
+
       - alert: PindbNodeDown
         expr: up{job="pindb"} == 0
         for: 2m

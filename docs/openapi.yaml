@@ -602,6 +602,53 @@ paths:
         "200": { $ref: "#/components/responses/SharedChange" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/quarantine:
+    get:
+      operationId: listQuarantine
+      summary: List the entities that were running in crashes
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: Every entity with a recorded crash. Two crashes quarantine it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities]
+                properties:
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [class, name, is_quarantined, crashes]
+                      properties:
+                        class: { type: string }
+                        name: { type: string }
+                        is_quarantined: { type: boolean }
+                        crashes:
+                          type: array
+                          items:
+                            type: object
+                            required: [node, time_ms, signal, is_sql]
+                            properties:
+                              node: { type: string }
+                              time_ms: { type: integer }
+                              signal: { type: integer }
+                              is_sql: { type: boolean, description: Whether a client's SQL request was running }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/quarantine:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    delete:
+      operationId: releaseEntity
+      summary: Delete an entity's recorded crashes, which ends its quarantine
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -898,7 +945,7 @@ components:
       type: object
       required: [code, message, outcome]
       properties:
-        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         retry_after_ms: { type: integer }

@@ -39,3 +39,19 @@ oxc's parser has no depth limit, and a stack overflow aborts the process.
 
 Both parsers build `a+a+…` in a loop, so the tree's depth is checked too. A node refused 14 patterns at 2 million levels each.
 Since modules are [no longer rewritten](javascript-transactions.md), a node parses them only with QuickJS, and compiles a second time only to explain a failure.
+
+## Crashes
+
+Three inputs were known to end the process. About 170 further inputs with deep nesting or an exhausted heap found the last two rows.
+Each row is in `crates/javascript/tests/javascript/crashes.rs`.
+
+| Input | Cause | Fix |
+|---|---|---|
+| Chains of iterator helpers, and `instanceof` on a chain of bound functions | The recursion bypasses QuickJS's stack check. | A patch adds two checks. |
+| `bind` at the heap limit | QuickJS dereferences the null pointer of a failed allocation. | A patch, and a soft limit: the allocator requests an interrupt and grants 16 MiB more, so few failure paths ever run. |
+| Symbols that are chained through a `WeakMap` or a `FinalizationRegistry` | Freeing recurses, and cannot throw. | A patch frees them in a loop. |
+| 400 common table expressions that each nest 900 operators | SQLite's separate limits on nesting multiply. | SQLite's allocator fails once half of the thread's stack is used. |
+
+The first plan was to grant every block under 64 KiB. But `JSON.parse` never polls, and could then allocate gigabytes, so the
+excess is a budget for blocks of any size. For SQLite, lower nesting limits would refuse ordinary statements, and would have
+to be chosen for each pair of constructs. A chain of 900 triggers and a sum of 990 terms still run.

@@ -23,6 +23,7 @@ mod node;
 mod object_store;
 mod output;
 mod placement;
+mod quarantine;
 mod recovery;
 #[cfg(test)]
 mod reference_pages;
@@ -67,6 +68,8 @@ enum Command {
     Secret(secret::Arguments),
     /// Manage bearer tokens
     Token(token::Arguments),
+    /// List the entities that have crashed nodes, or release one from quarantine
+    Quarantine(quarantine::Arguments),
     /// List blocked recoveries, or accept a possible loss
     Recovery(recovery::Arguments),
     /// Set up a production cluster
@@ -109,6 +112,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Deploy(command) => run_async(deploy::run(command)),
         Command::Secret(arguments) => run_async(secret::run(arguments)),
         Command::Token(arguments) => run_async(token::run(arguments)),
+        Command::Quarantine(arguments) => run_async(quarantine::run(arguments)),
         Command::Recovery(arguments) => run_async(recovery::run(arguments)),
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Archive(arguments) => run_async(archive::run(arguments)),

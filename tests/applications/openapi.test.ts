@@ -194,6 +194,8 @@ test("cluster operations match the description", async () => {
   for (const operationId of ["listNodes", "probeRelays", "listRecoveries", "checkHealth", "checkReadiness"])
     await checkOperation(operationId);
   await checkOperation("acceptLoss", {}, 400);
+  await checkOperation("listQuarantine");
+  await checkOperation("releaseEntity", {}, 404);
   await cluster.destroyNode(thirdNode);
   await waitUntil(
     "the status has a failover",

@@ -107,7 +107,7 @@ impl Node {
         node.register_query::<SharedManifest>();
         node.serve_queries();
         node.context.tasks.spawn(record_samples(node.clone()));
-        for manifest in [SharedManifest::Deployments, SharedManifest::Tokens] {
+        for manifest in [SharedManifest::Deployments, SharedManifest::Tokens, SharedManifest::Quarantine] {
             node.context.tasks.spawn(manifest.follow_changes(node.clone()));
         }
         (node, routes)

@@ -22,6 +22,7 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) enum SharedManifest {
     Deployments,
     Tokens,
+    Quarantine,
 }
 
 impl NodeQuery for SharedManifest {
@@ -33,6 +34,7 @@ impl NodeQuery for SharedManifest {
         match self {
             Self::Deployments => node.deployments.load_current().await,
             Self::Tokens => node.tokens.load_current(&node.archive).await,
+            Self::Quarantine => crate::load_quarantine(&node.archive, node.runtime.as_deref()).await,
         }
     }
 }
@@ -42,6 +44,7 @@ impl SharedManifest {
         match self {
             Self::Deployments => "application/deployments",
             Self::Tokens => "tokens",
+            Self::Quarantine => "quarantine",
         }
     }
 

@@ -1,4 +1,7 @@
-//! An isolate's heap: the process's allocator with a limit.
+//! An isolate's heap: the process's allocator with a soft limit.
+//!
+//! QuickJS does not survive every failed allocation. So past a limit the allocator requests an interrupt, and goes on
+//! granting blocks up to `MAX_EXCESS_BYTES`. See journal/javascript-limits.md.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +14,8 @@ use rquickjs::qjs::JSContext;
 /// QuickJS polls for interrupts every 10,000 calls or loop iterations, however long each takes. Those that work
 /// on large values usually allocate one, so the allocator polls too.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
+/// What code may still allocate after it has passed a limit. It bounds built-ins that never poll, such as `JSON.parse`.
+const MAX_EXCESS_BYTES: usize = 16 << 20;
 /// About how many bytes built-ins may scan between two polls.
 const BYTES_PER_POLL: usize = 1 << 30;
 
@@ -20,7 +25,9 @@ pub(crate) struct HeapUsage {
     max_mib: usize,
     byte_count: AtomicUsize,
     is_exhausted: AtomicBool,
-    reserve_bytes: AtomicUsize,
+    /// The sum of the allocations that were granted past a limit.
+    excess_bytes: AtomicUsize,
+    is_interrupt_requested: AtomicBool,
     largest_block_bytes: AtomicUsize,
     /// Null, or the isolate's live context.
     context: AtomicPtr<JSContext>,
@@ -43,22 +50,39 @@ impl HeapUsage {
 
     /// Brings the next poll forward if the heap may hold a value that a built-in takes long to scan.
     pub fn shorten_poll_interval(&self) {
+        let bytes_per_step = self.largest_block_bytes.load(Relaxed).min(self.get_byte_count()).max(1);
+        self.limit_poll_interval((BYTES_PER_POLL / bytes_per_step) as i32);
+    }
+
+    fn limit_poll_interval(&self, max_step_count: i32) {
         let context = self.context.load(Relaxed);
         if !context.is_null() {
-            let bytes_per_step = self.largest_block_bytes.load(Relaxed).min(self.get_byte_count()).max(1);
             // SAFETY: see `set_context`. Only the thread that runs the isolate calls this.
-            unsafe {
-                pindb_quickjs::JS_LimitInterruptCounter(context, (BYTES_PER_POLL / bytes_per_step) as i32)
-            };
+            unsafe { pindb_quickjs::JS_LimitInterruptCounter(context, max_step_count) };
         }
     }
 
-    /// Raises the limit by enough for the error that stops the isolate.
-    pub fn grant_reserve(&self) {
-        self.reserve_bytes.fetch_add(LARGE_BLOCK_BYTES, Relaxed);
+    /// Makes the next call or loop iteration poll, and returns whether the heap may still grow by `byte_count`.
+    #[cold]
+    fn grant_excess(&self, byte_count: usize) -> bool {
+        // Only once, because the interrupt handler also allocates and calls functions.
+        if !self.is_interrupt_requested.swap(true, Relaxed) {
+            self.limit_poll_interval(0);
+        }
+        let excess_bytes = self.excess_bytes.load(Relaxed).saturating_add(byte_count);
+        let is_granted = excess_bytes <= MAX_EXCESS_BYTES;
+        if is_granted {
+            self.excess_bytes.store(excess_bytes, Relaxed);
+        }
+        is_granted
     }
 
-    /// Fails if an allocation was ever refused. The application may have caught that error, but QuickJS may
+    /// Leaves enough memory for the error that stops the isolate.
+    pub fn grant_reserve(&self) {
+        self.excess_bytes.fetch_min(MAX_EXCESS_BYTES - LARGE_BLOCK_BYTES, Relaxed);
+    }
+
+    /// Fails if an allocation ever passed the limit. The application may have caught the error, but QuickJS may
     /// also have lost a promise job to it, so the isolate cannot go on.
     pub fn check_limit(&self) -> Result<(), EntityError> {
         if !self.is_exhausted.load(Relaxed) {
@@ -77,16 +101,16 @@ pub(crate) struct LimitedAllocator {
 }
 
 impl LimitedAllocator {
-    /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes fit in the limit.
+    /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes can be granted.
     fn resize_block(&self, old_size: usize, new_size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
         let other_bytes = self.usage.get_byte_count() - old_size;
-        if other_bytes.saturating_add(new_size).saturating_sub(self.usage.reserve_bytes.load(Relaxed))
-            > self.usage.max_mib.saturating_mul(1 << 20)
-        {
+        let is_over_limit = other_bytes.saturating_add(new_size) > self.usage.max_mib.saturating_mul(1 << 20);
+        if is_over_limit {
             self.usage.is_exhausted.store(true, Relaxed);
-            return std::ptr::null_mut();
         }
-        if new_size >= LARGE_BLOCK_BYTES && crate::host::should_stop() {
+        if (is_over_limit || (new_size >= LARGE_BLOCK_BYTES && crate::host::should_stop()))
+            && !self.usage.grant_excess(new_size.saturating_sub(old_size))
+        {
             return std::ptr::null_mut();
         }
         let block = allocate();

@@ -6,6 +6,7 @@ mod bucket_probe;
 mod cluster_version;
 mod config;
 mod config_loader;
+mod crash_handler;
 mod data_directory;
 mod faults;
 mod identity;

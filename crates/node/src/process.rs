@@ -13,6 +13,8 @@ use crate::data_directory::lock_data_directory;
 use crate::startup::start_node;
 
 const MAX_DEFAULT_IO_THREADS: usize = 4;
+/// Blocking threads run a deployment's migrations, and SQLite can recurse past the default of 2 MiB.
+const THREAD_STACK_BYTES: usize = 8 << 20;
 const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The runtime catches the panics of entity code, which runs on threads with this name prefix.
 const ENTITY_THREAD_PREFIX: &str = "entity";
@@ -34,6 +36,7 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name("io")
+        .thread_stack_size(THREAD_STACK_BYTES)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve_until_signal(config, native_application));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
-    install_recorder,
+    install_recorder, load_quarantine,
 };
 use pindb_archive::{Archive, ArchiveError};
 use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role, create_accepted_peers};
@@ -20,6 +20,7 @@ use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::cluster_version::follow_cluster_version;
+use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::{NodeConfig, identity};
 
@@ -32,6 +33,7 @@ pub(crate) async fn start_node(
 ) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
     let tasks = TaskScope::new().with_replication_thread()?.with_background_threads()?;
     let metrics = install_recorder(&tasks)?;
+    let crash_reporter = CrashReporter::install_handler()?;
     let environment = Arc::new(SystemEnvironment::default());
     let has_role = |role| config.node.roles.contains(&role);
     let data_directory = &config.node.data_directory;
@@ -124,7 +126,8 @@ pub(crate) async fn start_node(
     let tokens = TokenCache::new(&config.security.admin_token);
     // A host must not claim partitions before it can serve them.
     wait_for_object_store(|| async {
-        Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive))?)
+        let quarantine = load_quarantine(&archive, runtime.as_deref());
+        Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive), quarantine)?)
     })
     .await?;
 
@@ -154,6 +157,7 @@ pub(crate) async fn start_node(
         metrics,
         reload_faults: faults.map(|faults| Box::new(move || faults.load_fault_file()) as FaultReloader),
     });
+    node.context.tasks.spawn(crash_reporter.report_next_crash(node.clone()));
     let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
     Ok((node, server))
 }

@@ -116,6 +116,8 @@ define_error_codes! {
     AlreadyExists = "already_exists", 409;
     /// Existing entities would miss a migration of the deployment, or become unusable.
     IncompatibleDeployment = "incompatible_deployment", 400;
+    /// Nodes crashed twice while they ran the entity, and no operator has released it.
+    Quarantined = "quarantined", 422;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -10,6 +10,7 @@ use crate::idempotency::Fingerprint;
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
 use crate::job::WebSocketJob;
 use crate::panic_guard::catch_entity_panic;
+use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -114,7 +115,9 @@ impl EntityState {
         if self.instance.as_ref().is_some_and(|instance| instance.activity.running_alarm.is_some()) {
             return;
         }
-        let Ok(class) = self.select_class(slot) else { return };
+        let Ok(class) = slot.check_quarantine(ApplicationCode).and_then(|()| self.select_class(slot)) else {
+            return;
+        };
         let retry_count = alarms.count_attempt(&slot.key);
         host.metrics.alarms.increment(1);
         host.metrics.alarm_retries.increment(u64::from(retry_count > 0));
@@ -198,6 +201,7 @@ impl EntityState {
             claim()?;
             return Ok(Some(result));
         }
+        slot.check_quarantine(ApplicationCode).map_err(|error| store.abort(error))?;
         if !is_alone {
             claim()?;
         }
@@ -234,6 +238,9 @@ impl EntityState {
         operation_id: OperationId,
         output: OperationOutput,
     ) {
+        if let Err(error) = slot.check_quarantine(ApplicationCode) {
+            return self.reset_instance(slot, &error);
+        }
         let (Some(instance), Some(stored)) = (self.instance.as_deref_mut(), &mut self.stored) else { return };
         let Some(operation) = instance.activity.operations.remove(&operation_id) else { return };
         let cpu_time = Duration::from_millis(slot.get_host().config.max_turn_cpu_ms);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_executor::{Environment, TaskScope};
@@ -16,7 +16,7 @@ use crate::application::{Class, Deployment};
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
 use crate::scheduler::WorkerPool;
-use crate::{CallError, ErrorCode, HostConfig, Request, Response};
+use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response};
 
 /// Delivers an entity's calls to other entities, wherever they are.
 pub trait Router: Send + Sync + 'static {
@@ -31,6 +31,7 @@ pub(crate) struct Host {
     pub tasks: TaskScope,
     pub deployment: ArcSwapOption<Deployment>,
     pub router: ArcSwapOption<Arc<dyn Router>>,
+    pub quarantine: ArcSwap<QuarantineList>,
     pub load: HostLoad,
     pub activation: BackgroundActivation,
     /// A moving average.

@@ -58,6 +58,11 @@ impl Job {
         request.operation.get_call_order()
     }
 
+    pub fn is_sql(&self) -> bool {
+        let Self::Request(request) = self else { return false };
+        matches!(request.operation, Operation::Sql { .. } | Operation::SqlStream(_))
+    }
+
     pub fn get_responder(&mut self) -> Option<&mut Responder> {
         match self {
             Self::Request(request) => Some(&mut request.responder),

@@ -8,6 +8,7 @@ use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig};
 
 use crate::application::Class;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
+use crate::quarantine::QuarantineLevel;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
 use crate::{Application, CallError, ErrorCode, idempotency};
@@ -137,6 +138,11 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
     if !store.stored.exists() {
         return Ok(());
     }
+    if let Err(error) = slot.check_quarantine(QuarantineLevel::ApplicationCode)
+        && read_applied_hashes(&store.session)?.len() < class.definition.migrations.len()
+    {
+        return Err(store.abort(error));
+    }
     apply_pending_migrations(&store.session, class).map_err(|error| store.abort(error))?;
     store.commit(|| Ok(()))?;
     store.stored.migration_digest = Some(class.migration_digest);
@@ -156,6 +162,7 @@ pub(crate) fn migrate_if_possible(
         {
             Ok(())
         }
+        Err(error) if error.code == ErrorCode::Quarantined => Ok(()),
         result => result,
     }
 }

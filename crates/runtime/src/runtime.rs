@@ -66,6 +66,7 @@ impl Runtime {
             tasks: tasks.child(),
             deployment: Default::default(),
             router: Default::default(),
+            quarantine: Default::default(),
             load: Default::default(),
             activation: Default::default(),
             cpu_usage: Default::default(),
@@ -161,6 +162,11 @@ impl Runtime {
 
     pub(crate) fn list_open_partitions(&self) -> Vec<Arc<Partition>> {
         self.partitions.read().values().filter(|partition| !partition.is_closed()).cloned().collect()
+    }
+
+    /// Stops every entity's commits and responses, because the process is about to exit.
+    pub fn discard_all_partitions(&self) {
+        self.discard_matching(|_| true);
     }
 
     /// Removes and discards the partitions that match `predicate`.

@@ -18,6 +18,7 @@ use crate::host::Host;
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::responder::{CallResult, Responder};
+use crate::running_job::RunningJob;
 use crate::scheduler::{SLICE_DURATION, Task};
 use crate::state::EntityState;
 
@@ -157,8 +158,10 @@ impl Task for Slot {
     fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
         let mut state = self.state.lock();
         while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.pop_job(&state, start_time)) {
+            let running_job = RunningJob { key: &self.key, is_sql: job.is_sql() };
+            let handle_job = || running_job.run_as_current(|| state.handle_job(&self, job));
             // Aborting would let one request, retried at each successor, stop every host. Commits are guarded apart.
-            if catch_unwind(AssertUnwindSafe(|| state.handle_job(&self, job))).is_err() {
+            if catch_unwind(AssertUnwindSafe(handle_job)).is_err() {
                 state.exclusive_work = None;
                 state.reset_instance(&self, &CallError::host_panicked());
             }
@@ -170,9 +173,10 @@ impl Task for Slot {
             .store(state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT, Ordering::Relaxed);
         let has_resumable_job = state.has_resumable_job(&self);
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
-            state.instance.take_if(|instance| {
+            let instance = state.instance.take_if(|instance| {
                 instance.activity.is_idle() && !self.get_host().instances.should_admit(&self)
             });
+            RunningJob { key: &self.key, is_sql: false }.run_as_current(|| drop(instance));
         }
         let is_newly_cached =
             state.instance.is_some() && !std::mem::replace(&mut state.is_in_instance_cache, true);

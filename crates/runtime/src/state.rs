@@ -8,6 +8,7 @@ use crate::administration::Replacement;
 use crate::events::CallOptions;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
+use crate::quarantine::QuarantineLevel;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 use crate::web_socket::WebSockets;
@@ -132,6 +133,11 @@ impl EntityState {
             || (slot.partition.is_draining() && self.starts_new_work(&job))
         {
             return;
+        }
+        if job.is_sql()
+            && let Err(error) = slot.check_quarantine(QuarantineLevel::Sql)
+        {
+            return job.refuse(&error);
         }
         if job.needs_database() {
             self.is_recently_used = true;

@@ -31,6 +31,7 @@ mod logs;
 mod opaque_token;
 mod owner_routes;
 mod placement;
+mod quarantine;
 mod recoveries;
 mod request_body;
 mod tokens;
@@ -49,6 +50,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
         .merge(placement::create_routes())
+        .merge(quarantine::create_routes())
         .merge(recoveries::create_routes())
         .merge(activity::create_routes(node))
         .merge(console::create_routes())

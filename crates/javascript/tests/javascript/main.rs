@@ -2,6 +2,7 @@
 
 mod call_order;
 mod concurrent_calls;
+mod crashes;
 mod durable_objects;
 mod limits;
 mod modules;

@@ -99,7 +99,7 @@ unsafe extern "C" fn get_size(pointer: *mut c_void) -> c_int {
 }
 
 unsafe extern "C" fn allocate(byte_count: c_int) -> *mut c_void {
-    if !reserve_bytes(byte_count) {
+    if super::stack::is_stack_half_full() || !reserve_bytes(byte_count) {
         return std::ptr::null_mut();
     }
     // SAFETY: The layout's size is not zero.

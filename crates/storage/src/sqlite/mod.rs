@@ -10,6 +10,7 @@ mod math;
 mod pool;
 mod random;
 mod script;
+mod stack;
 mod statement;
 mod temporary_file;
 mod vfs;

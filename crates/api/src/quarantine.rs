@@ -1,0 +1,102 @@
+//! The cluster's record of the entities that were running when nodes crashed. See journal/quarantine.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_archive::Archive;
+use pindb_protocol::{EntityKey, NodeId};
+use pindb_runtime::{CallError, ErrorCode, QuarantineLevel, QuarantineList, RunningJob, Runtime};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::shared_manifest::SharedManifest::Quarantine;
+
+/// One crash may have another cause than the entity that was running, such as faulty memory.
+const QUARANTINE_CRASH_COUNT: usize = 2;
+/// How long a crashed node waits for unreachable nodes to load a new quarantine. This delays its failover.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct QuarantineManifest {
+    version: u64,
+    pub entities: Vec<CrashedEntity>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CrashedEntity {
+    pub key: EntityKey,
+    pub crashes: Vec<Crash>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Crash {
+    node: NodeId,
+    /// Only for display.
+    time_ms: u64,
+    signal: i32,
+    is_sql: bool,
+}
+
+impl CrashedEntity {
+    /// SQL stays available for repairs, unless a SQL request was running in one of the crashes.
+    pub fn get_level(&self) -> Option<QuarantineLevel> {
+        let has_sql_crash = self.crashes.iter().any(|crash| crash.is_sql);
+        let level = if has_sql_crash { QuarantineLevel::Sql } else { QuarantineLevel::ApplicationCode };
+        (self.crashes.len() >= QUARANTINE_CRASH_COUNT).then_some(level)
+    }
+}
+
+/// Applies the stored quarantine to `runtime`, and returns the manifest's version.
+pub async fn load_quarantine(archive: &Archive, runtime: Option<&Runtime>) -> Result<u64, CallError> {
+    let QuarantineManifest { version, entities } = Quarantine.read_body(archive).await?;
+    if let Some(runtime) = runtime {
+        let levels = entities.iter().filter_map(|entity| Some((entity.key.clone(), entity.get_level()?)));
+        runtime.set_quarantine(QuarantineList { version, levels: levels.collect() });
+    }
+    Ok(version)
+}
+
+/// Deletes the recorded crashes of `key`.
+pub(crate) async fn release_entity(archive: &Archive, key: &EntityKey) -> Result<(), CallError> {
+    let remove_entity = |manifest: &mut QuarantineManifest| {
+        let index = manifest.entities.iter().position(|entity| entity.key == *key).ok_or_else(|| {
+            CallError::not_applied(ErrorCode::NotFound, format!("no crash is recorded for the entity {key}"))
+        })?;
+        manifest.entities.remove(index);
+        manifest.version += 1;
+        Ok(())
+    };
+    Quarantine.update_body(archive, remove_entity).await.map(drop)
+}
+
+impl Node {
+    /// Records that the thread of `job` received the fatal `signal`. The process must exit afterwards.
+    ///
+    /// This node's heartbeats continue until then, so other hosts load a new quarantine before the failover starts.
+    pub async fn report_crash(self: &Arc<Self>, job: &RunningJob<'_>, signal: i32) -> Result<(), CallError> {
+        if let Some(runtime) = self.runtime.clone() {
+            // Memory may be corrupt, so entities stop committing. The crashed thread may hold a lock that this needs.
+            tokio::task::spawn_blocking(move || runtime.discard_all_partitions());
+        }
+        let crash = Crash {
+            node: self.context.instance.node_id.clone(),
+            time_ms: self.context.environment.get_wall_time_ms(),
+            signal,
+            is_sql: job.is_sql,
+        };
+        let add_crash = |QuarantineManifest { version, entities }: &mut QuarantineManifest| {
+            match entities.iter_mut().find(|entity| entity.key == *job.key) {
+                Some(entity) => entity.crashes.push(crash.clone()),
+                None => entities.push(CrashedEntity { key: job.key.clone(), crashes: vec![crash.clone()] }),
+            }
+            *version += 1;
+            Ok(())
+        };
+        let manifest = Quarantine.update_body(&self.archive, add_crash).await?;
+        if manifest.entities.iter().any(|entity| entity.key == *job.key && entity.get_level().is_some()) {
+            self.cluster.publish_version(Quarantine.get_path(), manifest.version);
+            _ = tokio::time::timeout(PROPAGATION_TIMEOUT, self.query_all_nodes(&Quarantine)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! Refuses to run the code of entities that have crashed nodes. `pindb-api` stores and distributes their list.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use pindb_protocol::EntityKey;
+
+use crate::job::Job;
+use crate::slot::Slot;
+use crate::{CallError, ErrorCode, Runtime};
+
+/// What a quarantine refuses. Each level includes the one before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum QuarantineLevel {
+    /// Calls, alarms, timers, WebSocket events and pending migrations.
+    ApplicationCode,
+    /// SQL requests from clients.
+    Sql,
+}
+
+#[derive(Default)]
+pub struct QuarantineList {
+    pub version: u64,
+    pub levels: HashMap<EntityKey, QuarantineLevel>,
+}
+
+impl Slot {
+    /// Fails if the entity's quarantine includes `level`.
+    pub fn check_quarantine(&self, level: QuarantineLevel) -> Result<(), CallError> {
+        if self.get_host().quarantine.load().levels.get(&self.key) < Some(&level) {
+            return Ok(());
+        }
+        let message = format!(
+            "the entity {} is quarantined, because nodes crashed twice while they ran it; its data is kept, and \
+             `pindb quarantine release` lets it run again",
+            self.key
+        );
+        Err(CallError::not_applied(ErrorCode::Quarantined, message))
+    }
+}
+
+impl Runtime {
+    /// Applies `list` unless a later version is applied. The overdue alarms of released entities run at once.
+    pub fn set_quarantine(&self, list: QuarantineList) {
+        let list = Arc::new(list);
+        let previous = (self.host.quarantine)
+            .rcu(|current| if current.version > list.version { current.clone() } else { list.clone() });
+        let released_keys = previous.levels.keys().filter(|key| !list.levels.contains_key(key));
+        for slot in released_keys.filter_map(|key| self.get_slot(key).ok()) {
+            slot.enqueue(Job::Alarm(None));
+        }
+        metrics::gauge!("pindb_host_quarantined_entities")
+            .set(self.host.quarantine.load().levels.len() as f64);
+    }
+}

@@ -1,0 +1,37 @@
+# Quarantining an entity that crashes its node
+
+An alarm handler overflowed the native stack inside QuickJS. Each successor ran the alarm again, and six of nine nodes died
+in 7 s. [The known crashes](javascript-limits.md#crashes) are closed, but C code and native entities can have others.
+
+## Finding the entity
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| Keep the running entities in a memory-mapped file, and read it at the next start | A crashed node may never restart. After SIGKILL the file names whichever entity is hot. |
+| Commit a marker before each attempt | It adds a quorum write to each alarm and read, and it also blames a hot entity for a power loss. |
+| Send a datagram from the signal handler | It needs a second, authenticated protocol, and can be lost or overtaken by the failover. |
+| `exec` a reporter from the signal handler | It loses the core dump. The failover starts at once, so each claim would need another read, and could still be first. |
+| **Block the crashed thread while a task of the same node records the crash** | A damaged process runs a little longer, and the crashed thread may hold a lock that the task needs. |
+
+A thread-local pointer names the job of each thread, and only the thread that received the signal counts. SIGKILL, a pause
+and a power loss run no handler. A signal from kill(2) is not attributed, since any thread may receive it.
+
+The node keeps sending heartbeats while it updates the `quarantine` manifest and tells the other nodes to load it. So the
+failover follows the quarantine, and claims read nothing more. The node discards its partitions meanwhile, so that damaged
+memory reaches no further commit, and a timeout of 10 s ends a report that is blocked.
+
+A client can also retry SQL that crashes SQLite, but an operator needs SQL to repair data. So each record says whether a SQL
+request was running, and only then is SQL refused. Records do not expire, which keeps wall clocks out of the decision.
+
+## Measurements
+
+Nine local nodes of a debug build, one run of 20 s each. An alarm overflowed the stack with the chain of symbols that is now
+fixed, while one client wrote to 30 other entities.
+
+| Object store latency | Nodes that exited | From the signal to the exit, first and second crash | Acknowledged writes lost |
+|---|---|---|---|
+| 0 ms | 2 | 0.06 s, 0.04 s | 0 of 247 |
+| 30 ms | 2 | 0.13 s, 0.14 s | 0 of 244 |
+| 300 ms | 2 | 0.64 s, 1.19 s | 0 of 214 |
