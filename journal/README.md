@@ -22,6 +22,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
+| | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
 | | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |

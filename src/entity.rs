@@ -49,7 +49,7 @@ enum Command {
         entity: EntityArguments,
         file: PathBuf,
     },
-    /// Make a SQLite file an entity's database
+    /// Make a SQLite file or a SQL dump an entity's database
     Import {
         #[command(flatten)]
         entity: EntityArguments,
@@ -143,8 +143,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Import { entity, file, replace, applied_migrations } => {
             let path = entity.format_path(&format!("/database?if_absent={}", !replace))?;
+            let describe_failure = || format!("cannot import {}", file.display());
+            let converted = crate::sql::dump::convert_dump(&file).with_context(describe_failure)?;
+            let database_path = converted.as_ref().map_or(file.as_path(), |converted| converted.path());
             let build_request = || {
-                let body = open_upload(&file).with_context(|| format!("cannot import {}", file.display()))?;
+                let body = open_upload(database_path).with_context(describe_failure)?;
                 let request = client.build_request(Method::PUT, &path);
                 anyhow::Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
             };

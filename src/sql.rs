@@ -3,16 +3,19 @@
 use std::io::IsTerminal;
 
 use anyhow::Context;
-use pindb_client::{SqlValue, Statement};
-use pindb_runtime::{TransactionControl, parse_transaction_control};
+use pindb_client::{SqlValue, Statement, format_entity_path};
+use pindb_runtime::{DeclaredTransaction, parse_transaction_control};
+use pindb_storage::split_first_statement;
 
 use crate::connection::{ConnectionOptions, EntityOptions};
-use output::{OutputFormat, print_response};
-use script::split_statements;
+use output::{OutputFormat, has_printed_result, print_response};
+use script::{check_line_endings, split_statements};
 
+pub mod dump;
 mod output;
 mod script;
 mod shell;
+mod stream;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,38 +33,29 @@ pub struct Arguments {
 }
 
 fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<Statement>> {
-    // SQLite ends a line comment only at LF, so the comment would silently include the rest of the script.
-    anyhow::ensure!(
-        script.contains('\n')
-            || script.trim_end().split_once("--").is_none_or(|(_, tail)| !tail.contains('\r')),
-        "the script's lines end with CR, which does not end a -- comment; save it with LF or CRLF line endings"
-    );
+    check_line_endings(script)?;
     let (complete, remainder) = split_statements(script.trim_start_matches('\u{feff}'));
-    let mut statements: Vec<Statement> = complete
-        .into_iter()
-        .chain(remainder)
-        // The whole script is one transaction, which contains those that it declares.
-        .filter(|sql| {
-            !matches!(
-                parse_transaction_control(sql).map(|(control, _)| control),
-                Some(TransactionControl::Begin { read_only: false } | TransactionControl::Commit)
-            )
-        })
-        .map(Statement::new)
-        .collect();
+    let texts = complete.into_iter().chain(remainder.filter(|sql| split_first_statement(sql).is_some()));
+    let mut statements: Vec<Statement> = texts.map(Statement::new).collect();
     anyhow::ensure!(!statements.is_empty(), "the input contains no SQL statement");
-    anyhow::ensure!(parameters.is_empty() || statements.len() == 1, "parameters need a single statement");
+    let mut transaction = DeclaredTransaction::default();
+    let mut controls = statements.iter().filter_map(|statement| parse_transaction_control(&statement.sql));
+    controls.try_for_each(|control| transaction.track_control(control))?;
+    transaction.check_ended()?;
+    let mut queries: Vec<_> =
+        statements.iter_mut().filter(|statement| has_printed_result(&statement.sql)).collect();
+    anyhow::ensure!(parameters.is_empty() || queries.len() == 1, "parameters need a single statement");
     for text in parameters {
         let value: SqlValue = serde_json::from_str(crate::call::parse_argument(text)?.get())
             .with_context(|| format!("the parameter {text} is not an SQL value"))?;
-        statements[0].params.push(value);
+        queries[0].params.push(value);
     }
     Ok(statements)
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let EntityOptions { class, name, idempotency_key, .. } = &arguments.entity;
-    let entity = arguments.connection.connect()?.get_entity(class, name)?;
+    let client = arguments.connection.connect()?;
     let options = arguments.entity.build_request_options();
     let script = match arguments.sql {
         Some(sql) => sql,
@@ -70,19 +64,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 idempotency_key.is_none(),
                 "--idempotency-key applies to one request, not to a shell"
             );
-            return shell::run_shell(
-                entity,
-                options,
-                arguments.format,
-                &format!("{class}/{}", name.escape_debug()),
-            )
-            .await;
+            let stream = stream::Stream::new(client, format_entity_path(class, name)?, options);
+            return shell::run_shell(stream, arguments.format, &format!("{class}/{}", name.escape_debug()))
+                .await;
         }
         None => std::io::read_to_string(std::io::stdin()).context("cannot read SQL from standard input")?,
     };
-    let response =
-        entity.execute_sql_with_options(&parse_script(&script, &arguments.parameters)?, &options).await?;
-    print_response(&response, arguments.format)
+    let statements = parse_script(&script, &arguments.parameters)?;
+    let result = client.get_entity(class, name)?.execute_sql_with_options(&statements, &options).await;
+    // The dumps of the `sqlite3` shell and of Python open their transaction with exactly this text.
+    if result.is_err() && statements.iter().take(2).any(|statement| statement.sql == "BEGIN TRANSACTION;") {
+        eprintln!("If the script is the dump of a whole database, load it with `pindb entity import`.");
+    }
+    print_response(statements.iter().map(|statement| &statement.sql), result?, arguments.format)
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use comfy_table::Table;
 use pindb_client::{SqlResponse, SqlValue, StatementResult};
+use pindb_runtime::{TransactionControl, parse_transaction_control};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum OutputFormat {
@@ -81,8 +82,19 @@ fn write_response(output: &mut impl Write, response: &SqlResponse, format: Outpu
     output.flush()
 }
 
-pub fn print_response(response: &SqlResponse, format: OutputFormat) -> anyhow::Result<()> {
-    match write_response(&mut io::BufWriter::new(io::stdout()), response, format) {
+pub fn has_printed_result(sql: &str) -> bool {
+    use TransactionControl::{Begin, Commit, RollBack};
+    !matches!(parse_transaction_control(sql), Some(Begin { .. } | Commit | RollBack))
+}
+
+/// `response` has one result for each of `statements`.
+pub fn print_response<'a>(
+    mut statements: impl Iterator<Item = &'a String>,
+    mut response: SqlResponse,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    response.results.retain(|_| statements.next().is_some_and(|sql| has_printed_result(sql)));
+    match write_response(&mut io::BufWriter::new(io::stdout()), &response, format) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => Ok(result?),
     }

@@ -2,54 +2,45 @@
 
 use anyhow::{anyhow, bail, ensure};
 use clap::ValueEnum;
-use pindb_client::{Entity, RequestOptions, Statement};
-use pindb_runtime::{TransactionControl, parse_transaction_control};
+use pindb_runtime::{DeclaredTransaction, parse_transaction_control};
 use rustyline::error::ReadlineError;
 
 use super::output::{OutputFormat, print_response};
 use super::script::split_statements;
+use super::stream::Stream;
 
 const HELP: &str = "\
-Statements end with a semicolon. Those between BEGIN and COMMIT run together at COMMIT.
+Statements end with a semicolon. Those of a transaction run together when it ends, and an error rolls it back.
 .tables                 list the tables and views
 .schema [TABLE]         show the CREATE statements
 .mode table|csv|json    set the output format
 .quit                   exit";
 
 const SCHEMA_OBJECTS: &str =
-    "FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB '_pindb_*'";
+    "FROM main.sqlite_schema WHERE name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB '_pindb_*'";
 
 struct Shell {
-    entity: Entity,
-    options: RequestOptions,
+    stream: Stream,
     format: OutputFormat,
-    /// The statements since BEGIN. Buffering them keeps an idle shell from blocking the entity.
-    transaction: Option<Vec<Statement>>,
+    transaction: DeclaredTransaction,
+    /// The statements of the open transaction. Buffering them keeps an idle shell from blocking the entity.
+    buffered_statements: Vec<String>,
 }
 
 impl Shell {
-    async fn execute_statements(&self, statements: &[Statement]) -> anyhow::Result<()> {
-        print_response(&self.entity.execute_sql_with_options(statements, &self.options).await?, self.format)
+    async fn execute_statements(&mut self, statements: &[String]) -> anyhow::Result<()> {
+        print_response(statements.iter(), self.stream.execute_statements(statements).await?, self.format)
     }
 
     async fn submit_statements(&mut self, statements: &[&str]) -> anyhow::Result<()> {
-        for sql in statements {
-            match (parse_transaction_control(sql).map(|(control, _)| control), &mut self.transaction) {
-                (None, None) => self.execute_statements(&[Statement::new(*sql)]).await?,
-                (None, Some(buffered)) => buffered.push(Statement::new(*sql)),
-                (Some(TransactionControl::Begin { read_only: true }), _) => {
-                    bail!("the shell does not support BEGIN READONLY")
-                }
-                (Some(TransactionControl::Begin { .. }), transaction) => {
-                    ensure!(transaction.is_none(), "a transaction is already open");
-                    *transaction = Some(Vec::new());
-                }
-                (Some(control), transaction) => {
-                    let Some(buffered) = transaction.take() else { bail!("no transaction is open") };
-                    if control == TransactionControl::Commit && !buffered.is_empty() {
-                        self.execute_statements(&buffered).await?;
-                    }
-                }
+        for &sql in statements {
+            if let Some(control) = parse_transaction_control(sql) {
+                self.transaction.track_control(control)?;
+            }
+            self.buffered_statements.push(sql.into());
+            if !self.transaction.is_open() {
+                let statements = std::mem::take(&mut self.buffered_statements);
+                self.execute_statements(&statements).await?;
             }
         }
         Ok(())
@@ -64,11 +55,14 @@ impl Shell {
             [".tables"] => {
                 let sql =
                     format!("SELECT name, type {SCHEMA_OBJECTS} AND type IN ('table', 'view') ORDER BY name");
-                self.execute_statements(&[Statement::new(sql)]).await?;
+                self.execute_statements(&[sql]).await?;
             }
             [".schema"] | [".schema", _] => {
-                let sql = format!("SELECT sql {SCHEMA_OBJECTS} AND tbl_name LIKE ? ORDER BY tbl_name, rowid");
-                self.execute_statements(&[Statement::new(sql).bind(*words.get(1).unwrap_or(&"%"))]).await?;
+                let pattern = words.get(1).unwrap_or(&"%").replace('\'', "''");
+                let sql = format!(
+                    "SELECT sql {SCHEMA_OBJECTS} AND tbl_name LIKE '{pattern}' ORDER BY tbl_name, rowid"
+                );
+                self.execute_statements(&[sql]).await?;
             }
             _ => bail!("unknown command {:?}; see .help", words.join(" ")),
         }
@@ -76,19 +70,15 @@ impl Shell {
     }
 }
 
-pub async fn run_shell(
-    entity: Entity,
-    options: RequestOptions,
-    format: OutputFormat,
-    label: &str,
-) -> anyhow::Result<()> {
-    entity.execute_sql_with_options(&[Statement::new("SELECT 1")], &options).await?;
-    let mut shell = Shell { entity, options, format, transaction: None };
+pub async fn run_shell(mut stream: Stream, format: OutputFormat, label: &str) -> anyhow::Result<()> {
+    stream.execute_statements(&[]).await?;
+    let mut shell =
+        Shell { stream, format, transaction: Default::default(), buffered_statements: Vec::new() };
     let mut editor = rustyline::DefaultEditor::new()?;
     let mut input = String::new();
     println!("Connected to {label}. Enter .help for help.");
     loop {
-        let marker = if shell.transaction.is_some() { "*" } else { "" };
+        let marker = if shell.transaction.is_open() { "*" } else { "" };
         let line = match editor
             .readline(&format!("{}{marker}> ", if input.is_empty() { label } else { "   ..." }))
         {
@@ -118,8 +108,6 @@ pub async fn run_shell(
             eprintln!("error: {error:#}");
         }
     }
-    if shell.transaction.is_some() {
-        eprintln!("The open transaction was discarded.");
-    }
+    ensure!(!shell.transaction.is_open(), "the open transaction was discarded");
     Ok(())
 }

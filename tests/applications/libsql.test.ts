@@ -68,6 +68,24 @@ test("a batch is atomic, and scripts and migrations run", async () => {
   assert.deepEqual(await readItems(client), [1n, 2n, 3n]);
 });
 
+test("a table rebuild keeps child rows, and an infinite REAL arrives", async () => {
+  const client = await connectClient("Account/rebuild");
+  await client.executeMultiple(`CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (1e999);
+    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1e999)`);
+  const rebuild = [
+    "PRAGMA foreign_keys=OFF",
+    "CREATE TABLE rebuilt (id PRIMARY KEY)",
+    "INSERT INTO rebuilt SELECT id FROM parents",
+    "DROP TABLE parents",
+    "ALTER TABLE rebuilt RENAME TO parents",
+    "PRAGMA foreign_keys=ON",
+  ];
+  await client.migrate([...rebuild, ...rebuild]);
+  await client.executeMultiple(rebuild.join(";"));
+  await assert.rejects(client.batch(rebuild, "write"), /run the pragma before BEGIN/);
+  assert.equal((await client.execute("SELECT id FROM children")).rows[0].id, Infinity);
+});
+
 test("an interactive transaction commits or rolls back", async () => {
   const client = await connectClient("Account/transactions");
   for (const ending of ["rollback", "commit"] as const) {

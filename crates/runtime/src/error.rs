@@ -118,6 +118,8 @@ define_error_codes! {
     IncompatibleDeployment = "incompatible_deployment", 400;
     /// Nodes crashed twice while they ran the entity, and no operator has released it.
     Quarantined = "quarantined", 422;
+    /// The owner cannot tell whether a request of a SQL stream has already run.
+    StreamExpired = "stream_expired", 400;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -37,6 +37,7 @@ pub(crate) struct Host {
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
+    pub sql_streams: crate::sql::StreamRegistry,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,
 }

@@ -90,6 +90,8 @@ pub(crate) struct Activity {
     pub running_alarm: Option<RunningAlarm>,
     /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
     pub is_stale: bool,
+    /// The pragmas that the instance has set.
+    pub connection_state: pindb_storage::ConnectionState,
     /// See [`crate::Turn::report_discarded_code`].
     pub has_discarded_code: bool,
 }

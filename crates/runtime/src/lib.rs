@@ -75,7 +75,7 @@ pub use runtime::Runtime;
 pub use rusqlite;
 pub use scheduler::yield_core;
 pub use sql::{
-    SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse, SqlValue,
-    StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,
+    DeclaredTransaction, SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse,
+    SqlValue, StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,
 };
 pub use web_socket::{RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};

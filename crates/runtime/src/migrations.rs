@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig};
+use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig, quote_identifier};
 
 use crate::application::Class;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
@@ -63,7 +63,7 @@ pub(crate) fn run_migrations(
     first_index: usize,
 ) -> Result<(), CallError> {
     migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
-        session.execute_batch(sql).map_err(|error| {
+        crate::sql::run_migration_script(session, sql).map_err(|error| {
             CallError::not_applied(ErrorCode::MigrationFailed, format!("migrations[{index}] failed: {error}"))
         })
     })
@@ -169,19 +169,19 @@ pub(crate) fn migrate_if_possible(
 
 /// Drops the application's tables and views, and runs its migrations again.
 pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(), CallError> {
-    // Triggers go first so that no cascade fires one, and virtual tables before the tables that hold their data.
+    // Virtual tables go before the tables that hold their data.
     const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
         WHERE type <> 'index' AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*' \
-        ORDER BY type <> 'trigger', rootpage <> 0, rowid DESC";
+        ORDER BY rootpage <> 0, rowid DESC";
     let objects: Vec<(String, String)> = session
         .prepare_internal(LIST_OBJECTS)?
         .query_map([], |row| row.try_into())?
         .collect::<Result<_, _>>()?;
-    session.execute_batch("PRAGMA defer_foreign_keys = ON")?;
-    let result = objects.iter().try_for_each(|(kind, name)| {
-        session.execute_batch(&format!("DROP {kind} IF EXISTS \"{}\"", name.replace('"', "\"\"")))
-    });
-    session.execute_batch("PRAGMA defer_foreign_keys = OFF")?;
-    result?;
+    session.run_with_default_settings(|| {
+        session.execute_batch("PRAGMA foreign_keys = OFF")?;
+        objects.iter().try_for_each(|(kind, name)| {
+            session.execute_batch(&format!("DROP {kind} IF EXISTS {}", quote_identifier(name)))
+        })
+    })?;
     run_migrations(session, migrations, 0)
 }

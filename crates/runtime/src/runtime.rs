@@ -71,6 +71,7 @@ impl Runtime {
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
+            sql_streams: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });

@@ -57,6 +57,7 @@ impl<'a> ActiveTurn<'a> {
         call_depth: u32,
         new_call_id: Option<CallId>,
     ) -> Self {
+        store.session.set_connection_state(activity.connection_state);
         let (effects, savepoints) = Default::default();
         Self {
             store,
@@ -78,6 +79,7 @@ impl<'a> ActiveTurn<'a> {
             return Err(failure);
         }
         result.and_then(|()| self.end_transaction()).map_err(|error| self.store.abort(error))?;
+        self.activity.connection_state = self.store.session.get_connection_state();
         if let Some(call_id) = self.new_call_id
             && let Some(call) = self.activity.calls.get(&call_id)
         {

@@ -24,10 +24,11 @@ pub use config::StorageConfig;
 pub use database::{Database, IdleDatabase};
 pub use error::StorageError;
 pub use import::Import;
-pub use session::Session;
+pub use session::{ConnectionState, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{
-    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, get_clock_read_count, split_first_statement,
+    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, get_clock_read_count, install_math_functions,
+    is_setting_pragma, quote_identifier, split_first_statement, tokenize_sql, unquote_name,
 };
 pub use storage::{Storage, StorageUsage};
 pub use transaction::PreparedCommit;

@@ -1,16 +1,22 @@
 //! Transactions on one database.
 
+mod connection_state;
+mod foreign_keys;
+
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 
 use rusqlite::ffi;
 
+pub use self::connection_state::ConnectionState;
+use self::foreign_keys::ForeignKeyScope;
 use crate::database::DatabaseVersion;
 use crate::error::{Result, StorageError};
 use crate::replacement::Replacement;
 use crate::schema_key::compute_schema_key;
 use crate::sqlite::{
-    BlobLocation, EntityConnection, InterruptCheck, create_sql_error, split_first_statement,
+    BlobLocation, ChangeCounters, EntityConnection, InterruptCheck, Setting, create_sql_error,
+    is_bare_pragma, split_first_statement,
 };
 use crate::transaction::{StagedCommit, Transaction};
 use crate::{Database, PreparedCommit, Snapshot, SqlPermissions, Statement, Storage};
@@ -28,7 +34,10 @@ pub struct Session {
     replacement: RefCell<Option<Box<Replacement>>>,
     permissions: Cell<SqlPermissions>,
     has_refused_write: Cell<bool>,
-
+    connection_state: Cell<ConnectionState>,
+    foreign_key_scope: Cell<ForeignKeyScope>,
+    /// The database's checksum when the latest transaction began.
+    initial_checksum: Cell<u64>,
     /// The connection holds the check during a transaction.
     interrupt_check: Cell<Option<InterruptCheck>>,
 }
@@ -51,8 +60,15 @@ impl Session {
             replacement: RefCell::default(),
             permissions: Cell::default(),
             has_refused_write: Cell::default(),
+            connection_state: Cell::default(),
+            foreign_key_scope: Cell::default(),
+            initial_checksum: Cell::default(),
             interrupt_check: Cell::default(),
         })
+    }
+
+    pub fn get_permissions(&self) -> SqlPermissions {
+        self.permissions.get()
     }
 
     /// Applies to application statements that are prepared from now on, cached ones included.
@@ -84,6 +100,7 @@ impl Session {
         let (schema_key, counters, pool_shard_index) =
             (state.schema_key, state.counters, state.pool_shard_index);
         let transaction = Transaction::new(database.clone(), layout, state.checksum);
+        self.initial_checksum.set(state.checksum);
         drop(state);
         let schema_key = match schema_key {
             Some(schema_key) => schema_key,
@@ -101,7 +118,7 @@ impl Session {
                 Some(connection) => connection,
                 None => EntityConnection::open(&storage.cache, schema_key)?,
             };
-        connection.begin(transaction, version, counters)?;
+        connection.begin(transaction, version, self.connection_state.get().counters.unwrap_or(counters))?;
         connection.replace_interrupt_check(self.interrupt_check.take());
         self.connection.replace(Some(connection));
         self.is_in_transaction.set(true);
@@ -118,6 +135,11 @@ impl Session {
         self.get_active_connection().is_ok_and(|connection| connection.has_writes())
     }
 
+    /// Whether a statement of the transaction has read or written the database.
+    pub fn has_accessed_database(&self) -> bool {
+        self.get_active_connection().is_ok_and(|connection| connection.has_sqlite_transaction())
+    }
+
     /// Why the transaction can no longer commit, whether or not the application handled the SQL error.
     pub fn get_failure(&self) -> Option<StorageError> {
         self.get_active_connection().ok()?.get_failure()
@@ -131,10 +153,13 @@ impl Session {
     }
 
     pub fn begin_savepoint(&self) -> Result<()> {
-        self.get_usable_connection()?.execute_internal("SAVEPOINT _pindb_savepoint")
+        self.get_usable_connection()?.execute_internal("SAVEPOINT _pindb_savepoint")?;
+        self.count_savepoint(1);
+        Ok(())
     }
 
     pub fn release_savepoint(&self) -> Result<()> {
+        self.count_savepoint(-1);
         self.get_usable_connection()?.execute_internal("RELEASE _pindb_savepoint")
     }
 
@@ -159,6 +184,8 @@ impl Session {
         if commit.changes_schema {
             self.connection.take();
         }
+        let state = self.connection_state.get().observe_checksum(self.initial_checksum.get());
+        self.connection_state.set(ConnectionState { checksum: Some(commit.checksum), ..state });
         let version = self.database.publish(commit);
         if let Some(connection) = &*self.connection.borrow() {
             connection.confirm_commit(version);
@@ -198,11 +225,29 @@ impl Session {
             return Ok(None);
         }
         let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
-        connection.prepare_application(sql, self.permissions.get()).inspect_err(|error| {
+        connection.apply_settings(self.connection_state.get().settings)?;
+        let result = connection.prepare_application(sql, self.permissions.get()).inspect_err(|error| {
             if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly) {
                 self.has_refused_write.set(true);
             }
-        })
+        });
+        let Some((statement, tail)) = result? else {
+            return Ok(None);
+        };
+        let traits = statement.get_traits();
+        // As in SQLite, a pragma takes effect when it is prepared.
+        if let Some((setting, is_enabled)) = traits.setting_change {
+            self.apply_pragma(&connection, setting, is_enabled)?;
+        } else if traits.drops_table {
+            self.protect_child_rows(sql)?;
+        } else if traits.is_pragma
+            && split_first_statement(sql).is_some_and(|(first, _)| is_bare_pragma(first, "data_version"))
+        {
+            self.connection_state.update(|state| state.observe_checksum(self.initial_checksum.get()));
+            let query = format!("SELECT {} AS data_version", self.connection_state.get().data_version);
+            return Ok(Some((self.prepare(&query)?, tail)));
+        }
+        Ok(Some((statement, tail)))
     }
 
     /// Runs each statement of application SQL, and ignores any rows.
@@ -236,6 +281,15 @@ impl Session {
 
     pub fn get_total_changes(&self) -> u64 {
         self.get_counters().total_changes
+    }
+
+    /// Removes the latest statement's rows from the counters, as SQLite does if its automatic commit fails.
+    pub fn discard_change_count(&self) {
+        if let Ok(connection) = self.get_active_connection() {
+            let counters = connection.get_counters();
+            let total_changes = counters.total_changes.wrapping_sub(counters.changes);
+            connection.set_counters(ChangeCounters { changes: 0, total_changes, ..counters });
+        }
     }
 
     /// The size of the SQLite file, with the changes of the transaction.
@@ -280,10 +334,12 @@ impl Session {
         Some(prepared)
     }
 
-    fn get_counters(&self) -> crate::sqlite::ChangeCounters {
+    fn get_counters(&self) -> ChangeCounters {
         match self.get_active_connection() {
             Ok(connection) => connection.get_counters(),
-            Err(_) => self.database.lock_state().counters,
+            Err(_) => {
+                self.connection_state.get().counters.unwrap_or_else(|| self.database.lock_state().counters)
+            }
         }
     }
 
@@ -311,7 +367,13 @@ impl Session {
         let connection = self.get_active_connection()?;
         self.is_in_transaction.set(false);
         self.interrupt_check.set(connection.replace_interrupt_check(None));
-        self.database.lock_state().counters = connection.get_counters();
+        let (state, counters) = (self.connection_state.get(), connection.get_counters());
+        match state.counters {
+            Some(_) => self.connection_state.set(ConnectionState { counters: Some(counters), ..state }),
+            None => self.database.lock_state().counters = counters,
+        }
+        self.store_setting(Setting::DeferForeignKeys, false);
+        self.foreign_key_scope.take();
         Ok(connection)
     }
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pindb_storage::{Session, SqlPermissions};
+use pindb_storage::{Session, SqlPermissions, split_first_statement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::SqlStatement;
 use super::json::{parse_value, write_json, write_value};
 use super::statement::create_sql_error;
+use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
 use crate::host::Host;
 use crate::idempotency::{Fingerprint, Progress};
 use crate::responder::{CallResult, Responder};
@@ -73,15 +73,25 @@ fn run_statement(
     host: &Host,
     session: &Session,
     statement: &SqlStatement,
+    read_only: bool,
+    transaction: &mut DeclaredTransaction,
     output: &mut Vec<u8>,
 ) -> Result<(), CallError> {
     let (mut remaining_sql, result_offset) = (statement.sql.as_str(), output.len());
-    while let Some((mut prepared, tail)) = session.prepare_first(remaining_sql)? {
+    while let Some((sql, tail)) = split_first_statement(remaining_sql) {
         if output.len() > result_offset && !statement.positional_parameters.is_empty() {
             return Err(create_sql_error("sql with positional parameters must be a single statement"));
         }
         remaining_sql = tail;
         output.truncate(result_offset);
+        let can_write = !read_only && !transaction.is_read_only();
+        session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
+        if let Some(control) = parse_transaction_control(sql) {
+            transaction.execute_control(session, control, sql).map_err(|failure| failure.error)?;
+            output.extend_from_slice(br#"{"rows":[],"columns":[],"rows_affected":0}"#);
+            continue;
+        }
+        let mut prepared = session.prepare(sql)?;
         output.extend_from_slice(br#"{"rows":["#);
         let changed_row_count = statement.execute::<CallError>(session, &mut prepared, |row| {
             output.push(b'[');
@@ -127,20 +137,26 @@ pub(crate) fn run_batch(
     let (host, interrupt) = (store.slot.get_host(), store.interrupt.clone());
     let session = store.begin()?;
     let mut output = vec![b'['];
-    session.set_permissions(SqlPermissions { can_write: !read_only, can_use_savepoints: true });
+    let mut transaction = DeclaredTransaction::default();
     let result = statements.iter().enumerate().try_for_each(|(index, statement)| {
         if interrupt.should_stop() {
             return Err(CallError::deadline_exceeded());
         }
-        run_statement(host, session, statement, &mut output).map_err(|error| match statements.len() {
-            1 => error,
-            _ => CallError { message: format!("statements[{index}]: {error}"), ..error },
-        })?;
+        run_statement(host, session, statement, read_only, &mut transaction, &mut output).map_err(
+            |error| match statements.len() {
+                1 => error,
+                _ => CallError { message: format!("statements[{index}]: {error}"), ..error },
+            },
+        )?;
         output.push(b',');
         Ok(())
     });
     session.set_permissions(SqlPermissions::default());
     result?;
+    // A batch is a transaction itself, whose commit releases its savepoints.
+    if transaction.has_open_begin() {
+        transaction.check_ended()?;
+    }
     close_array(&mut output);
     host.check_response_size(output.len())?;
 

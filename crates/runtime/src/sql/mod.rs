@@ -1,14 +1,18 @@
 //! SQL from clients.
 
 mod batch;
+mod checkpoint;
 mod json;
+mod migration_script;
 mod statement;
 mod stream;
 mod stream_types;
 mod transaction_control;
 
 pub(crate) use batch::run_batch;
+pub(crate) use checkpoint::StreamRegistry;
+pub(crate) use migration_script::run_migration_script;
 pub use statement::{SqlStatement, SqlValue};
 pub(crate) use stream::OpenTransaction;
 pub use stream_types::*;
-pub use transaction_control::{TransactionControl, parse_transaction_control};
+pub use transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};

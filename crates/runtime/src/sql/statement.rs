@@ -50,7 +50,7 @@ impl From<ValueRef<'_>> for SqlValue {
 pub struct SqlStatement {
     pub sql: String,
     pub positional_parameters: Vec<SqlValue>,
-    /// A name may omit its prefix (`:`, `@` or `$`).
+    /// A name may omit its prefix (`:`, `@` or `$`). A named value takes precedence over a positional one.
     pub named_parameters: Vec<(String, SqlValue)>,
 }
 
@@ -72,14 +72,11 @@ impl SqlStatement {
         let named_values: std::collections::BTreeMap<&str, &SqlValue> =
             self.named_parameters.iter().map(|(name, value)| (name.as_str(), value)).collect();
         for index in 1..=expected_count {
-            let value = match self.positional_parameters.get(index - 1) {
-                Some(value) => value,
-                None => {
-                    let name = prepared.parameter_name(index).unwrap_or("?");
-                    let value = named_values.get(name).or_else(|| named_values.get(&name[1..]));
-                    *value.ok_or_else(|| create_sql_error(format!("parameter {name} has no value")))?
-                }
-            };
+            let name = prepared.parameter_name(index);
+            let named_value =
+                name.and_then(|name| named_values.get(name).or_else(|| named_values.get(&name[1..])));
+            let value = (named_value.copied().or_else(|| self.positional_parameters.get(index - 1)))
+                .ok_or_else(|| create_sql_error(format!("parameter {} has no value", name.unwrap_or("?"))))?;
             prepared.raw_bind_parameter(index, value.as_value_ref())?;
         }
         Ok(())

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pindb_storage::{Session, SqlPermissions};
-use rusqlite::Statement;
+use pindb_storage::{Session, SqlPermissions, split_first_statement};
+use rusqlite::{Statement, ffi};
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::statement::create_sql_error;
+use super::checkpoint::Checkpoint;
 use super::stream_types::*;
-use super::transaction_control::{TransactionControl, parse_transaction_control};
+use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
 use super::{SqlStatement, SqlValue};
 use crate::application::Class;
 use crate::gate::Output;
@@ -27,23 +27,19 @@ pub(crate) struct OpenTransaction {
     pub expiry_time: Instant,
     class: Arc<Class>,
     suspended: DetachedStore,
-    mode: TransactionMode,
+    transaction: DeclaredTransaction,
+    start_time: Instant,
     _expiry_timer: AbortOnDropHandle<Option<()>>,
     _drain_token: TaskTrackerToken,
-}
-
-#[derive(Clone, Copy)]
-struct TransactionMode {
-    read_only: bool,
-    start_time: Instant,
 }
 
 struct StreamRunner<'a> {
     store: Store<'a>,
     responder: &'a Responder,
     read_only: bool,
-    /// Present between `BEGIN` and the transaction's end.
-    mode: Option<TransactionMode>,
+    transaction: DeclaredTransaction,
+    /// When `transaction` was opened.
+    start_time: Instant,
     results: Vec<Option<Result<StepOutput, StepError>>>,
     response_bytes: usize,
 }
@@ -61,12 +57,21 @@ fn describe_statement(prepared: &Statement<'_>) -> StepOutput {
     }
 }
 
+/// Whether the error can come from `OR FAIL` or `RAISE(FAIL)`, after which SQLite commits the statement's earlier
+/// changes. With any other conflict resolution, SQLite has already undone them.
+fn can_keep_changes(failure: &StepError) -> bool {
+    failure.sqlite_code.is_some_and(|code| {
+        code & 0xff == ffi::SQLITE_CONSTRAINT
+            && !matches!(code, ffi::SQLITE_CONSTRAINT_DATATYPE | ffi::SQLITE_CONSTRAINT_FOREIGNKEY)
+    })
+}
+
 impl StreamRunner<'_> {
     fn evaluate_condition(&self, condition: &StepCondition) -> bool {
         match condition {
             StepCondition::Succeeded(index) => matches!(self.results.get(*index), Some(Some(Ok(_)))),
             StepCondition::Failed(index) => matches!(self.results.get(*index), Some(Some(Err(_)))),
-            StepCondition::IsAutocommit => self.mode.is_none(),
+            StepCondition::IsAutocommit => !self.transaction.is_open(),
             StepCondition::Not(condition) => !self.evaluate_condition(condition),
             StepCondition::All(conditions) => {
                 conditions.iter().all(|condition| self.evaluate_condition(condition))
@@ -84,7 +89,7 @@ impl StreamRunner<'_> {
         }
         let is_enabled = step.condition.as_ref().is_none_or(|condition| self.evaluate_condition(condition));
         let result = match is_enabled.then(|| self.run_command(&step.command)) {
-            Some(Ok(output)) => Some(Ok(StepOutput { is_autocommit: self.mode.is_none(), ..output })),
+            Some(Ok(output)) => Some(Ok(StepOutput { is_autocommit: !self.transaction.is_open(), ..output })),
             Some(Err(StepError { error, .. }))
                 if !matches!(error.code, ErrorCode::SqlError | ErrorCode::Forbidden) =>
             {
@@ -100,70 +105,89 @@ impl StreamRunner<'_> {
         match command {
             SqlCommand::Execute { statement, returns_rows } => {
                 match parse_transaction_control(&statement.sql) {
-                    Some((control, "")) => self.control_transaction(control)?,
-                    Some(_) => return Err(rusqlite::Error::MultipleStatement.into()),
+                    Some(_)
+                        if split_first_statement(&statement.sql)
+                            .is_some_and(|(_, tail)| split_first_statement(tail).is_some()) =>
+                    {
+                        return Err(rusqlite::Error::MultipleStatement.into());
+                    }
+                    Some(control) => self.control_transaction(control, &statement.sql)?,
                     None => return self.execute_statement(statement, *returns_rows),
                 }
             }
             SqlCommand::ExecuteScript(sql) => self.execute_script(sql)?,
             SqlCommand::Describe(sql) if parse_transaction_control(sql).is_none() => {
-                return self.run_in_transaction(|session| {
+                return self.run_in_transaction(|session, _| {
                     let prepared = session.prepare(sql)?;
                     let names = (1..=prepared.parameter_count())
                         .map(|index| prepared.parameter_name(index).map(String::from));
                     Ok(StepOutput { parameter_names: names.collect(), ..describe_statement(&prepared) })
                 });
             }
-            SqlCommand::Close if self.mode.is_some() => {
-                self.control_transaction(TransactionControl::RollBack)?
-            }
-            SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => {}
+            SqlCommand::Close => self.roll_back(),
+            SqlCommand::Describe(_) | SqlCommand::GetAutocommit => {}
         }
         Ok(StepOutput::default())
     }
 
-    fn control_transaction(&mut self, control: TransactionControl) -> Result<(), CallError> {
-        match (control, self.mode) {
-            (TransactionControl::Begin { read_only }, None) => {
-                self.mode = Some(TransactionMode { read_only, start_time: Instant::now() });
-                Ok(())
-            }
-            (TransactionControl::Begin { .. }, Some(_)) => {
-                Err(create_sql_error("a transaction is already open"))
-            }
-            (_, None) => Err(create_sql_error("no transaction is active")),
-            (TransactionControl::Commit, Some(_)) => {
-                self.mode = None;
-                self.store.commit(|| self.responder.claim())
-            }
-            (TransactionControl::RollBack, Some(_)) => {
-                self.mode = None;
-                self.store.roll_back();
-                Ok(())
-            }
-        }
+    fn roll_back(&mut self) {
+        self.store.roll_back();
+        self.transaction = DeclaredTransaction::default();
     }
 
-    /// Runs `action` in the open transaction, or else in one of its own.
+    fn control_transaction(&mut self, control: TransactionControl, sql: &str) -> Result<(), StepError> {
+        if !self.transaction.is_open() {
+            self.start_time = Instant::now();
+        } else if control == TransactionControl::RollBack {
+            self.roll_back();
+            return Ok(());
+        }
+        let result = self
+            .run_in_transaction(|session, transaction| transaction.execute_control(session, control, sql));
+        // SQLite also resets `defer_foreign_keys` when such a statement fails for lack of a transaction.
+        self.store.session.set_declared_transaction(self.transaction.is_open());
+        result
+    }
+
+    /// Runs `action`, and then commits unless a declared transaction is open.
     fn run_in_transaction<T>(
         &mut self,
-        action: impl FnOnce(&Session) -> Result<T, StepError>,
+        action: impl FnOnce(&Session, &mut DeclaredTransaction) -> Result<T, StepError>,
     ) -> Result<T, StepError> {
-        let can_write = !self.read_only && self.mode.is_none_or(|mode| !mode.read_only);
+        let can_write = !self.read_only && !self.transaction.is_read_only();
         let session = self.store.begin()?;
-        session.set_permissions(SqlPermissions { can_write, can_use_savepoints: self.mode.is_some() });
-        let result = action(session);
+        session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
+        let mut result = action(session, &mut self.transaction);
         session.set_permissions(SqlPermissions::default());
-        match result {
-            Ok(output) if self.mode.is_none() => {
-                Ok(self.store.commit(|| self.responder.claim()).map(|()| output)?)
-            }
-            Err(failure) if self.mode.is_none() || self.store.get_failure().is_some() => {
-                self.mode = None;
+        let is_autocommit = !self.transaction.is_open();
+        if is_autocommit
+            && result.as_ref().err().is_none_or(can_keep_changes)
+            && let Err(error) = session.check_deferred_constraints()
+        {
+            session.discard_change_count();
+            result = Err(error.into());
+        }
+        // `defer_foreign_keys` ends with a transaction, but SQLite starts none for a statement such as a pragma.
+        let is_without_transaction =
+            is_autocommit && !session.has_accessed_database() && session.get_failure().is_none();
+        let kept_state = is_without_transaction.then(|| session.get_connection_state());
+        let result = match result {
+            Err(failure)
+                if self.store.get_failure().is_some() || (is_autocommit && !can_keep_changes(&failure)) =>
+            {
+                self.transaction = DeclaredTransaction::default();
                 Err(StepError { error: self.store.abort(failure.error), ..failure })
             }
+            result if is_autocommit => {
+                self.store.commit(|| self.responder.claim())?;
+                result
+            }
             result => result,
+        };
+        if let Some(state) = kept_state {
+            self.store.session.set_connection_state(state);
         }
+        result
     }
 
     fn execute_statement(
@@ -172,7 +196,7 @@ impl StreamRunner<'_> {
         returns_rows: bool,
     ) -> Result<StepOutput, StepError> {
         let (host, mut response_bytes) = (self.store.slot.get_host(), self.response_bytes);
-        let output = self.run_in_transaction(|session| {
+        let output = self.run_in_transaction(|session, _| {
             let (mut prepared, mut rows) = (session.prepare(&statement.sql)?, Vec::new());
             let changed_row_count = statement.execute::<StepError>(session, &mut prepared, |row| {
                 if returns_rows {
@@ -192,15 +216,17 @@ impl StreamRunner<'_> {
         Ok(output)
     }
 
-    fn execute_script(&mut self, mut sql: &str) -> Result<(), StepError> {
-        while !sql.is_empty() {
-            sql = match parse_transaction_control(sql) {
-                Some((control, tail)) => self.control_transaction(control).map(|()| tail)?,
-                None => self.run_in_transaction(|session| {
-                    let Some((mut prepared, tail)) = session.prepare_first(sql)? else { return Ok("") };
-                    SqlStatement::default().execute(session, &mut prepared, |_| Ok(())).map(|_| tail)
+    fn execute_script(&mut self, mut script: &str) -> Result<(), StepError> {
+        while let Some((sql, tail)) = split_first_statement(script) {
+            match parse_transaction_control(sql) {
+                Some(control) => self.control_transaction(control, sql)?,
+                None => self.run_in_transaction(|session, _| {
+                    SqlStatement::default()
+                        .execute(session, &mut *session.prepare(sql)?, |_| Ok(()))
+                        .map(drop)
                 })?,
-            };
+            }
+            script = tail;
         }
         Ok(())
     }
@@ -228,58 +254,84 @@ impl EntityState {
         responder: &Responder,
         has_committed: &mut bool,
     ) -> CallResult {
-        let (class, suspended, mode) = match (self.exclusive_work.take(), request.is_in_transaction) {
-            (Some(ExclusiveWork::SqlTransaction(open)), true) => {
-                (open.class, open.suspended, Some(open.mode))
+        let (streams, checkpoint) = (&slot.get_host().sql_streams, Checkpoint::from_request(request)?);
+        if let Some(checkpoint) = &checkpoint {
+            match streams.check_request(
+                slot,
+                request.stream_id,
+                checkpoint,
+                self.get_stored().metadata.sequence,
+            ) {
+                Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {}
+                result => result?,
             }
-            (_, true) => {
-                let message =
-                    "the transaction was rolled back, because it timed out or the entity changed its owner";
-                return Err(CallError::not_applied(ErrorCode::TransactionClosed, message));
+        }
+        let (has_checkpoint, checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
+        if request.is_in_transaction && self.exclusive_work.is_none() {
+            let message =
+                "the transaction was rolled back, because it timed out or the entity changed its owner";
+            return Err(CallError::not_applied(ErrorCode::TransactionClosed, message));
+        }
+        let (class, suspended, transaction, start_time) = match self.exclusive_work.take() {
+            Some(ExclusiveWork::SqlTransaction(open)) if request.is_in_transaction => {
+                (open.class, open.suspended, open.transaction, open.start_time)
             }
-            (unknown_transaction, false) => {
+            unknown_transaction => {
                 drop(unknown_transaction);
                 let class = self.select_class(slot)?;
                 migrations::migrate_if_possible(slot, self.get_stored(), &class)?;
                 let detached = DetachedStore::open(slot, self.get_stored(), &class)?;
-                (class, detached, None)
+                (class, detached, DeclaredTransaction::default(), Instant::now())
             }
         };
         let interrupt = Interrupt::new(slot.partition.clone(), Duration::MAX, Some(responder.deadline));
         let store = Store::resume(slot, self.get_stored(), &class, suspended, interrupt);
+        if !transaction.is_open() {
+            store.session.set_connection_state(checkpoint.connection_state);
+        }
         let initial_sequence = store.get_sequence();
         let mut runner = StreamRunner {
             store,
             responder,
             read_only: request.read_only,
-            mode,
+            transaction,
+            start_time,
             results: Vec::new(),
             response_bytes: 0,
         };
         let result = request.steps.iter().try_for_each(|step| runner.run_step(step));
-        let StreamRunner { store, mode, results, .. } = runner;
+        let StreamRunner { store, transaction, start_time, mut results, .. } = runner;
         let sequence = store.get_sequence();
         *has_committed = sequence != initial_sequence;
+        let request_count = checkpoint.request_count.wrapping_add(1);
+        // A stream that closes in its first request never has a baton.
+        let has_baton =
+            request_count > 1 || request.steps.last().is_some_and(|step| step.command != SqlCommand::Close);
+        if has_checkpoint && has_baton && (result.is_ok() || *has_committed) {
+            streams.record_request(slot, request.stream_id, request_count);
+        }
         result?;
+        if has_checkpoint {
+            let connection_state = store.session.get_connection_state();
+            results[0] = Some(Ok(Checkpoint { request_count, sequence, connection_state }.to_step_output()));
+        }
 
-        let suspended = store.detach();
-        if let Some(mode) = mode {
+        let (suspended, is_in_transaction) = (store.detach(), transaction.is_open());
+        if is_in_transaction {
             let config = &slot.get_host().config;
             let expiry_time = (Instant::now() + Duration::from_millis(config.transaction_idle_timeout_ms))
-                .min(mode.start_time + Duration::from_millis(config.transaction_timeout_ms));
+                .min(start_time + Duration::from_millis(config.transaction_timeout_ms));
             self.exclusive_work = Some(ExclusiveWork::SqlTransaction(Box::new(OpenTransaction {
                 stream_id: request.stream_id,
                 expiry_time,
                 class,
                 suspended,
-                mode,
+                transaction,
+                start_time,
                 _expiry_timer: AbortOnDropHandle::new(slot.enqueue_at(expiry_time, Job::CheckTimeouts)),
                 _drain_token: slot.partition.unfinished_work.token(),
             })));
         }
-        Ok(Response {
-            body: SqlStreamResponse { results, is_in_transaction: mode.is_some() }.encode(),
-            sequence,
-        })
+        Ok(Response { body: SqlStreamResponse { results, is_in_transaction }.encode(), sequence })
     }
 }

@@ -7,9 +7,9 @@ use crate::{CallError, ErrorCode, Response};
 
 const FORMAT_VERSION: u8 = 1;
 
-/// Steps run in order, as on a SQLite connection: each commits by itself, except between `BEGIN` and `COMMIT` or
-/// `ROLLBACK`. The host keeps nothing for a stream unless a transaction is open, and then holds back the entity's
-/// other work. A stream sends one request at a time, and a request that fails as a whole ends its transaction.
+/// Steps run in order, as on a SQLite connection: each commits by itself, except in a transaction that `BEGIN` or
+/// `SAVEPOINT` has opened. Such a transaction holds back the entity's other work. A stream sends one request at a
+/// time, and a request that fails as a whole after it has started ends its transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SqlStreamRequest {
     /// Random, and the same for all requests of one stream.
@@ -82,6 +82,12 @@ pub struct StepError {
 impl From<CallError> for StepError {
     fn from(error: CallError) -> Self {
         Self { error, sqlite_code: None }
+    }
+}
+
+impl From<pindb_storage::StorageError> for StepError {
+    fn from(error: pindb_storage::StorageError) -> Self {
+        CallError::from(error).into()
     }
 }
 

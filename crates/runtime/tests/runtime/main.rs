@@ -13,5 +13,6 @@ mod output_gate;
 mod overload;
 mod random_faults;
 mod sql_batches;
+mod sql_differential;
 mod sql_streams;
 mod web_sockets;

@@ -63,7 +63,7 @@ async fn conditions_select_between_commit_and_rollback() {
         create_step("INSERT INTO counter VALUES (1)", None),
         create_step("COMMIT", Some(StepCondition::Succeeded(3))),
         create_step("ROLLBACK", Some(StepCondition::Not(StepCondition::Succeeded(4).into()))),
-        create_step("SAVEPOINT outside", None),
+        create_step("RELEASE absent", None),
         create_step("BEGIN TRANSACTION READONLY", None),
         create_step("DELETE FROM counter", None),
         SqlStep { condition: None, command: SqlCommand::Close },

@@ -14,7 +14,9 @@ use crate::Database;
 use crate::cache::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::{PAGE_COUNT_OFFSET, SQLITE_MAGIC, read_header_field};
-use crate::sqlite::{HeapLimit, MainFile, TemporaryFile, VfsConnection, VirtualFile, install_math_functions};
+use crate::sqlite::{
+    HeapLimit, MainFile, TemporaryFile, VfsConnection, VirtualFile, install_math_functions, quote_identifier,
+};
 
 /// The file format's write and read versions: 1 for a rollback journal, 2 for a write-ahead log.
 const JOURNAL_VERSIONS_OFFSET: usize = 18;
@@ -128,8 +130,4 @@ fn list_schema_objects(connection: &rusqlite::Connection) -> rusqlite::Result<Ve
         Ok(SchemaObject { kind, name, table_name, has_pages, sql })
     })?;
     objects.collect()
-}
-
-fn quote_identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -6,7 +6,9 @@
 //! - The parsed schema and compiled statements, which equal schema keys make interchangeable. A connection
 //!   that may have changed the schema is closed.
 //! - Change counters, which are replaced (see `counters`).
-//! - Settings and temporary objects, which the guard forbids.
+//! - Settings, which are replaced before each application statement. The guard forbids temporary objects.
+
+mod settings;
 
 use std::cell::Cell;
 use std::ptr;
@@ -20,14 +22,16 @@ use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
 
+use super::catalog::filter_catalog;
 use super::counters::CounterBaseline;
-use super::guard::{Guard, describe_reserved_name};
+use super::guard::{Guard, READ_ONLY_MESSAGE, StatementTraits, TRANSACTION_MESSAGE, describe_reserved_name};
 use super::math::install_math_functions;
 use super::random::install_random_functions;
+use super::settings::{Setting, Settings};
 use super::statement::{CompiledStatement, StatementCache};
 use super::{
     BlobLocation, ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile,
-    VfsConnection, create_sql_error, find_internal_name, split_first_statement,
+    VfsConnection, create_sql_error, find_internal_name, split_first_statement, tokenize_sql,
 };
 use crate::cache::Cache;
 use crate::database::DatabaseVersion;
@@ -77,8 +81,10 @@ pub(crate) struct EntityConnection {
     /// Whether the latest transaction began with its database's pages cached.
     pub(super) has_reused_pages: Cell<bool>,
     has_run_schema_statement: Cell<bool>,
-    /// Never cleared, because a connection whose settings changed is not reused.
-    needs_foreign_key_check: Cell<bool>,
+    /// The settings that SQLite has now.
+    settings: Cell<Settings>,
+    /// If present, the commit scans for rows without a parent, and fails if it finds more than this.
+    max_orphan_count: Cell<Option<u64>>,
 }
 
 impl EntityConnection {
@@ -117,7 +123,8 @@ impl EntityConnection {
             cached_version: Cell::new(None),
             has_reused_pages: Cell::new(false),
             has_run_schema_statement: Cell::new(false),
-            needs_foreign_key_check: Cell::new(false),
+            settings: Cell::default(),
+            max_orphan_count: Cell::new(None),
         }))
     }
 
@@ -137,6 +144,7 @@ impl EntityConnection {
         let files = self.inner.get_files();
         self.is_reusable.set(false);
         self.has_run_schema_statement.set(false);
+        self.guard.has_analyzed.store(false, Relaxed);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
         self.has_reused_pages.set(self.cached_version.replace(Some(version)) == Some(version));
@@ -147,6 +155,10 @@ impl EntityConnection {
             self.configure().map_err(|error| files.explain_error(error))?;
         }
         self.counters.set_counters(&self.inner.sqlite, counters);
+        self.max_orphan_count.set(None);
+        // SQLite has reset the first without recompiling statements. The second would affect internal queries.
+        let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
+        self.apply_settings(settings.with(Setting::ReverseUnorderedSelects, false))?;
         self.execute_internal("BEGIN")
     }
 
@@ -159,7 +171,7 @@ impl EntityConnection {
         ))
     }
 
-    fn has_sqlite_transaction(&self) -> bool {
+    pub fn has_sqlite_transaction(&self) -> bool {
         // SAFETY: The handle belongs to an open connection.
         unsafe { ffi::sqlite3_txn_state(self.inner.sqlite.handle(), ptr::null()) != ffi::SQLITE_TXN_NONE }
     }
@@ -195,7 +207,7 @@ impl EntityConnection {
             None if self.has_open_statements() => {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
-            None => self.check_foreign_keys().and_then(|()| self.execute_internal("COMMIT")),
+            None => self.check_orphan_count().and_then(|()| self.execute_internal("COMMIT")),
         };
         // SQLite ignores the errors of a few file operations.
         if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
@@ -214,25 +226,9 @@ impl EntityConnection {
         }
     }
 
-    /// Scans for violations, if the transaction wrote and a pragma has kept SQLite from counting them.
-    fn check_foreign_keys(self: &Rc<Self>) -> Result<()> {
-        if !(self.needs_foreign_key_check.get() && self.has_writes()) {
-            return Ok(());
-        }
-        // As an application statement, the scan can be interrupted.
-        let mut check = Statement::new(self, self.get_or_compile("PRAGMA foreign_key_check", false)?, false);
-        let mut violations = check.query([])?;
-        let Some(violation) = violations.next()? else { return Ok(()) };
-        let (child, parent): (String, String) = (violation.get("table")?, violation.get("parent")?);
-        Err(StorageError::Sql(format!(
-            "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
-        )))
-    }
-
     /// Records that the latest commit did not change the schema.
     pub fn confirm_schema(&self) {
-        self.is_reusable
-            .set(!self.guard.has_changed_settings.load(Relaxed) && !self.has_sqlite_transaction());
+        self.is_reusable.set(!self.has_sqlite_transaction());
     }
 
     /// Records that the latest commit did not change the schema, and was published as `version`.
@@ -244,7 +240,9 @@ impl EntityConnection {
     /// The pending pages are dropped in any case. SQLite's own rollback only makes the connection reusable.
     pub fn rollback(self: &Rc<Self>) {
         let files = self.inner.get_files();
-        let may_have_changed_schema = self.has_run_schema_statement.get() && self.has_writes();
+        let may_have_changed_schema = (self.has_run_schema_statement.get()
+            || self.guard.has_analyzed.load(Relaxed))
+            && self.has_writes();
         // Playing back a long journal takes longer than opening a connection.
         let is_large = files.journal.borrow().get_record_count() > CONNECTION_CACHE_PAGES;
         if !(may_have_changed_schema
@@ -271,6 +269,10 @@ impl EntityConnection {
         self.counters.get_counters(&self.inner.sqlite)
     }
 
+    pub fn set_counters(&self, counters: ChangeCounters) {
+        self.counters.set_counters(&self.inner.sqlite, counters);
+    }
+
     pub fn execute_internal(self: &Rc<Self>, sql: &str) -> Result<()> {
         let result = self.prepare_internal(sql).and_then(|mut statement| statement.raw_execute());
         result.map(drop).map_err(|error| self.inner.get_files().explain_error(error))
@@ -290,18 +292,27 @@ impl EntityConnection {
         permissions: SqlPermissions,
     ) -> rusqlite::Result<Option<(Statement<'session>, &'sql str)>> {
         let sql = sql.trim_ascii();
+        self.guard.can_analyze.store(permissions.can_write, Relaxed);
         let (compiled, tail) = match self.application_statements.get(sql) {
             Some(compiled) => (compiled, ""),
             None => {
                 let Some((first, tail)) = split_first_statement(sql) else { return Ok(None) };
-                (self.get_or_compile(first, false)?, tail)
+                match self.get_or_compile_filtered(first) {
+                    // A caller with this permission runs the well-formed transaction statements itself.
+                    Err(error)
+                        if permissions.can_use_savepoints && error.to_string() == TRANSACTION_MESSAGE =>
+                    {
+                        return Err(create_sql_error(
+                            ffi::SQLITE_ERROR,
+                            format!("syntax error in {first:.100}"),
+                        ));
+                    }
+                    result => (result?, tail),
+                }
             }
         };
         if !permissions.can_write && !compiled.is_read_only {
-            return Err(create_sql_error(
-                ffi::SQLITE_READONLY,
-                "the statement writes, but the access is read-only",
-            ));
+            return Err(create_sql_error(ffi::SQLITE_READONLY, READ_ONLY_MESSAGE));
         }
         if !permissions.can_use_savepoints && compiled.traits.is_savepoint {
             return Err(create_sql_error(
@@ -310,6 +321,13 @@ impl EntityConnection {
             ));
         }
         Ok(Some((Statement::new(self, compiled, false), tail)))
+    }
+
+    /// A query that does not compile with the filter runs without it, and so reports its own errors.
+    fn get_or_compile_filtered(self: &Rc<Self>, sql: &str) -> rusqlite::Result<Rc<CompiledStatement>> {
+        let filtered =
+            filter_catalog(sql).and_then(|filtered_sql| self.get_or_compile(&filtered_sql, false).ok());
+        filtered.map_or_else(|| self.get_or_compile(sql, false), Ok)
     }
 
     fn get_or_compile(
@@ -340,9 +358,12 @@ impl EntityConnection {
         let denial = self.guard.denial.lock().take();
         let statement = result
             .map_err(|error| denial.map_or(error, |denial| create_sql_error(ffi::SQLITE_AUTH, denial)))?;
+        // The authorizer sees nothing of a `DROP TABLE IF EXISTS` whose table is created later.
+        let drops_table = tokenize_sql(sql).take(2).collect::<String>().eq_ignore_ascii_case("droptable");
+        let traits = StatementTraits { drops_table, ..*self.guard.traits.lock() };
         // SAFETY: The connection stays in its `Rc`. The result is held only by the caches, which are dropped
         // before the connection, and by a `Statement`, which keeps the `Rc` alive.
-        let compiled = unsafe { CompiledStatement::new(statement, *self.guard.traits.lock()) };
+        let compiled = unsafe { CompiledStatement::new(statement, traits) };
         cache.insert(sql, &compiled);
         Ok(compiled)
     }
@@ -381,14 +402,6 @@ impl EntityConnection {
             Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),
             None if traits.changes_rows && !traits.changes_schema => self.counters.clear_changes(),
             None => {}
-        }
-        if traits.hides_foreign_key_violations {
-            self.needs_foreign_key_check.set(true);
-        }
-        if let Some(is_enforced) = traits.enforces_foreign_keys {
-            // Without this, the `DROP TABLE` of a table rebuild would cascade and delete every child row.
-            let result = self.inner.sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, is_enforced);
-            result.expect("SQLite accepted this option when the connection was opened");
         }
         if traits.changes_schema {
             self.has_run_schema_statement.set(true);

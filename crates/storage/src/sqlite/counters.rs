@@ -1,4 +1,4 @@
-//! `last_insert_rowid()`, `changes()` and `total_changes()` per database instead of per connection.
+//! `last_insert_rowid()`, `changes()` and `total_changes()` per database or stream, not per SQLite connection.
 //!
 //! SQLite has no setter for the last two. So they are tracked relative to a baseline, and the SQL functions
 //! are replaced.
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, ffi};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ChangeCounters {
     pub last_insert_rowid: i64,
     pub changes: u64,
@@ -44,7 +44,7 @@ impl CounterBaseline {
         ChangeCounters {
             last_insert_rowid: connection.last_insert_rowid(),
             changes: if added_changes == 0 { self.changes.load(Relaxed) } else { connection.changes() },
-            total_changes: self.total_changes.load(Relaxed) + added_changes,
+            total_changes: self.total_changes.load(Relaxed).wrapping_add(added_changes),
         }
     }
 

@@ -9,18 +9,23 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization, TransactionOperation};
 
+use super::settings::{Setting, parse_boolean};
+
 const INTERNAL_PREFIX: &str = "_pindb_";
+pub(super) const TRANSACTION_MESSAGE: &str =
+    "BEGIN, COMMIT and ROLLBACK are not allowed, since SQL already runs in a transaction";
+pub(super) const READ_ONLY_MESSAGE: &str = "the statement writes, but the access is read-only";
 
 /// Pragmas that may have an argument: they only inspect, or change only the transaction.
 const UNRESTRICTED_PRAGMAS: &[&str] = &[
     "application_id",
-    "defer_foreign_keys",
     "foreign_key_check",
     "foreign_key_list",
     "index_info",
     "index_list",
     "index_xinfo",
     "integrity_check",
+    "optimize",
     "quick_check",
     "table_info",
     "table_list",
@@ -34,7 +39,6 @@ const READABLE_PRAGMAS: &[&str] = &[
     "data_version",
     "database_list",
     "encoding",
-    "foreign_keys",
     "freelist_count",
     "function_list",
     "journal_mode",
@@ -42,7 +46,6 @@ const READABLE_PRAGMAS: &[&str] = &[
     "page_count",
     "page_size",
     "pragma_list",
-    "recursive_triggers",
     "schema_version",
 ];
 const MODULES: &[&str] = &["fts3", "fts4", "fts4aux", "fts5", "fts5vocab", "rtree", "rtree_i32"];
@@ -89,17 +92,16 @@ pub(super) fn describe_reserved_name(name: &str) -> String {
 
 /// What the authorizer saw while SQLite compiled a statement.
 #[derive(Clone, Copy, Default)]
-pub(super) struct StatementTraits {
+pub(crate) struct StatementTraits {
     pub is_savepoint: bool,
     pub is_savepoint_rollback: bool,
     pub changes_rows: bool,
     pub changes_schema: bool,
     /// Whether the result columns of other statements can change.
     pub invalidates_statements: bool,
-    /// The argument of `PRAGMA foreign_keys`.
-    pub enforces_foreign_keys: Option<bool>,
-    /// Whether SQLite's count of foreign key violations is incomplete after the statement.
-    pub hides_foreign_key_violations: bool,
+    pub is_pragma: bool,
+    pub setting_change: Option<(Setting, bool)>,
+    pub drops_table: bool,
 }
 
 /// The authorizer of one connection. One thread at a time uses it.
@@ -107,8 +109,9 @@ pub(super) struct StatementTraits {
 pub(super) struct Guard {
     /// Whether the statement that is being compiled or run is internal.
     pub is_internal: AtomicBool,
-    /// Set by the foreign key pragmas. Statements compiled under one stay different after it is reset.
-    pub has_changed_settings: AtomicBool,
+    /// `PRAGMA optimize` can count as read-only and still run `ANALYZE`, which it compiles as it runs.
+    pub can_analyze: AtomicBool,
+    pub has_analyzed: AtomicBool,
     pub traits: Mutex<StatementTraits>,
     pub denial: Mutex<Option<String>>,
 }
@@ -120,7 +123,11 @@ impl Guard {
         if self.is_internal.load(Relaxed) && context.accessor.is_none() {
             return Authorization::Allow;
         }
-        check_application_action(context).unwrap_or_else(|denial| {
+        let result = match context.action {
+            AuthAction::Analyze { .. } if !self.can_analyze.load(Relaxed) => Err(READ_ONLY_MESSAGE.into()),
+            _ => check_application_action(context),
+        };
+        result.unwrap_or_else(|denial| {
             *self.denial.lock() = Some(denial);
             Authorization::Deny
         })
@@ -130,15 +137,14 @@ impl Guard {
         use AuthAction::*;
         let mut traits = self.traits.lock();
         match *action {
-            Pragma { pragma_name, pragma_value: Some(value) }
-                if contains_name(&["defer_foreign_keys", "foreign_keys"], pragma_name) =>
-            {
-                self.has_changed_settings.store(true, Relaxed);
-                let is_on = contains_name(&["1", "on", "true", "yes"], value);
-                // Turning `defer_foreign_keys` off makes SQLite forget the violations that it has deferred.
-                traits.hides_foreign_key_violations = !is_on;
-                traits.enforces_foreign_keys =
-                    pragma_name.eq_ignore_ascii_case("foreign_keys").then_some(is_on);
+            Pragma { pragma_name, pragma_value } => {
+                traits.is_pragma = true;
+                traits.setting_change =
+                    Setting::from_pragma_name(pragma_name).zip(pragma_value.map(parse_boolean));
+            }
+            Analyze { .. } => {
+                traits.changes_schema = true;
+                self.has_analyzed.store(true, Relaxed);
             }
             Savepoint { operation, .. } => {
                 traits.is_savepoint = true;
@@ -147,9 +153,7 @@ impl Guard {
             AlterTable { .. } | DropTable { .. } | DropView { .. } | DropVtable { .. } => {
                 (traits.changes_schema, traits.invalidates_statements) = (true, true);
             }
-            Insert { table_name: "sqlite_master" }
-            | Delete { table_name: "sqlite_master" }
-            | Analyze { .. } => {
+            Insert { table_name: "sqlite_master" } | Delete { table_name: "sqlite_master" } => {
                 traits.changes_schema = true;
             }
             // Connecting a virtual table compiles an update of the schema table, which never runs.
@@ -172,9 +176,7 @@ fn check_application_action(context: &AuthContext<'_>) -> Result<Authorization, 
             Err("temporary tables, views and triggers are not supported".into())
         }
         Attach { .. } | Detach { .. } => Err("ATTACH and DETACH are not allowed".into()),
-        Transaction { .. } => {
-            Err("BEGIN, COMMIT and ROLLBACK are not allowed, since SQL already runs in a transaction".into())
-        }
+        Transaction { .. } => Err(TRANSACTION_MESSAGE.into()),
         Pragma { pragma_name, pragma_value } => check_pragma(pragma_name, pragma_value.is_some()),
         Function { function_name } if contains_name(FORBIDDEN_FUNCTIONS, function_name) => {
             Err(format!("the function {function_name} is not allowed"))
@@ -210,11 +212,13 @@ fn check_application_action(context: &AuthContext<'_>) -> Result<Authorization, 
 }
 
 fn check_pragma(name: &str, has_argument: bool) -> Result<Authorization, String> {
-    if contains_name(UNRESTRICTED_PRAGMAS, name) || (!has_argument && contains_name(READABLE_PRAGMAS, name)) {
+    if Setting::from_pragma_name(name).is_some() {
+        // The value belongs to the session's `ConnectionState`, from which the connection applies it.
+        Ok(if has_argument { Authorization::Ignore } else { Authorization::Allow })
+    } else if contains_name(UNRESTRICTED_PRAGMAS, name)
+        || (!has_argument && contains_name(READABLE_PRAGMAS, name))
+    {
         Ok(Authorization::Allow)
-    } else if name.eq_ignore_ascii_case("foreign_keys") {
-        // SQLite ignores this inside a transaction, so the connection applies it once the statement ends.
-        Ok(Authorization::Ignore)
     } else if contains_name(READABLE_PRAGMAS, name) {
         Err(format!("PRAGMA {name} cannot be changed"))
     } else {

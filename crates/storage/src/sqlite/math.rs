@@ -9,6 +9,13 @@ use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Value, ValueRef};
 
+// SQLite calls the C library. Rust computes these three from logarithms, with other rounding and earlier overflow.
+unsafe extern "C" {
+    safe fn acosh(value: f64) -> f64;
+    safe fn asinh(value: f64) -> f64;
+    safe fn atanh(value: f64) -> f64;
+}
+
 type UnaryFunction = fn(f64) -> f64;
 type BinaryFunction = fn(f64, f64) -> f64;
 
@@ -17,11 +24,11 @@ const ROUNDING_FUNCTIONS: &[(&str, UnaryFunction)] =
     &[("ceil", f64::ceil), ("ceiling", f64::ceil), ("floor", f64::floor), ("trunc", f64::trunc)];
 const UNARY_FUNCTIONS: &[(&str, UnaryFunction)] = &[
     ("acos", f64::acos),
-    ("acosh", f64::acosh),
+    ("acosh", |value| acosh(value)),
     ("asin", f64::asin),
-    ("asinh", f64::asinh),
+    ("asinh", |value| asinh(value)),
     ("atan", f64::atan),
-    ("atanh", f64::atanh),
+    ("atanh", |value| atanh(value)),
     ("cos", f64::cos),
     ("cosh", f64::cosh),
     ("exp", f64::exp),
@@ -39,7 +46,12 @@ const UNARY_FUNCTIONS: &[(&str, UnaryFunction)] = &[
 ];
 const BINARY_FUNCTIONS: &[(&str, BinaryFunction)] = &[
     ("atan2", f64::atan2),
-    ("log", |base, value| require_above(0.0, value).log(require_above(1.0, base))),
+    (
+        "log",
+        |base, value| {
+            if base == 1.0 { f64::NAN } else { require_above(0.0, value).log(require_above(0.0, base)) }
+        },
+    ),
     ("mod", |dividend, divisor| dividend % divisor),
     ("pow", f64::powf),
     ("power", f64::powf),
@@ -72,7 +84,7 @@ fn read_real(context: &Context<'_>, index: usize) -> Option<f64> {
     }
 }
 
-pub(crate) fn install_math_functions(connection: &Connection) -> rusqlite::Result<()> {
+pub fn install_math_functions(connection: &Connection) -> rusqlite::Result<()> {
     let flags =
         FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     for &(name, function) in ROUNDING_FUNCTIONS {

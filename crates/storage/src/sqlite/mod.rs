@@ -1,6 +1,7 @@
 //! Everything that talks to SQLite: the VFS, connections, statements and the SQL guard.
 
 mod blob;
+mod catalog;
 mod connection;
 mod counters;
 mod guard;
@@ -10,6 +11,7 @@ mod math;
 mod pool;
 mod random;
 mod script;
+mod settings;
 mod stack;
 mod statement;
 mod temporary_file;
@@ -17,15 +19,18 @@ mod vfs;
 mod virtual_file;
 
 pub use blob::BlobLocation;
+pub(crate) use catalog::is_bare_pragma;
 pub use connection::MAX_VALUE_BYTES;
 pub(crate) use connection::{EntityConnection, InterruptCheck};
 pub(crate) use counters::ChangeCounters;
 pub use guard::SqlPermissions;
 pub(crate) use guard::{find_internal_name, is_internal_name};
 pub(crate) use heap::{HeapLimit, configure_library};
-pub(crate) use math::install_math_functions;
+pub use math::install_math_functions;
 pub(crate) use pool::ConnectionPool;
-pub use script::split_first_statement;
+pub use script::{quote_identifier, split_first_statement, tokenize_sql, unquote_name};
+pub use settings::is_setting_pragma;
+pub(crate) use settings::{Setting, Settings};
 pub use statement::Statement;
 pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;

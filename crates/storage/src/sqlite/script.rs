@@ -1,49 +1,98 @@
-//! Splits SQL text into statements in linear time, so that each can be cached by its own text.
+//! Splits SQL text into tokens and statements in linear time.
 
+use std::borrow::Cow;
 use std::ffi::CString;
-use std::ops::Range;
 
 use rusqlite::ffi;
+
+#[derive(Clone)]
+pub struct Tokens<'sql> {
+    sql: &'sql str,
+    offset: usize,
+}
+
+/// Iterates over the words, quoted texts and single punctuation characters of `sql`, and skips comments.
+pub fn tokenize_sql(sql: &str) -> Tokens<'_> {
+    Tokens { sql, offset: 0 }
+}
+
+impl Tokens<'_> {
+    /// The offset of the end of the latest token.
+    pub fn get_offset(&self) -> usize {
+        self.offset
+    }
+}
+
+impl<'sql> Iterator for Tokens<'sql> {
+    type Item = &'sql str;
+
+    fn next(&mut self) -> Option<&'sql str> {
+        let is_word_byte = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..);
+        loop {
+            let text = &self.sql[self.offset..];
+            let skip_past = |start: usize, terminator: u8| {
+                text[start..].find(char::from(terminator)).map_or(text.len(), |length| start + length + 1)
+            };
+            let (length, is_token) = match *text.as_bytes() {
+                [] => return None,
+                [b'-', b'-', ..] => (skip_past(2, b'\n'), false),
+                [b'/', b'*', ..] => (text[2..].find("*/").map_or(text.len(), |length| length + 4), false),
+                // SQLite treats a byte order mark as white space.
+                [0xef, 0xbb, 0xbf, ..] => (3, false),
+                [quote @ (b'\'' | b'"' | b'`'), ..] => {
+                    let mut length = 0;
+                    while text.as_bytes().get(length) == Some(&quote) {
+                        length = skip_past(length + 1, quote);
+                    }
+                    (length, true)
+                }
+                [b'[', ..] => (skip_past(1, b']'), true),
+                [byte, ..] => {
+                    (text.bytes().take_while(is_word_byte).count().max(1), !byte.is_ascii_whitespace())
+                }
+            };
+            self.offset += length;
+            if is_token {
+                return Some(&text[..length]);
+            }
+        }
+    }
+}
+
+/// Returns the name that `token` denotes, in any of SQLite's four ways of quoting.
+pub fn unquote_name(token: &str) -> Cow<'_, str> {
+    match token.as_bytes() {
+        [b'[', .., b']'] => token[1..token.len() - 1].into(),
+        [first @ (b'\'' | b'"' | b'`'), .., last] if first == last => {
+            token[1..token.len() - 1].replace(&token[..1].repeat(2), &token[..1]).into()
+        }
+        _ => token.into(),
+    }
+}
+
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
 
 /// Returns the first statement and the text after it, or `None` if there is no statement.
 /// SQLite parses the result again, so a wrong split causes a syntax error and nothing worse.
 pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
-    let (mut position, mut start) = (0, None);
-    // The tokens since the latest semicolon in a trigger's body.
-    let mut step: Option<Range<usize>> = None;
-    while position < sql.len() {
-        let skip_past = |opening_bytes: usize, terminator: &str| {
-            let content_start = position + opening_bytes;
-            sql[content_start..]
-                .find(terminator)
-                .map_or(sql.len(), |length| content_start + length + terminator.len())
-        };
-        let (end, is_token) = match sql.as_bytes()[position..] {
-            [b'-', b'-', ..] => (skip_past(2, "\n"), false),
-            [b'/', b'*', ..] => (skip_past(2, "*/"), false),
-            // SQLite treats a byte order mark as white space.
-            [0xef, 0xbb, 0xbf, ..] => (position + 3, false),
-            [b'\'' | b'"' | b'`', ..] => (skip_past(1, &sql[position..=position]), true),
-            [b'[', ..] => (skip_past(1, "]"), true),
-            [b';', ..] => match (start, step.take()) {
-                // `is_complete` reads the whole statement, so it is not called for every step of a trigger.
-                (Some(start), Some(step))
-                    if (step.start == start || sql.as_bytes()[step.clone()].eq_ignore_ascii_case(b"end"))
-                        && is_complete(&sql[start..=position]) =>
-                {
-                    return Some((&sql[start..=position], &sql[position + 1..]));
-                }
-                _ => (position + 1, false),
-            },
-            _ => (position + 1, !sql.as_bytes()[position].is_ascii_whitespace()),
-        };
-        if is_token {
-            start.get_or_insert(position);
-            step.get_or_insert(position..end).end = end;
+    let mut tokens = tokenize_sql(sql);
+    let mut previous_token = tokens.find(|token| *token != ";")?;
+    let start = tokens.offset - previous_token.len();
+    // `is_complete` reads the whole statement, so it is called only at the first semicolon and after `; END`.
+    let (mut is_trigger, mut follows_trigger_end) = (false, false);
+    while let Some(token) = tokens.next() {
+        if token == ";" && (!is_trigger || follows_trigger_end) {
+            if is_complete(&sql[start..tokens.offset]) {
+                return Some((&sql[start..tokens.offset], &sql[tokens.offset..]));
+            }
+            is_trigger = true;
         }
-        position = end;
+        follows_trigger_end = previous_token == ";" && token.eq_ignore_ascii_case("end");
+        previous_token = token;
     }
-    start.map(|start| (&sql[start..], ""))
+    Some((&sql[start..], ""))
 }
 
 /// Whether the final semicolon ends the statement, as opposed to a step in the body of a trigger.

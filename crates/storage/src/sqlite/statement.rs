@@ -107,6 +107,10 @@ impl Statement<'_> {
             connection: connection.clone(),
         }
     }
+
+    pub(crate) fn get_traits(&self) -> StatementTraits {
+        self.compiled.traits
+    }
 }
 
 impl<'session> Deref for Statement<'session> {
@@ -126,6 +130,7 @@ impl DerefMut for Statement<'_> {
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
         let mut statement = self.statement.take().expect("it is present until the drop");
+        let has_run = statement.reset_status(StatementStatus::Run) > 0;
         // The next user may be another entity.
         statement.clear_bindings();
         // SAFETY: This restores the lifetime with which `CompiledStatement` held the statement.
@@ -135,6 +140,8 @@ impl Drop for Statement<'_> {
         self.compiled.statement.set(Some(statement));
         self.compiled.is_in_use.set(false);
         self.connection.count_open_statement(self.saved_counters.is_some(), -1);
-        self.connection.finish_statement(&self.compiled, self.saved_counters);
+        if has_run {
+            self.connection.finish_statement(&self.compiled, self.saved_counters);
+        }
     }
 }

@@ -129,26 +129,40 @@ fn connection_state_cannot_be_changed() {
         "temp_store = MEMORY",
         "temp_store_directory = '.'",
         "hard_heap_limit = 1",
-        "ignore_check_constraints = ON",
-        "case_sensitive_like = ON",
-        "recursive_triggers = ON",
         "query_only = ON",
         "max_page_count = 1",
         "threads = 4",
-        "optimize",
     ] {
         assert_refused("PRAGMA", &[&format!("PRAGMA {setting}"), &format!("EXPLAIN PRAGMA main.{setting}")]);
     }
-    assert_refused("not authorized", &["SELECT * FROM pragma_optimize"]);
 }
 
 #[test]
-fn no_pragma_lets_a_foreign_key_violation_commit() {
+fn optimize_analyzes_only_with_write_access() {
+    for sql in ["PRAGMA optimize", "SELECT * FROM pragma_optimize"] {
+        let entity = TestEntity::with_sql(
+            &create_storage(8 << 20),
+            "CREATE TABLE t (n UNIQUE); INSERT INTO t VALUES (1)",
+        );
+        let session = entity.begin();
+        session.set_permissions(SqlPermissions { can_write: false, can_use_savepoints: false });
+        assert!(session.execute_batch(sql).is_err() && !session.has_writes(), "{sql}");
+        drop(session);
+        entity.begin().execute_batch(sql).unwrap();
+        assert!(
+            entity.execute("SELECT * FROM sqlite_stat1").unwrap_err().to_string().contains("no such table")
+        );
+        entity.execute(sql).unwrap();
+        assert_eq!(entity.query_integer("SELECT count(*) FROM sqlite_stat1"), 1, "{sql}");
+    }
+}
+
+#[test]
+fn no_violation_commits_while_foreign_keys_are_on() {
     let entity = TestEntity::with_sql(&create_storage(8 << 20), PARENT_AND_CHILD);
     for sql in [
-        "PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (2)",
-        "PRAGMA foreign_keys = OFF; DELETE FROM parent; PRAGMA foreign_keys = ON",
-        "PRAGMA foreign_keys = OFF; DROP TABLE parent",
+        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = 2; INSERT INTO child VALUES (2)",
+        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; DROP TABLE parent",
         "PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2); PRAGMA defer_foreign_keys = OFF",
         "INSERT INTO child VALUES (2)",
     ] {
@@ -176,6 +190,7 @@ fn math_functions_are_available() {
         TestEntity::with_sql(&create_storage(8 << 20), "CREATE TABLE t (area, side AS (sqrt(area)))");
     for condition in [
         "sqrt(9) = 3 AND pow(2, ' 10 ') = 1024 AND mod(-7.5, 2) = -1.5 AND degrees(pi()) = 180",
+        "round(asinh(1e308), 6) = 709.889356 AND acosh(1e308) = asinh(1e308) AND log(0.5, 4) = -2",
         "log(1000) = 3 AND log(2, 8) = 3 AND ln(1) = 0",
         "ceil(1.2) || floor('-1.2') || trunc(9007199254740993) = '2.0-2.09007199254740993'",
         "coalesce(sqrt(-1), ln(0), log(1, 2), floor('inf'), floor('1x'), floor(x'31'), pow(NULL, 0)) IS NULL",

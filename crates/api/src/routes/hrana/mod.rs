@@ -14,8 +14,9 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use pindb_protocol::Sequence;
 use pindb_runtime::{Operation, SqlStreamRequest, SqlStreamResponse};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use self::pipeline::Pipeline;
 use self::requests::{CursorBody, PipelineBody, StreamRequest};
@@ -51,14 +52,17 @@ async fn execute_pipeline(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     JsonBody(body): JsonBody<PipelineBody>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
-    let mut step_results = run_steps(&node, &target, &mut pipeline).await?.into_iter();
+    let (step_results, sequence) = run_steps(&node, &target, &mut pipeline).await?;
+    let mut step_results = step_results.into_iter();
     let results: Vec<_> =
         kinds.into_iter().map(|kind| responses::encode_stream_result(kind, &mut step_results)).collect();
-    Ok(Json(json!({ "baton": pipeline.encode_baton(), "base_url": null, "results": results })))
+    let body = json!({ "baton": pipeline.encode_baton(), "base_url": null, "results": results });
+    let headers = [("content-type", "application/json".into()), ("pindb-sequence", sequence.to_string())];
+    Ok((headers, responses::format_json(&body)).into_response())
 }
 
 async fn execute_cursor(
@@ -68,16 +72,16 @@ async fn execute_cursor(
 ) -> ApiResult<String> {
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
-    let entries = responses::encode_cursor_entries(run_steps(&node, &target, &mut pipeline).await?);
+    let entries = responses::encode_cursor_entries(run_steps(&node, &target, &mut pipeline).await?.0);
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
-    Ok(std::iter::once(head).chain(entries).map(|line| line.to_string() + "\n").collect())
+    Ok(std::iter::once(head).chain(entries).map(|line| responses::format_json(&line) + "\n").collect())
 }
 
 async fn run_steps(
     node: &Node,
     target: &EntityTarget,
     pipeline: &mut Pipeline,
-) -> ApiResult<Vec<StepResult>> {
+) -> ApiResult<(Vec<StepResult>, Sequence)> {
     target.permissions.require_scope(Scope::SqlRead)?;
     let request = SqlStreamRequest {
         stream_id: pipeline.stream.id,
@@ -85,11 +89,8 @@ async fn run_steps(
         read_only: !target.permissions.has_scope(Scope::Sql),
         steps: std::mem::take(&mut pipeline.steps),
     };
-    let response = SqlStreamResponse::decode(
-        &execute_operation(node, target, Operation::SqlStream(request.into())).await?,
-    )?;
-    pipeline.stream.is_in_transaction = response.is_in_transaction;
-    Ok(response.results)
+    let response = execute_operation(node, target, Operation::SqlStream(request.into())).await?;
+    Ok((pipeline.apply_response(SqlStreamResponse::decode(&response)?), response.sequence))
 }
 
 #[cfg(test)]
@@ -107,6 +108,6 @@ mod tests {
         assert_eq!(parts.headers[header::RETRY_AFTER], "1");
         assert!(parts.extensions.get::<LoggedError>().is_some());
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-        assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "OVERLOADED");
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["code"], "OVERLOADED");
     }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use pindb_runtime::{ErrorCode, SqlCommand, SqlStatement, SqlStep, StepCondition};
+use pindb_runtime::{ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition};
 use serde::{Deserialize, Serialize};
 
 use super::requests::{Condition, SqlSource, Statement, StreamRequest};
+use super::responses::StepResult;
 use crate::routes::error::{ApiError, ApiResult};
 use crate::routes::opaque_token::{decode_token, encode_token};
+
+/// The entry of `stored_sql` that holds the owner's checkpoint of the stream. A separate field would make batons
+/// unreadable to nodes of version 0.2.0 during a rolling upgrade.
+const CHECKPOINT_ID: i32 = i32::MIN;
 
 /// The content of a baton.
 #[derive(Serialize, Deserialize)]
@@ -44,11 +49,26 @@ pub(super) struct Pipeline {
 
 impl Pipeline {
     pub fn new(baton: Option<String>, max_sql_bytes: usize) -> ApiResult<Self> {
-        let stream = match baton {
+        let stream: StreamState = match baton {
             Some(baton) => decode_token("baton", &baton)?,
             None => StreamState { id: rand::random(), is_in_transaction: false, stored_sql: BTreeMap::new() },
         };
-        Ok(Self { stream, steps: Vec::new(), is_closed: false, remaining_sql_bytes: max_sql_bytes })
+        let checkpoint = stream.stored_sql.get(&CHECKPOINT_ID).cloned().unwrap_or_default();
+        Ok(Self {
+            stream,
+            steps: vec![SqlStep::resume_stream(checkpoint)],
+            is_closed: false,
+            remaining_sql_bytes: max_sql_bytes,
+        })
+    }
+
+    /// Updates the stream's state from `response`, and returns the results of the client's steps.
+    pub fn apply_response(&mut self, mut response: SqlStreamResponse) -> Vec<StepResult> {
+        self.stream
+            .stored_sql
+            .extend(response.take_checkpoint().map(|checkpoint| (CHECKPOINT_ID, checkpoint)));
+        self.stream.is_in_transaction = response.is_in_transaction;
+        response.results
     }
 
     pub fn encode_baton(&self) -> Option<String> {
@@ -77,6 +97,13 @@ impl Pipeline {
                     self.steps.push(SqlStep { condition, command });
                 }
                 return Ok(ResponseKind::Batch { step_count });
+            }
+            StreamRequest::StoreSql { sql_id: CHECKPOINT_ID, .. }
+            | StreamRequest::CloseSql { sql_id: CHECKPOINT_ID } => {
+                return Err(ApiError::new(
+                    ErrorCode::BadRequest,
+                    format!("the sql_id {CHECKPOINT_ID} is reserved"),
+                ));
             }
             StreamRequest::StoreSql { sql_id, sql } => {
                 self.stream.stored_sql.insert(sql_id, sql);

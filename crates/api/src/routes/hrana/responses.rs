@@ -115,5 +115,21 @@ fn encode_columns(columns: &[SqlColumn]) -> Value {
 }
 
 fn encode_row(row: Vec<SqlValue>) -> Value {
-    row.into_iter().map(|value| json!(TaggedValue::from(value))).collect()
+    let encode_value = |value| match value {
+        SqlValue::Real(real) if real.is_infinite() => {
+            json!({ "type": "float", "value": { "infinity": real.signum() } })
+        }
+        value => json!(TaggedValue::from(value)),
+    };
+    row.into_iter().map(encode_value).collect()
+}
+
+/// Writes an infinite `REAL` as a number that overflows to it, which a `Value` cannot hold. The placeholder from
+/// `encode_row` cannot occur inside a JSON string, where its quotes would be escaped.
+pub(super) fn format_json(value: &Value) -> String {
+    let text = value.to_string();
+    if !text.contains(r#"{"infinity":"#) {
+        return text;
+    }
+    text.replace(r#"{"infinity":1.0}"#, "1e999").replace(r#"{"infinity":-1.0}"#, "-1e999")
 }

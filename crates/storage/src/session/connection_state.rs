@@ -1,0 +1,60 @@
+//! What SQL can observe of its connection. SQLite connections are pooled, so each user of a session (an instance,
+//! a stream, a batch or a migration) brings its own state.
+
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use crate::sqlite::{ChangeCounters, Setting, Settings};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ConnectionState {
+    pub(super) settings: Settings,
+    /// `None` selects the counters that the database keeps.
+    pub(super) counters: Option<ChangeCounters>,
+    /// The result of `PRAGMA data_version`.
+    pub(super) data_version: u32,
+    /// The database's checksum when this connection last observed or changed it.
+    pub(super) checksum: Option<u64>,
+}
+
+impl ConnectionState {
+    /// A state whose `last_insert_rowid()`, `changes()` and `total_changes()` count only its own statements.
+    pub fn with_private_counters() -> Self {
+        Self { counters: Some(ChangeCounters::default()), ..Self::default() }
+    }
+
+    /// Advances `data_version` if another connection has changed the database, whose checksum is now `checksum`.
+    pub(super) fn observe_checksum(self, checksum: u64) -> Self {
+        let data_version = self.data_version.wrapping_add((self.checksum != Some(checksum)).into());
+        Self { data_version, checksum: Some(checksum), ..self }
+    }
+}
+
+impl Session {
+    pub fn get_connection_state(&self) -> ConnectionState {
+        self.connection_state.get()
+    }
+
+    /// The settings apply from the next application statement, and the counters from the next transaction.
+    pub fn set_connection_state(&self, state: ConnectionState) {
+        self.connection_state.set(state);
+    }
+
+    /// Runs `action` as on a new connection: with default settings, and outside any explicit transaction.
+    pub fn run_with_default_settings<T>(&self, action: impl FnOnce() -> T) -> T {
+        let (state, scope) = (self.connection_state.take(), self.foreign_key_scope.take());
+        let result = action();
+        self.connection_state.set(state);
+        self.foreign_key_scope.set(scope);
+        result
+    }
+
+    pub(super) fn is_enabled(&self, setting: Setting) -> bool {
+        self.connection_state.get().settings.is_enabled(setting)
+    }
+
+    pub(super) fn store_setting(&self, setting: Setting, is_enabled: bool) {
+        self.connection_state
+            .update(|state| ConnectionState { settings: state.settings.with(setting, is_enabled), ..state });
+    }
+}

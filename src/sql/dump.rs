@@ -1,0 +1,159 @@
+//! Converts a SQL dump into a SQLite file for `pindb entity import`.
+//!
+//! The dump runs on a local connection, so neither the size of a request nor that of a commit limits it, and it may
+//! write to `sqlite_schema` and to shadow tables, as the dump of a virtual table does. The owner validates the file.
+
+use std::collections::HashSet;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Context, anyhow, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use pindb_storage::{
+    install_math_functions, quote_identifier, split_first_statement, tokenize_sql, unquote_name,
+};
+use rusqlite::Connection;
+use rusqlite::limits::Limit;
+use tempfile::NamedTempFile;
+
+use super::script::check_line_endings;
+
+const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+const MIN_BUFFER_BYTES: usize = 1 << 20;
+
+/// Returns `None` if the file at `path` is already a SQLite database.
+pub fn convert_dump(path: &Path) -> anyhow::Result<Option<NamedTempFile>> {
+    let mut input = BufReader::new(std::fs::File::open(path)?);
+    if input.fill_buf()?.starts_with(SQLITE_MAGIC) {
+        return Ok(None);
+    }
+    let database_file = NamedTempFile::new()?;
+    load_dump(input, &Connection::open(database_file.path())?)
+        .context("it is neither a SQLite 3 database nor a complete SQL dump")?;
+    Ok(Some(database_file))
+}
+
+fn load_dump(input: impl Read, connection: &Connection) -> anyhow::Result<()> {
+    // `ATTACH` and `VACUUM INTO` would let the dump write other files.
+    connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+    install_math_functions(connection)?;
+    connection
+        .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536")?;
+    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let mut input = BufReader::with_capacity(MIN_BUFFER_BYTES, decoder);
+    let mut loader = DumpLoader::default();
+    let (mut buffer, mut flush_bytes, mut has_crlf) = (String::new(), MIN_BUFFER_BYTES, None);
+    for line_number in 1_u64.. {
+        let byte_count = input.read_line(&mut buffer).with_context(|| format!("line {line_number}"))?;
+        if line_number == 1 {
+            check_line_endings(&buffer)?;
+        }
+        // A program that writes CRLF line endings also converts the line breaks inside string literals.
+        if byte_count > 1 && *has_crlf.get_or_insert(buffer.ends_with("\r\n")) && buffer.ends_with("\r\n") {
+            buffer.remove(buffer.len() - 2);
+        }
+        if byte_count == 0 {
+            break;
+        }
+        if buffer.len() >= flush_bytes {
+            buffer.drain(..loader.load_statements(connection, &buffer, false)?);
+            // Doubling keeps the time linear in the length of a statement that spans many lines.
+            flush_bytes = MIN_BUFFER_BYTES.max(2 * buffer.len());
+        }
+    }
+    loader.load_statements(connection, &buffer, true)?;
+    ensure!(connection.is_autocommit(), "it ends before its COMMIT");
+    // A dump that was cut off before its BEGIN, or that ends with ROLLBACK, must not erase a database.
+    let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
+    ensure!(has_schema, "it commits no SQL statement that creates a table");
+    loader.sequence_statements.iter().try_for_each(|sql| execute_statement(connection, sql))
+}
+
+#[derive(Default)]
+struct DumpLoader {
+    loaded_line_count: usize,
+    /// The virtual tables that the dump has inserted into `sqlite_schema`.
+    virtual_tables: HashSet<String>,
+    sequence_statements: Vec<String>,
+}
+
+impl DumpLoader {
+    /// Runs the statements of `text`, and returns their length. Unless `is_end`, the last one may be incomplete.
+    fn load_statements(
+        &mut self,
+        connection: &Connection,
+        text: &str,
+        is_end: bool,
+    ) -> anyhow::Result<usize> {
+        let count_lines = |end: usize| text[..end].matches('\n').count();
+        let mut offset = 0;
+        while let Some((sql, tail)) = split_first_statement(&text[offset..])
+            && (is_end || !tail.is_empty())
+        {
+            offset = text.len() - tail.len();
+            self.load_statement(connection, sql).with_context(|| {
+                format!("line {}", self.loaded_line_count + count_lines(offset - sql.len()) + 1)
+            })?;
+        }
+        self.loaded_line_count += count_lines(offset);
+        Ok(offset)
+    }
+
+    /// The special cases are statements of Python's `iterdump` that SQLite itself cannot run.
+    fn load_statement(&mut self, connection: &Connection, sql: &str) -> anyhow::Result<()> {
+        const FIND_SHADOW_TABLE: &str = "SELECT 1 FROM pragma_table_list(?) WHERE type = 'shadow'";
+        const LIST_VIRTUAL_TABLES: &str =
+            "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage = 0";
+        let mut tokens = tokenize_sql(sql);
+        match std::array::from_fn(|_| tokens.next().unwrap_or_default()) {
+            // Tables are in name order, so these can precede the AUTOINCREMENT tables that they describe.
+            ["DELETE" | "INSERT", _, "\"sqlite_sequence\""] => self.sequence_statements.push(sql.into()),
+            ["INSERT", "INTO", "sqlite_master"] => {
+                execute_statement(connection, sql)?;
+                let mut statement = connection.prepare(LIST_VIRTUAL_TABLES)?;
+                self.virtual_tables = statement.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+            }
+            // The same rows follow in the shadow tables.
+            ["INSERT", "INTO", table]
+                if !self.virtual_tables.is_empty() && self.virtual_tables.contains(&*unquote_name(table)) => {
+            }
+            // After `CREATE VIRTUAL TABLE`, the shadow tables exist. The savepoint flushes the module's pending writes.
+            ["CREATE", "TABLE", table]
+                if connection.prepare(FIND_SHADOW_TABLE)?.exists([&*unquote_name(table)])? =>
+            {
+                let table = quote_identifier(&unquote_name(table));
+                connection.execute_batch(&format!("SAVEPOINT flush; RELEASE flush; DELETE FROM {table}"))?;
+            }
+            _ => execute_statement(connection, sql)?,
+        }
+        Ok(())
+    }
+}
+
+fn execute_statement(connection: &Connection, sql: &str) -> anyhow::Result<()> {
+    let run_sql = |sql: &str| connection.prepare(sql)?.query_map([], |_| Ok(()))?.collect::<Result<(), _>>();
+    let message = match run_sql(sql) {
+        Ok(()) => return Ok(()),
+        // The full text of this variant repeats the SQL.
+        Err(rusqlite::Error::SqlInputError { msg: message, .. }) => message,
+        Err(error) => error.to_string(),
+    };
+    match message.as_str() {
+        // SQLite keeps these tables after the last table that used them has been dropped, or no longer reads them.
+        "no such table: sqlite_sequence" | "no such table: sqlite_stat2" | "no such table: sqlite_stat3" => {
+            Ok(())
+        }
+        // Older versions of SQLite's `quote()` write an infinite REAL as a bare word.
+        "no such column: Inf" => Ok(run_sql(&replace_infinity(sql))?),
+        _ => Err(anyhow!("{:.200}", crate::output::escape_control_characters(&message))),
+    }
+}
+
+fn replace_infinity(sql: &str) -> String {
+    let (mut tokens, mut output, mut offset) = (tokenize_sql(sql), String::new(), 0);
+    while let Some(token) = tokens.find(|token| *token == "Inf") {
+        output.extend([&sql[offset..tokens.get_offset() - token.len()], "1e999"]);
+        offset = tokens.get_offset();
+    }
+    output + &sql[offset..]
+}

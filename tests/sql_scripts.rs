@@ -1,0 +1,60 @@
+//! SQL scripts and dumps through `pindb sql` and `pindb entity import`.
+
+use pindb_test_support::{TestCluster, run_command};
+
+const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Store extends Entity {}"#;
+const SHELL_DUMP: &str = include_str!("dumps/sqlite3.sql");
+const PYTHON_DUMP: &str = include_str!("dumps/python.sql");
+
+const VERIFICATION_SCRIPT: &str = "
+    INSERT INTO tickets (note) VALUES ('aisle');
+    INSERT INTO notes (notes) VALUES ('integrity-check');
+    SELECT (SELECT max(id) FROM tickets) AS id, (SELECT count(*) FROM notes('aisle')) AS matches,
+        (SELECT count(*) FROM holds) AS holds, hex(note) AS note, fare,
+        (SELECT stat FROM sqlite_stat1 WHERE idx = 'tickets_by_note') AS stat FROM first_ticket";
+const EXPECTED_OUTPUT: &str = "id,matches,holds,note,fare,stat\n3,2,2,6169736C653B0AC3A9,inf,1 1\n";
+
+#[tokio::test]
+async fn complete_dumps_load_and_truncated_scripts_change_nothing() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "4"]).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let import_dump = async |bytes: &[u8]| {
+        std::fs::write(&file, bytes).unwrap();
+        cluster
+            .run_command(&["entity", "import", "Store", "a", file.path().to_str().unwrap(), "--replace"])
+            .await
+    };
+    let run_script = async |script: &str| {
+        run_command(&mut cluster.create_command(&["sql", "Store", "a", "--format=csv"]), script).await
+    };
+
+    // Earlier versions of Python create a virtual table with its own statement.
+    let schema_insert = PYTHON_DUMP.lines().find(|line| line.contains("INTO sqlite_master")).unwrap();
+    let old_python_dump = PYTHON_DUMP.replace(schema_insert, "CREATE VIRTUAL TABLE notes USING fts5(body);");
+    let windows_dump = format!("\u{feff}{}", PYTHON_DUMP.replace('\n', "\r\n"));
+    let utf16_dump: Vec<u8> = windows_dump.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let long_statement =
+        format!("CREATE TABLE padding AS SELECT '{}' AS text; COMMIT;", "x;\n".repeat(1 << 20));
+    let long_dump = SHELL_DUMP.replace("COMMIT;", &long_statement);
+    let text_dumps = [SHELL_DUMP, PYTHON_DUMP, &old_python_dump, &windows_dump, &long_dump];
+    for dump in text_dumps.map(str::as_bytes).into_iter().chain([&utf16_dump[..]]) {
+        import_dump(dump).await.expect_success();
+        assert_eq!(run_script(VERIFICATION_SCRIPT).await.expect_success(), EXPECTED_OUTPUT);
+    }
+
+    for (dump, expected_message) in [
+        (SHELL_DUMP.replace("COMMIT;", "").as_str(), "ends before its COMMIT"),
+        ("-- nothing\n", "no SQL statement"),
+        ("PRAGMA foreign_keys=OFF;\n", "no SQL statement"),
+        ("BEGIN;\nCREATE TABLE a (n);\nROLLBACK; -- due to errors\n", "no SQL statement"),
+        ("CREATE TABLE a (n);\n\nINSERT INTO b VALUES (1);\n", "line 3"),
+        ("ATTACH ':memory:' AS other;", "attached"),
+    ] {
+        import_dump(dump.as_bytes()).await.expect_failure(expected_message);
+    }
+    for prefix in ["BEGIN;", "SAVEPOINT a;", "BEGIN; COMMIT; BEGIN TRANSACTION named;"] {
+        run_script(&format!("{prefix} DELETE FROM holds; /* COMMIT;")).await.expect_failure("ends before");
+    }
+    let output = run_script("BEGIN; DELETE FROM holds; ROLLBACK; SELECT count(*) AS holds FROM holds").await;
+    assert_eq!(output.expect_success(), "holds\n2\n");
+}
