@@ -162,3 +162,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot read or write its page cache on disk."
           runbook: docs/runbooks.md#pindbcachediskerrors
+
+      - alert: PindbClockWrong
+        expr: abs(pindb_clock_offset_seconds) > 1 or pindb_clock_synchronized == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from those of its peers."
+          runbook: docs/runbooks.md#pindbclockwrong

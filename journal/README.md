@@ -18,6 +18,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
+| | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
@@ -27,6 +28,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
+| | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |

@@ -69,13 +69,13 @@ impl Exporter {
         let Self { output_directory, storage, progress } = self.clone();
         tokio::task::spawn_blocking(move || {
             let database = storage.install(&entity)?;
-            let mut snapshot = storage.open(&database)?.create_snapshot()?;
-            let size_bytes = snapshot.get_size_bytes();
+            let mut export = storage.open(&database)?.create_export()?.prepare_file()?;
+            let size_bytes = export.get_size_bytes();
             if size_bytes == 0 {
                 return Ok(None);
             }
             let mut file = NamedTempFile::new_in(output_directory)?;
-            while let Some(chunk) = snapshot.read_chunk()? {
+            while let Some(chunk) = export.read_chunk()? {
                 file.write_all(&chunk)?;
                 progress.inc(chunk.len() as u64);
             }

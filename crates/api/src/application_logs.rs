@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use pindb_executor::Environment;
 use serde::{Deserialize, Serialize};
 use tracing::field::{Field, Visit};
 use tracing::{Event, Level, Subscriber};
@@ -17,6 +18,7 @@ const MAX_BUFFER_BYTES: usize = 4 << 20;
 
 /// Global, like the `tracing` subscriber that fills it.
 static BUFFER: Mutex<LogBuffer> = Mutex::new(LogBuffer { entries: VecDeque::new(), byte_count: 0 });
+static CLOCK: OnceLock<Arc<dyn Environment>> = OnceLock::new();
 
 struct LogBuffer {
     entries: VecDeque<LogEntry>,
@@ -60,7 +62,7 @@ struct BufferLayer;
 
 impl<S: Subscriber> Layer<S> for BufferLayer {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let time_us = CLOCK.get().map_or(0, |clock| clock.get_wall_time_us());
         let mut entry =
             LogEntry { level: event.metadata().level().as_str().to_lowercase(), ..LogEntry::default() };
         event.record(&mut entry);
@@ -79,6 +81,11 @@ impl<S: Subscriber> Layer<S> for BufferLayer {
 /// The `tracing` layer without which a node reports nothing to `pindb logs`.
 pub fn create_application_log_layer<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
     BufferLayer.with_filter(Targets::new().with_target("pindb::application", Level::DEBUG))
+}
+
+/// Sets the clock of later entries, by which the entries of all nodes are merged.
+pub(crate) fn set_clock(environment: Arc<dyn Environment>) {
+    _ = CLOCK.set(environment);
 }
 
 /// The last `limit` matching entries, newest first.

@@ -124,6 +124,8 @@ define_catalog! {
     Counter pindb_object_store_hedged_requests_total: "Slow object store requests that were sent again.";
     Counter pindb_object_store_requests_total{method}: "Requests to the object store.";
 
+    Gauge pindb_clock_offset_seconds: "The machine's wall clock minus cluster time.";
+    Gauge pindb_clock_synchronized: "1 once another machine has confirmed or corrected this node's time. Until then it hosts no entities.";
     Gauge pindb_peer_connections: "Open connections to other nodes.";
     Counter pindb_peer_handshake_failures_total: "Incoming peer connections that failed their handshake.";
 

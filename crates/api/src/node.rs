@@ -76,6 +76,7 @@ impl Node {
             metrics,
             reload_faults,
         } = options;
+        crate::application_logs::set_clock(context.environment.clone());
         let router = CallRouter::start(
             context.clone(),
             cluster.clone(),

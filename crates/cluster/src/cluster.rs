@@ -11,6 +11,7 @@ use pindb_replication::{LogConfig, RelayService};
 use pindb_transport::NodeContext;
 use tokio::sync::watch;
 
+use crate::clock::{ClusterClock, synchronize_clock};
 use crate::config::ClusterConfig;
 use crate::fact::Fact;
 use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
@@ -34,6 +35,8 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
 
 pub struct ClusterOptions {
     pub context: NodeContext,
+    /// The clock that the cluster synchronizes. It must be the environment of `context` and `archive`.
+    pub clock: Arc<ClusterClock>,
     pub archive: Archive,
     pub description: NodeDescription,
     /// Present if the node has the host role.
@@ -47,6 +50,7 @@ pub struct ClusterOptions {
 /// Its methods are defined in the modules that implement them.
 pub struct Cluster {
     pub(crate) membership: Arc<Membership>,
+    pub(crate) clock: Arc<ClusterClock>,
     pub(crate) archive: Archive,
     pub(crate) log_config: LogConfig,
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
@@ -61,10 +65,12 @@ pub struct Cluster {
 impl Cluster {
     /// Joins the cluster in the background, retrying for as long as the object store fails.
     pub fn start(options: ClusterOptions) -> Arc<Self> {
-        let ClusterOptions { context, archive, description, host, relay, config, log_config } = options;
+        let ClusterOptions { context, clock, archive, description, host, relay, config, log_config } =
+            options;
         let context = NodeContext { tasks: context.tasks.child(), ..context };
         let cluster = Arc::new(Self {
             membership: Arc::new(Membership::new(context, config)),
+            clock,
             archive,
             log_config,
             owned_log: RwLock::default(),
@@ -112,6 +118,7 @@ impl Cluster {
         tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         tasks.spawn(accept_remaining_nodes(membership.clone()));
+        tasks.spawn(synchronize_clock(membership.clone(), self.clock.clone()));
         tasks.spawn(update_gauges(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
@@ -125,7 +132,11 @@ impl Cluster {
             tasks.spawn(recover_own_log(self.clone(), log_id));
         }
         if let Some(host) = host {
-            tasks.spawn(run_host(self.clone(), host, registration));
+            let cluster = self.clone();
+            tasks.spawn(async move {
+                cluster.clock.wait_until_synchronized().await;
+                run_host(cluster, host, registration).await
+            });
         }
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));

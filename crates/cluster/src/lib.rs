@@ -4,6 +4,7 @@
 //! `directory`, which `membership` replicates and from which the other modules decide what to try.
 
 mod administration;
+mod clock;
 mod cluster;
 mod config;
 mod directory;
@@ -24,6 +25,7 @@ mod status;
 mod versions;
 
 pub use administration::AdministrationError;
+pub use clock::ClusterClock;
 pub use cluster::{Cluster, ClusterOptions};
 pub use config::ClusterConfig;
 pub use fact::{FailoverEvent, PinTarget};

@@ -67,6 +67,7 @@ define_requests! {
     ReserveCapacity on Control -> Result<Vec<bool>, NotAccepting>;
     PollWithVouchers on Control -> Result<(PollReply, Vec<Voucher>), NotCoordinator>;
     SynchronizeWithVouchers on Bulk -> Result<(SynchronizeReply, Vec<Voucher>), NotCoordinator>;
+    GetTime on Control -> u64;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -243,6 +244,10 @@ pub(crate) struct ReserveCapacity {
     pub demands: Vec<Demand>,
     pub donor_idle_cores: f64,
 }
+
+/// Asks for the time of the recipient's own wall clock, in microseconds since the Unix epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetTime;
 
 pub(crate) async fn send_request<R: RequestBody>(
     context: &NodeContext,

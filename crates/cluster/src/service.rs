@@ -175,6 +175,9 @@ fn handle_request(
         Request::ReserveCapacity(request) => {
             send_reply::<messages::ReserveCapacity>(responder, handle_reservation(&cluster, &request));
         }
+        Request::GetTime(_) => {
+            send_reply::<messages::GetTime>(responder, cluster.clock.get_local_wall_time_us())
+        }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }
 }

@@ -11,8 +11,13 @@ pub trait Environment: Send + Sync + 'static {
     /// Time since an arbitrary origin, on a clock that counts pauses of the process and the machine.
     fn get_monotonic_time(&self) -> Duration;
 
-    /// Milliseconds since the Unix epoch. This clock can jump.
+    /// Milliseconds since the Unix epoch. This clock can jump. In a node it is cluster time, not the machine's own.
     fn get_wall_time_ms(&self) -> u64;
+
+    /// The same clock in microseconds.
+    fn get_wall_time_us(&self) -> u64 {
+        self.get_wall_time_ms() * 1000
+    }
 
     fn generate_random(&self) -> u64;
 
@@ -42,8 +47,13 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_wall_time_ms(&self) -> u64 {
-        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        time_ms.saturating_add_signed(self.wall_clock_offset_ms.load(Ordering::Relaxed))
+        self.get_wall_time_us() / 1000
+    }
+
+    fn get_wall_time_us(&self) -> u64 {
+        let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
+        let offset_us = self.wall_clock_offset_ms.load(Ordering::Relaxed).saturating_mul(1000);
+        time_us.saturating_add(offset_us).max(0) as u64
     }
 
     fn generate_random(&self) -> u64 {

@@ -1,9 +1,10 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
 import "./sparse-arrays.ts";
+import "./date.ts";
 
 import { formatStackTrace } from "./errors.ts";
-import { host, type LazyModules, loadModule } from "./host.ts";
+import { type LazyModules, loadModule } from "./host.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
@@ -38,9 +39,5 @@ defineLazyGlobals("web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequest
 defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
 defineGlobal("process", { env: { NODE_ENV: "production" } });
-
-// Alarms follow the node's clock, which a fault test can shift.
-const getSystemTime = Date.now;
-Date.now = (): number => host.getTime() ?? getSystemTime();
 
 Object.assign(Error, { stackTraceLimit: 16, prepareStackTrace: formatStackTrace });

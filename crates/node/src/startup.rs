@@ -10,7 +10,7 @@ use pindb_api::{
     install_recorder, load_quarantine,
 };
 use pindb_archive::{Archive, ArchiveError};
-use pindb_cluster::{Cluster, ClusterOptions, NodeDescription, Role, create_accepted_peers};
+use pindb_cluster::{Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers};
 use pindb_executor::{Environment, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost};
 use pindb_relay::LocalDisk;
@@ -34,7 +34,9 @@ pub(crate) async fn start_node(
     let tasks = TaskScope::new().with_replication_thread()?.with_background_threads()?;
     let metrics = install_recorder(&tasks)?;
     let crash_reporter = CrashReporter::install_handler()?;
-    let environment = Arc::new(SystemEnvironment::default());
+    let system_environment = Arc::new(SystemEnvironment::default());
+    let clock = ClusterClock::new(system_environment.clone());
+    let environment: Arc<dyn Environment> = clock.clone();
     let has_role = |role| config.node.roles.contains(&role);
     let data_directory = &config.node.data_directory;
 
@@ -54,7 +56,7 @@ pub(crate) async fn start_node(
     let faults = config
         .simulation
         .as_ref()
-        .map(|simulation| FaultInjector::new(simulation, environment.clone(), relay_disk.clone()));
+        .map(|simulation| FaultInjector::new(simulation, system_environment, relay_disk.clone()));
     let faults = faults.transpose()?;
 
     let mut store_builder = config.object_store.create_builder()?;
@@ -72,6 +74,7 @@ pub(crate) async fn start_node(
         archive_tasks,
     );
     wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
+    wait_for_object_store(|| async { Ok(clock.sample_object_store(&archive).await?) }).await?;
 
     let instance = NodeInstance {
         node_id: config.node.id.as_str().into(),
@@ -135,6 +138,7 @@ pub(crate) async fn start_node(
     let url = description.url.as_str().into();
     let cluster = Cluster::start(ClusterOptions {
         context: context.clone(),
+        clock,
         archive: archive.clone(),
         description,
         host: runtime.clone().map(|runtime| runtime as Arc<dyn PartitionHost>),

@@ -260,8 +260,12 @@ impl PartitionManifest {
         }
         // A restore to the start of the window needs the newest point that precedes it.
         let window_start_ms = time_ms.saturating_sub(retention_ms);
-        let first_needed = self.restore_points.iter().rposition(|point| point.time_ms <= window_start_ms);
-        self.restore_points.drain(..first_needed.unwrap_or(0));
+        // A time in the future, or before an earlier point's, came from a wrong clock and expires no other point.
+        let first_needed = (self.restore_points.iter().enumerate())
+            .filter(|(_, point)| point.time_ms <= time_ms)
+            .take_while(|(_, point)| point.time_ms <= window_start_ms)
+            .max_by_key(|(_, point)| point.time_ms);
+        self.restore_points.drain(..first_needed.map_or(0, |(index, _)| index));
         let first_epoch = self.restore_points[0].checkpoint.replay_start.epoch;
         self.log_ranges.retain(|range| range.epoch >= first_epoch);
     }
@@ -433,6 +437,17 @@ mod tests {
             Vec::from_iter(manifest.restore_points.iter().map(|point| point.time_ms)),
             [1000, 1100, 1200]
         );
+    }
+
+    #[test]
+    fn a_restore_point_from_a_clock_that_was_behind_expires_no_other() {
+        let mut manifest = create_owned_manifest();
+        for time_ms in [1000, 1020, 5, 1100, 1200] {
+            manifest = apply_twice(&create_checkpoint(&manifest, 1), &manifest);
+            manifest.rotate_restore_points(time_ms, 160);
+        }
+        let times_ms = Vec::from_iter(manifest.restore_points.iter().map(|point| point.time_ms));
+        assert_eq!(times_ms, [1020, 5, 1100, 1200]);
     }
 
     #[test]

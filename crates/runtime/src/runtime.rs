@@ -47,11 +47,13 @@ impl Runtime {
         environment: Arc<dyn pindb_executor::Environment>,
         tasks: &pindb_executor::TaskScope,
     ) -> io::Result<Arc<Self>> {
+        let clock = environment.clone();
         let storage_config = StorageConfig {
             directory: cache_directory.into(),
             cache_bytes: config.cache_mib << 20,
             spill_bytes: config.spill_mib << 20,
             max_database_bytes: config.max_database_mib << 20,
+            wall_clock: Arc::new(move || clock.get_wall_time_ms()),
             ..Default::default()
         };
         let host = Arc::new(Host {

@@ -16,6 +16,14 @@ use crate::panic_guard::abort_on_panic;
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Interrupt};
 
+/// How far the cluster time of an earlier owner may be ahead of this host's.
+const CLOCK_MARGIN_MS: u64 = 1000;
+
+/// Commit times do not fall, except after a time that is wrong, which must not pass on to later commits.
+fn select_commit_time_ms(now_ms: u64, previous_time_ms: u64) -> u64 {
+    if previous_time_ms > now_ms + CLOCK_MARGIN_MS { now_ms } else { now_ms.max(previous_time_ms) }
+}
+
 pub(crate) struct StoredEntity {
     pub database: Database,
     /// The state after the latest commit, confirmed or not.
@@ -63,7 +71,10 @@ impl StoredEntity {
             page_count: commit.page_count,
             checksum: commit.checksum,
             alarm_time_ms,
-            commit_time_ms: host.environment.get_wall_time_ms().max(self.metadata.commit_time_ms),
+            commit_time_ms: select_commit_time_ms(
+                host.environment.get_wall_time_ms(),
+                self.metadata.commit_time_ms,
+            ),
         };
         let byte_count = commit.deltas.len() as u64;
 

@@ -1,8 +1,13 @@
 //! Budgets and limits.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-#[derive(Clone, Debug)]
+/// Returns the Unix time in milliseconds.
+pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+#[derive(Clone)]
 pub struct StorageConfig {
     /// Holds the spill files. They have no names, so they disappear with the process.
     pub directory: PathBuf,
@@ -20,6 +25,8 @@ pub struct StorageConfig {
     pub max_statement_memory_bytes: u64,
     /// The number of SQLite connections that stay open between sessions. 0 disables connection reuse.
     pub max_idle_connections: usize,
+    /// The source of `'now'` and `CURRENT_TIMESTAMP` in SQL.
+    pub wall_clock: WallClock,
 }
 
 impl Default for StorageConfig {
@@ -33,6 +40,7 @@ impl Default for StorageConfig {
             max_commit_bytes: 128 << 20,
             max_statement_memory_bytes: 384 << 20,
             max_idle_connections: 128,
+            wall_clock: Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! not read them yet. A snapshot reads a page from the database and **then** looks for such a copy. If there is
 //! none, no commit had changed the page when it was read.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
 use crate::Database;
-use crate::cache::{Origin, PageTable, convert_to_bytes};
+use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
 const CHUNK_PAGES: u32 = 256;
@@ -87,6 +88,30 @@ impl Snapshot {
 
     pub(crate) fn fits_in_one_chunk(&self) -> bool {
         self.page_count <= CHUNK_PAGES
+    }
+
+    pub(crate) fn get_cache(&self) -> &Arc<Cache> {
+        self.database.get_cache()
+    }
+
+    fn get_file_start(&self) -> u32 {
+        self.preserved.end_index - self.page_count
+    }
+
+    /// The pages of the next `read_chunk`, counted from the start of the file.
+    pub(crate) fn get_next_chunk_range(&self) -> Range<u32> {
+        let start = self.preserved.next_index.load(Ordering::Acquire) - self.get_file_start();
+        start..self.page_count.min(start + CHUNK_PAGES)
+    }
+
+    /// Reads a page that `read_chunk` has not returned yet. Earlier pages are no longer preserved.
+    pub(crate) fn peek_page(&self, file_page_index: u32) -> Result<Page> {
+        if !(self.get_next_chunk_range().start..self.page_count).contains(&file_page_index) {
+            return Err(StorageError::Corrupt(format!("the snapshot has no unread page {file_page_index}")));
+        }
+        let mut page = ZERO_PAGE;
+        let result = self.read_page(self.get_file_start() + file_page_index, &mut page);
+        self.preserved.failure.get().cloned().map_or(result, Err).map(|_| page)
     }
 
     /// Returns the next 1 MiB of the file, or `None` at its end. It blocks on page faults. The last chunk is

@@ -94,7 +94,14 @@ impl Transaction {
                 snapshots.iter().for_each(|snapshot| snapshot.preserve_page(&self.database, page_index));
                 self.database.read_page(page_index, |old_page, old_checksum| {
                     checksum ^= old_checksum;
-                    builder.add_checksummed_page(page_index, Some(old_page), page, page_checksum);
+                    // `secure_delete` zeroes each freed page, which a delta without a base encodes in 14 bytes.
+                    let is_erased = page_checksum == 0 && old_checksum != 0;
+                    builder.add_checksummed_page(
+                        page_index,
+                        (!is_erased).then_some(old_page),
+                        page,
+                        page_checksum,
+                    );
                     changes_schema |= page_index == layout.file_start
                         && read_header_field(old_page, SCHEMA_COOKIE_OFFSET)
                             != read_header_field(page, SCHEMA_COOKIE_OFFSET);

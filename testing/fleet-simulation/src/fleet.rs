@@ -8,7 +8,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveConfig};
 use pindb_cluster::{
-    Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, Route, create_accepted_peers, record_boot,
+    Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, Route,
+    create_accepted_peers, record_boot,
 };
 use pindb_executor::{Environment, SeededEnvironment, TaskScope};
 use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, SiteId};
@@ -141,7 +142,8 @@ impl Fleet {
     }
 
     async fn start_process(&self, index: usize) -> Process {
-        let (environment, tasks, site) = (self.environment.clone(), TaskScope::new(), self.get_site(index));
+        let environment = ClusterClock::new(self.environment.clone());
+        let (tasks, site) = (TaskScope::new(), self.get_site(index));
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
         let node = &self.nodes[index];
@@ -172,6 +174,7 @@ impl Fleet {
         let url = format!("https://{peer_address}.example.com:7001");
         let cluster = Cluster::start(ClusterOptions {
             context,
+            clock: environment.clone(),
             archive,
             description: NodeDescription { roles: node.roles.clone(), url, peer_address },
             host: node.roles.contains(&Role::Host).then(|| host.clone() as Arc<dyn PartitionHost>),

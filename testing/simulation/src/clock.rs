@@ -19,7 +19,7 @@ pub(crate) fn get_true_wall_time_ms(simulator: &Simulator) -> u64 {
 pub(crate) struct SimulatedClock {
     start_time: Instant,
     monotonic_origin: Duration,
-    wall_origin_ms: u64,
+    wall_origin_ms: Mutex<u64>,
     rate: f64,
     /// The true time since the start at which the clocks last stopped, and for how long.
     stop: Mutex<Option<(Duration, Duration)>>,
@@ -33,7 +33,7 @@ impl SimulatedClock {
         Self {
             start_time: Instant::now(),
             monotonic_origin: Duration::from_secs(random.u64(0..2) * random.u64(0..1_000_000)),
-            wall_origin_ms: get_true_wall_time_ms(simulator).saturating_add_signed(offset_ms),
+            wall_origin_ms: get_true_wall_time_ms(simulator).saturating_add_signed(offset_ms).into(),
             rate: 1.0 + settings.max_clock_drift * f64::from(random.i8(-1..=1)),
             stop: Mutex::default(),
             random: Mutex::new(random),
@@ -43,6 +43,11 @@ impl SimulatedClock {
     /// Stops both clocks for `duration`, as a hypervisor may. A process's clocks stop at most once.
     pub fn stop_for(&self, duration: Duration) {
         assert_eq!(self.stop.lock().replace((self.start_time.elapsed(), duration)), None);
+    }
+
+    pub fn step_wall_clock(&self, step_ms: i64) {
+        let mut origin_ms = self.wall_origin_ms.lock();
+        *origin_ms = origin_ms.saturating_add_signed(step_ms);
     }
 
     pub fn has_stopped(&self) -> bool {
@@ -62,7 +67,7 @@ impl Environment for SimulatedClock {
     }
 
     fn get_wall_time_ms(&self) -> u64 {
-        self.wall_origin_ms + self.get_elapsed_time().as_millis() as u64
+        *self.wall_origin_ms.lock() + self.get_elapsed_time().as_millis() as u64
     }
 
     fn generate_random(&self) -> u64 {

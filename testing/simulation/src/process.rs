@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_cluster::{
-    Cluster, ClusterConfig, ClusterOptions, NodeDescription, Role, create_accepted_peers, record_boot,
+    Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, create_accepted_peers,
+    record_boot,
 };
 use pindb_executor::{Environment, TaskScope};
 use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
@@ -32,6 +33,7 @@ pub struct Process {
     pub context: NodeContext,
     pub archive: Archive,
     pub(crate) clock: Arc<SimulatedClock>,
+    cluster_clock: Arc<ClusterClock>,
     pub(crate) host: Arc<SimulatedHost>,
     services: OnceLock<(RelayService, Arc<Cluster>)>,
     /// The tasks that wait, while the process is paused.
@@ -52,29 +54,36 @@ impl Process {
         }));
         let settings = &world.settings;
         let clock = Arc::new(SimulatedClock::new(&world.simulator, settings));
+        let cluster_clock = ClusterClock::new(clock.clone());
         let instance =
             NodeInstance { node_id: format_node_id(node_index), boot_id: BootId(clock.generate_random()) };
         let site = settings.get_site(node_index);
         let store = world.connect_object_store(node_index);
-        let archive = Archive::new(store, settings.archive.clone(), clock.clone(), tasks.clone());
+        let archive = Archive::new(store, settings.archive.clone(), cluster_clock.clone(), tasks.clone());
         let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
         peers.raise_cluster_version(ProtocolVersion::CURRENT);
         let address = PeerAddress { site: site.clone(), address: instance.node_id.to_string() };
         let network = world.network.connect(instance.clone(), address, peers, &tasks);
         let context =
-            NodeContext { instance, site, network, environment: clock.clone(), tasks: tasks.clone() };
+            NodeContext { instance, site, network, environment: cluster_clock.clone(), tasks: tasks.clone() };
         let process = Arc::new(Self {
             node_index,
             archive,
             host: Arc::new(SimulatedHost::new(world.simulator.clone(), settings.clone(), context.clone())),
             context,
             clock,
+            cluster_clock,
             services: OnceLock::new(),
             paused_tasks,
         });
         world.simulator.processes.lock().push(Arc::downgrade(&process));
         tasks.spawn(process.clone().run_services(settings.clone(), disk));
         process
+    }
+
+    /// Makes the process's own wall clock jump by `step_ms`.
+    pub fn step_wall_clock(&self, step_ms: i64) {
+        self.clock.step_wall_clock(step_ms);
     }
 
     async fn run_services(self: Arc<Self>, settings: Arc<Settings>, disk: Arc<MemoryDisk>) {
@@ -88,6 +97,7 @@ impl Process {
                 let name = self.context.instance.node_id.to_string();
                 let cluster = Cluster::start(ClusterOptions {
                     context: self.context.clone(),
+                    clock: self.cluster_clock.clone(),
                     archive: self.archive.clone(),
                     description: NodeDescription {
                         roles: vec![Role::Host, Role::Relay],

@@ -28,6 +28,8 @@ const MAX_DISJOINT_LAYERS: usize = 48;
 const CHUNKS_PER_QUERY: u32 = 8;
 /// An upper bound on the size of a piece without its data.
 const MAX_PIECE_HEADER_BYTES: u64 = 1024;
+/// Bounds the write amplification of removing erased rows when the retention window is short.
+const MIN_CHECKPOINTS_PER_REWRITE: u64 = 16;
 
 /// The index of the oldest layer to merge with all newer ones, if a compaction is due.
 ///
@@ -64,9 +66,12 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
         state.entities.values().map(|entity| u64::from(entity.layer_page_count) * PAGE_BYTES as u64);
     let live_bytes: u64 = entity_sizes.map(|bytes| bytes + MAX_PIECE_HEADER_BYTES).sum();
     let config = archive.config();
-    let age_seconds = archive.get_wall_time_ms().saturating_sub(oldest.summary.time_ms) / 1000;
+    let age_seconds = archive.get_wall_time_ms().abs_diff(oldest.summary.time_ms) / 1000;
+    // Any newer layer may have erased rows that the oldest one still holds.
+    let is_rewrite_due =
+        age_seconds >= config.checkpoint_age_seconds.saturating_mul(MIN_CHECKPOINTS_PER_REWRITE);
     let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
-        && newer.iter().any(|layer| layer.summary.has_deletions);
+        && newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due);
     let has_garbage = sizes.iter().any(|&size| size > live_bytes / 2 * 3)
         || sizes.iter().sum::<u64>() > (3 * live_bytes).max(MAX_SMALL_MERGE_BYTES);
     if has_garbage || has_old_deletions || suspect_index.is_some() {

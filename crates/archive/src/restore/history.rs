@@ -14,10 +14,11 @@ use pindb_protocol::{
 use super::commit_pages::CommitPages;
 use super::entities::is_restored_completely;
 use super::page_source::{ArchivedPages, visit_pages};
-use super::pieces::{PieceQuery, collect_addresses};
+use super::pieces::{BlockSet, PieceQuery, collect_addresses};
 use super::replay::Replay;
 use super::run::{EntityUpdates, LogRun, Run};
 use super::stale_reads::retry_stale_read;
+use super::time_search::TimeSearch;
 use super::view::View;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -101,7 +102,18 @@ impl Archive {
             _ if target.includes_commit(&latest) => RestoreTarget::Sequence(latest.sequence),
             _ => target,
         };
-        let (checkpoint, layers, base) = self.find_base(&view.manifest.body, key, target).await?;
+        let mut later_commits = vec![latest];
+        let (checkpoint, layers, base) =
+            self.find_base(&view.manifest.body, key, target, &mut later_commits).await?;
+        let target = match target {
+            RestoreTarget::TimeMs(time_ms) => {
+                let search = TimeSearch::new(time_ms, self.get_wall_time_ms(), base, later_commits);
+                RestoreTarget::Sequence(
+                    self.search_by_time(&view, checkpoint.replay_start, key, search).await?,
+                )
+            }
+            _ => target,
+        };
         let replay =
             self.replay_until(&view, checkpoint.replay_start, Replay::resume(key, base), key, target).await?;
 
@@ -114,11 +126,13 @@ impl Archive {
     }
 
     /// The newest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.
+    /// The key's metadata in each newer checkpoint is added to `later_commits`.
     async fn find_base<'a>(
         &self,
         manifest: &'a PartitionManifest,
         key: &EntityKey,
         target: RestoreTarget,
+        later_commits: &mut Vec<EntityMetadata>,
     ) -> Result<(&'a Checkpoint, Vec<Run>, EntityMetadata)> {
         let mut base = EntityMetadata::default();
         for checkpoint in manifest.iterate_checkpoints().rev().collect::<Vec<_>>() {
@@ -128,11 +142,64 @@ impl Archive {
             if target.includes_commit(&base) {
                 return Ok((checkpoint, layers, base));
             }
+            later_commits.push(base);
         }
         Err(ArchiveError::Invalid(format!(
             "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
             base.sequence, base.commit_time_ms
         )))
+    }
+
+    /// The blocks that hold `key`'s log from `start` on, segment by segment.
+    async fn stream_log_blocks<'a>(
+        &'a self,
+        view: &View,
+        start: LogPosition,
+        key: &'a EntityKey,
+    ) -> Result<BoxStream<'a, Result<(BlockSet, PieceQuery)>>> {
+        let segments = if start == view.manifest.body.checkpoint.replay_start {
+            stream::iter([Ok(view.log_runs.clone())]).boxed()
+        } else {
+            self.stream_retained_runs(&view.manifest.body, start).await?
+        };
+        let reads =
+            segments
+                .map_ok(move |runs: Vec<LogRun>| {
+                    let query = PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run));
+                    async move {
+                        Ok((self.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?, query))
+                    }
+                })
+                .try_buffered(CONCURRENT_DATA_READS);
+        Ok(reads.boxed())
+    }
+
+    async fn search_by_time(
+        &self,
+        view: &View,
+        start: LogPosition,
+        key: &EntityKey,
+        mut search: TimeSearch,
+    ) -> Result<Sequence> {
+        let reads = self.stream_log_blocks(view, start, key).await?;
+        let mut segments = reads
+            .and_then(|(mut blocks, query)| self.run_decoder(move || blocks.take_pieces(&query)))
+            .boxed();
+        while let Some(result) = segments.next().await {
+            let pieces = match result {
+                // Damage after the target must not prevent its restore.
+                Err(ArchiveError::Corrupt(_) | ArchiveError::NotFound(_)) if search.has_passed_target() => {
+                    break;
+                }
+                result => result?,
+            };
+            if search.add_segment(
+                pieces.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata),
+            ) {
+                break;
+            }
+        }
+        search.into_sequence(key)
     }
 
     async fn replay_until(
@@ -144,20 +211,7 @@ impl Archive {
         target: RestoreTarget,
     ) -> Result<Replay> {
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
-        let segments = if start == view.manifest.body.checkpoint.replay_start {
-            stream::iter([Ok(view.log_runs.clone())]).boxed()
-        } else {
-            self.stream_retained_runs(&view.manifest.body, start).await?
-        };
-        let mut reads =
-            segments
-                .map_ok(|runs: Vec<LogRun>| {
-                    let query = PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run));
-                    async move {
-                        Ok((self.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?, query))
-                    }
-                })
-                .try_buffered(CONCURRENT_DATA_READS);
+        let mut reads = self.stream_log_blocks(view, start, key).await?;
         let mut is_next_commit_excluded = false;
         while !is_next_commit_excluded && !is_at_target(&replay) {
             let Some((mut blocks, query)) = reads.try_next().await? else {

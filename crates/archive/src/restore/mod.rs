@@ -12,4 +12,5 @@ pub mod replay;
 pub mod run;
 pub mod snapshot;
 pub mod stale_reads;
+mod time_search;
 pub mod view;

@@ -112,3 +112,20 @@ async fn layers_and_reads_per_page_stay_few_during_a_long_compaction() {
     assert!(store.state.lock().get_count <= 3);
     model.assert_current(&restored).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn overwritten_pages_leave_the_object_store() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(60), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    (0..20).for_each(|index| host.append_commit(&mut model, &create_key(index), 10));
+    host.archive_tail().await;
+    sleep_seconds(20).await;
+    let old_layers = store.list_objects("layers").await;
+    assert!(!old_layers.is_empty());
+    host.append_commit(&mut model, &create_key(0), 10);
+    host.archive_tail().await;
+    sleep_seconds(220).await;
+    assert!(store.list_objects("layers").await.iter().all(|layer| !old_layers.contains(layer)));
+    host.assert_contents(&model).await;
+}

@@ -193,3 +193,40 @@ async fn a_warm_up_reads_small_entities_and_all_pages_of_a_busy_large_one() {
     model.assert_current(&host.restore_entity(&busy_key).await.unwrap()).await;
     assert_eq!(store.state.lock().get_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_by_time_passes_over_commit_times_from_a_clock_that_was_ahead() {
+    for (config, error_ms) in [
+        (create_eager_config(2000), 100_000),
+        (create_eager_config(2000), 1 << 36),
+        (pindb_archive::ArchiveConfig::default(), 100_000),
+    ] {
+        let cluster = TestCluster::new(FaultyStore::new(1), config, 1);
+        let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+        let mut true_times_ms = Vec::new();
+        for index in 0..60 {
+            host.start_commit(&mut model, &key, 3);
+            let metadata = &mut host.incomplete_commits.get_mut(&key).unwrap().0.metadata;
+            true_times_ms.push(metadata.commit_time_ms);
+            metadata.commit_time_ms += if (10..13).contains(&index) { error_ms } else { 0 };
+            host.append_fragment(&mut model, &key, usize::MAX);
+            host.archive_tail().await;
+            sleep_seconds(5).await;
+        }
+        let archive = cluster.create_archive();
+        for (index, commit) in
+            model.entities[&key].history.iter().filter(|commit| commit.sequence.0 > 0).enumerate()
+        {
+            let target = RestoreTarget::TimeMs(true_times_ms[index] + 1);
+            let result = archive.restore_entity_at(ROOT_PARTITION, &key, target).await;
+            if (9..13).contains(&index) {
+                assert!(
+                    matches!(result, Err(ArchiveError::Invalid(message)) if message.ends_with("target is 10")),
+                    "{index}"
+                );
+            } else {
+                assert_commit(&result.unwrap(), commit).await;
+            }
+        }
+    }
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use pindb_protocol::EntityMetadata;
-use pindb_storage::Snapshot;
+use pindb_storage::PendingExport;
 use tokio::sync::oneshot;
 
 use crate::gate::ReadPolicy;
@@ -20,37 +20,38 @@ pub struct DatabaseExport {
     pub chunks: BoxStream<'static, Result<Bytes, CallError>>,
 }
 
-fn create_snapshot(slot: &Slot, stored: &StoredEntity) -> Result<Snapshot, CallError> {
+fn create_export(slot: &Slot, stored: &StoredEntity) -> Result<PendingExport, CallError> {
     if !stored.read_existence(slot)? {
         return Err(CallError::not_applied(
             ErrorCode::NotFound,
             format!("entity {} does not exist", slot.key),
         ));
     }
-    Ok(slot.get_host().storage.open(&stored.database)?.create_snapshot()?)
+    Ok(slot.get_host().storage.open(&stored.database)?.create_export()?)
 }
 
 impl Runtime {
     /// Exports the entity of `request`, which this host owns, with the request's timeout and kind of read.
     pub async fn export_database(&self, request: &Request) -> Result<DatabaseExport, CallError> {
-        let (snapshot_sender, snapshot_receiver) = oneshot::channel();
+        let (export_sender, export_receiver) = oneshot::channel::<(PendingExport, _)>();
         let slot = self.get_slot(&request.key)?;
         let &Request { timeout_ms, is_quorum_read, sender_time_ms, .. } = request;
         let read_policy = ReadPolicy { is_quorum_read, sender_time_ms };
         let confirmation = slot.submit_action(timeout_ms, read_policy, move |state, slot, responder| {
             let metadata = state.get_stored().metadata;
-            let result = create_snapshot(slot, state.get_stored()).map(|snapshot| {
-                _ = snapshot_sender.send((snapshot, metadata));
+            let result = create_export(slot, state.get_stored()).map(|export| {
+                _ = export_sender.send((export, metadata));
                 Response { body: Bytes::new(), sequence: metadata.sequence }
             });
             state.send_response(slot, responder, result);
         });
         confirmation.await?;
-        let (snapshot, metadata) = snapshot_receiver.await.expect("the snapshot is sent before the response");
-        let size_bytes = snapshot.get_size_bytes();
-        let chunks = stream::try_unfold((snapshot, self.host.pool.clone()), async |(mut snapshot, pool)| {
-            let (chunk, snapshot) = pool.run_closure(move || (snapshot.read_chunk(), snapshot)).await;
-            Ok(chunk?.map(|chunk| (chunk, (snapshot, pool))))
+        let (export, metadata) = export_receiver.await.expect("the export is sent before the response");
+        let export = self.host.pool.run_closure(move || export.prepare_file()).await?;
+        let size_bytes = export.get_size_bytes();
+        let chunks = stream::try_unfold((export, self.host.pool.clone()), async |(mut export, pool)| {
+            let (chunk, export) = pool.run_closure(move || (export.read_chunk(), export)).await;
+            Ok(chunk?.map(|chunk| (chunk, (export, pool))))
         });
         Ok(DatabaseExport { metadata, size_bytes, chunks: chunks.boxed() })
     }

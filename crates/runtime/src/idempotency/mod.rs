@@ -2,6 +2,7 @@
 //!
 //! Inserts append a row, and expiry removes the first rows.
 
+mod expiry;
 mod key_index;
 
 use bytes::Bytes;
@@ -20,8 +21,9 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 const STARTED: u8 = 0;
 const SUCCEEDED: u8 = 1;
 const FAILED: u8 = 2;
+const ERASED: u8 = 3;
 
-/// One insert in this many also examines the 128 oldest rows for expiry.
+/// One insert in this many also examines the oldest rows for expiry.
 const INSERTS_PER_EXPIRY: i64 = 32;
 
 pub(crate) fn check_key_length(key: &str) -> Result<(), CallError> {
@@ -43,6 +45,14 @@ pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
 pub(crate) fn drop_table(session: &Session) -> rusqlite::Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_results")?.execute([])?;
     key_index::drop_table(session)
+}
+
+/// Erases the stored results and error messages, which can quote deleted rows. The keys stay, so that no retry is
+/// applied twice. The result `null` holds no data, and stays too.
+pub(crate) fn erase_results(session: &Session) -> rusqlite::Result<()> {
+    const ERASE: &str =
+        "UPDATE _pindb_results SET status = ?, body = x'' WHERE body NOT IN (x'', CAST('null' AS BLOB))";
+    session.prepare_internal(ERASE)?.execute([ERASED]).map(drop)
 }
 
 /// What is recorded for a key.
@@ -116,6 +126,11 @@ impl Fingerprint {
         Ok(Some(match status {
             SUCCEEDED => Ok(Response { body: Bytes::from(body), sequence: Sequence(sequence as u64) }),
             FAILED => Err(CallError::unknown(ErrorCode::ApplicationError, String::from_utf8_lossy(&body))),
+            ERASED => Err(CallError::unknown(
+                ErrorCode::CallInterrupted,
+                "the first call with this idempotency key has run, and deleteAll() has since erased its result; \
+                 use a new key to call again",
+            )),
             _ => Err(CallError::unknown(
                 ErrorCode::CallInterrupted,
                 "the first call with this idempotency key was interrupted after it had committed a part of its \
@@ -126,11 +141,9 @@ impl Fingerprint {
 
     /// Adds the key's row to the open transaction.
     pub(crate) fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
-        const EXPIRE: &str = "DELETE FROM _pindb_results WHERE (time < ?1 OR (time < ?2 AND sequence < ?3)) \
-            AND rowid < (SELECT min(rowid) + 128 FROM _pindb_results)";
         let host = store.slot.get_host();
         let sequence = store.get_sequence().next().0 as i64;
-        let time_seconds = (host.environment.get_wall_time_ms() / 1000) as i64;
+        let now_ms = host.environment.get_wall_time_ms();
         let [key_hash, key_check] = self.split_key_hash();
         let (status, body) = match progress {
             Progress::Started => (STARTED, [].as_slice()),
@@ -139,13 +152,10 @@ impl Fingerprint {
         };
         let session = store.begin()?;
         if key_check % INSERTS_PER_EXPIRY == 0 {
-            session.prepare_internal(EXPIRE)?.execute([
-                time_seconds.saturating_sub_unsigned(host.config.idempotency_lifetime_seconds),
-                time_seconds.saturating_sub_unsigned(host.config.idempotency_min_lifetime_seconds),
-                sequence.saturating_sub_unsigned(host.config.idempotency_max_commits),
-            ])?;
+            expiry::delete_expired_rows(session, &host.config, now_ms, sequence)?;
         }
-        let row = (sequence, key_hash, key_check, self.request_hash, time_seconds, status, body);
+        let row =
+            (sequence, key_hash, key_check, self.request_hash, expiry::encode_time(now_ms), status, body);
         let row_id = session
             .prepare_internal("INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)")?
             .insert(row)?;

@@ -325,3 +325,78 @@ async fn a_full_cache_drops_archived_databases_and_restores_them() {
     }
     assert!(host.source.get_restore_count() > 0);
 }
+
+#[tokio::test]
+async fn stored_results_are_in_no_export_and_delete_all_erases_them() {
+    let host = start_host();
+    let contains_marker = |image: &[u8]| image.windows(6).any(|window| window == b"marker");
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    for count in (1..4000).step_by(97) {
+        let statements =
+            json!([{ "sql": format!("SELECT replace(hex(zeroblob({count})), '00', 'marker')") }]);
+        host.execute_json(with_key(create_sql_request("Counter", "a", &statements), &count.to_string()))
+            .await
+            .unwrap();
+    }
+    let chunks = export_file(&host, "a").await;
+    assert!(!contains_marker(&chunks.concat()));
+    import_file(&host, "copy", chunks, ImportOptions::default()).await.unwrap();
+    for is_stored in [true, false] {
+        assert_eq!(contains_marker(&read_archived_image(&host).await), is_stored);
+        call_counter(&host, "deleteAll", json!([])).await.unwrap();
+    }
+}
+
+async fn read_archived_image(host: &TestHost) -> Bytes {
+    host.archive_log();
+    match host.source.restore_entity(&create_key("a")).await.unwrap().pages {
+        pindb_protocol::RestoredPages::Complete(image) => image,
+        _ => panic!("the test source restores complete images"),
+    }
+}
+
+#[tokio::test]
+async fn keys_with_times_from_a_wrong_clock_expire_with_the_next_key() {
+    for (error_seconds, old_key_count) in [(-90_000, 1), (-90_000, 300), (1_000_000_000, 300)] {
+        let host = start_host();
+        let add = async |key: String| {
+            host.execute_json(with_key(create_call("add", json!([1])), &key)).await.unwrap()
+        };
+        let add_many = async |prefix: &str, count: u32| {
+            for index in 0..count {
+                add(format!("{prefix}-{index}")).await;
+            }
+        };
+        add_many("old", old_key_count).await;
+        // Version 0.2.0 stored the seconds of the owner's own clock, as an INTEGER.
+        let (image, mut file) =
+            (read_archived_image(&host).await, rusqlite::Connection::open_in_memory().unwrap());
+        file.deserialize_read_exact(rusqlite::MAIN_DB, &image[..], image.len(), false).unwrap();
+        file.execute("UPDATE _pindb_results SET time = CAST(time AS INTEGER) + ?", [error_seconds]).unwrap();
+        let image = file.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
+        let mut restored = host.source.restore_entity(&create_key("a")).await.unwrap();
+        restored.metadata.page_count = (image.len() / pindb_protocol::PAGE_BYTES) as u32;
+        restored.metadata.checksum = pindb_protocol::page_delta::compute_image_checksum(&image);
+        restored.pages = pindb_protocol::RestoredPages::Complete(image.into());
+        let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
+        host.runtime.restore_database(&create_key("a"), restored, options).await.unwrap();
+
+        add_many("new", 300).await;
+        assert_eq!(add("old-0".into()).await, 1);
+        host.environment.set_wall_clock_offset_ms(90_000_000);
+        add_many("next-day", 500).await;
+        assert_eq!(add(format!("old-{}", old_key_count - 1)).await, old_key_count + 801);
+    }
+}
+
+#[tokio::test]
+async fn a_commit_time_in_the_future_does_not_pass_on_to_later_commits() {
+    let (host, mut times_ms) = (start_host(), Vec::new());
+    for offset_ms in [1 << 36, 0] {
+        host.environment.set_wall_clock_offset_ms(offset_ms);
+        call_counter(&host, "add", json!([1])).await.unwrap();
+        times_ms
+            .extend(host.log.take_confirmed_records().iter().map(|record| record.metadata.commit_time_ms));
+    }
+    assert!(times_ms[1] < times_ms[0] - (1 << 35), "{times_ms:?}");
+}

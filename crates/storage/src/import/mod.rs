@@ -95,10 +95,10 @@ fn has_entity_format(header: &Page, size_bytes: u64) -> bool {
     has_exact_size && is_current_schema_format && is_utf8 && !has_reserved_bytes && !has_auto_vacuum
 }
 
-fn extract_database(connection: &VfsConnection) -> Result<Database> {
+pub(crate) fn extract_database(connection: &VfsConnection) -> Result<Database> {
     match connection.get_files().main.take() {
         MainFile::Temporary(file) => file.into_database(),
-        _ => unreachable!("the connections of an import are opened on temporary files"),
+        _ => unreachable!("the connection was opened on a temporary file"),
     }
 }
 

@@ -167,7 +167,7 @@ impl EntityConnection {
         self.guard.is_internal.store(true, Relaxed);
         self.inner.sqlite.execute_batch(&format!(
             "PRAGMA page_size = {PAGE_BYTES}; PRAGMA synchronous = OFF; PRAGMA temp_store = FILE;
-             PRAGMA cache_size = {CONNECTION_CACHE_PAGES}"
+             PRAGMA secure_delete = ON; PRAGMA cache_size = {CONNECTION_CACHE_PAGES}"
         ))
     }
 

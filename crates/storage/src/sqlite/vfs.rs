@@ -98,10 +98,15 @@ pub fn get_clock_read_count() -> u64 {
     CLOCK_READ_COUNT.get()
 }
 
-unsafe extern "C" fn read_clock(_: *mut ffi::sqlite3_vfs, julian_time_ms: *mut ffi::sqlite3_int64) -> c_int {
+unsafe extern "C" fn read_clock(
+    vfs: *mut ffi::sqlite3_vfs,
+    julian_time_ms: *mut ffi::sqlite3_int64,
+) -> c_int {
     const UNIX_EPOCH_JULIAN_TIME_MS: i64 = 210_866_760_000_000;
     CLOCK_READ_COUNT.set(CLOCK_READ_COUNT.get() + 1);
-    let unix_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    // SAFETY: `vfs` is the first field of a `Vfs`, which outlives its connection.
+    let files = unsafe { &(*vfs.cast::<Vfs>()).files };
+    let unix_time_ms = (files.cache.config.wall_clock)() as i64;
     // SAFETY: SQLite passes a pointer that is valid for a write.
     unsafe { julian_time_ms.write(UNIX_EPOCH_JULIAN_TIME_MS + unix_time_ms) };
     ffi::SQLITE_OK

@@ -2,6 +2,7 @@
 
 mod cache;
 mod differential;
+mod erasure;
 mod guard;
 mod import;
 mod replacement;

@@ -1,0 +1,86 @@
+//! Removes the oldest result rows once their lifetime has passed.
+//!
+//! A row's `time` is *reliable* if it is a REAL, which marks cluster time, and is not in the future. An INTEGER came
+//! from one host's own clock, which may have been behind. Rows are in commit order, so a row with an unreliable time
+//! expires together with a later row that has a reliable one.
+
+use pindb_storage::Session;
+use rusqlite::{OptionalExtension, Result, params_from_iter};
+
+use crate::HostConfig;
+
+/// The number of oldest rows that one run examines.
+const WINDOW_ROWS: i64 = 128;
+/// How far the cluster time of an earlier owner may be ahead of this host's.
+const CLOCK_MARGIN_SECONDS: i64 = 60;
+
+/// Conditions on a row. The parameters ?1 to ?4 are the result of `compute_limits`.
+macro_rules! row_condition {
+    (is_expired) => {
+        "(time < ?1 OR (time < ?2 AND sequence < ?3))"
+    };
+    (is_reliable) => {
+        "(typeof(time) = 'real' AND time < ?4)"
+    };
+}
+
+/// Returns the value of a new row's `time`, in seconds. SQLite would store a whole number as an INTEGER.
+pub(super) fn encode_time(time_ms: u64) -> f64 {
+    (time_ms / 1000) as f64 + 0.5
+}
+
+fn compute_limits(config: &HostConfig, now_ms: u64, sequence: i64) -> [i64; 4] {
+    let now_seconds = (now_ms / 1000) as i64;
+    [
+        now_seconds.saturating_sub_unsigned(config.idempotency_lifetime_seconds),
+        now_seconds.saturating_sub_unsigned(config.idempotency_min_lifetime_seconds),
+        sequence.saturating_sub_unsigned(config.idempotency_max_commits),
+        now_seconds + CLOCK_MARGIN_SECONDS,
+    ]
+}
+
+/// Returns the id of an expired reliable row: `first_id` itself, or one after the unreliable rows that start there.
+fn find_expired_row_id(session: &Session, limits: [i64; 4], first_id: i64) -> Result<Option<i64>> {
+    const PROBE: &str = concat!(
+        "SELECT id, ",
+        row_condition!(is_reliable),
+        ", ",
+        row_condition!(is_expired),
+        " FROM _pindb_results WHERE id >= ?5 ORDER BY id LIMIT 1"
+    );
+    let mut statement = session.prepare_internal(PROBE)?;
+    // An exponential search and then a binary search. The end of the table counts as a reliable row.
+    let (mut low_id, mut high_id, mut expired_id) = (first_id, i64::MAX, None);
+    while low_id < high_id && expired_id.is_none() {
+        let probed_id = low_id + (low_id - first_id).min((high_id - low_id) / 2);
+        let parameters = params_from_iter(limits.into_iter().chain([probed_id]));
+        match statement.query_row(parameters, |row| <(i64, bool, bool)>::try_from(row)).optional()? {
+            Some((row_id, false, _)) => low_id = row_id + 1,
+            Some((row_id, true, true)) => expired_id = Some(row_id),
+            _ => high_id = probed_id,
+        }
+    }
+    Ok(expired_id)
+}
+
+pub(super) fn delete_expired_rows(
+    session: &Session,
+    config: &HostConfig,
+    now_ms: u64,
+    sequence: i64,
+) -> Result<()> {
+    const DELETE: &str = concat!(
+        "DELETE FROM _pindb_results WHERE id < ?6 AND iif(",
+        row_condition!(is_reliable),
+        ", ",
+        row_condition!(is_expired),
+        ", id < ?5)"
+    );
+    let limits = compute_limits(config, now_ms, sequence);
+    let first_id: i64 = session
+        .prepare_internal("SELECT ifnull((SELECT min(id) FROM _pindb_results), 1)")?
+        .query_row([], |row| row.get(0))?;
+    let Some(expired_id) = find_expired_row_id(session, limits, first_id)? else { return Ok(()) };
+    let parameters = limits.into_iter().chain([expired_id, first_id + WINDOW_ROWS]);
+    session.prepare_internal(DELETE)?.execute(params_from_iter(parameters)).map(drop)
+}

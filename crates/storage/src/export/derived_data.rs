@@ -1,0 +1,76 @@
+//! Removes what deleted rows leave in live records: in full-text indexes, R-tree nodes and index samples.
+
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+
+use crate::Snapshot;
+use crate::error::Result;
+use crate::import::extract_database;
+use crate::sqlite::{
+    HeapLimit, TemporaryFile, VfsConnection, VirtualFile, install_math_functions, quote_identifier,
+};
+
+/// Purges a private copy of `snapshot` in the page cache. The entity's own database does not change.
+pub(super) fn create_purged_copy(mut snapshot: Snapshot) -> Result<Snapshot> {
+    let cache = snapshot.get_cache().clone();
+    let mut file = TemporaryFile::new(&cache);
+    while let Some(chunk) = snapshot.read_chunk()? {
+        file.write(file.get_size_bytes(), &chunk)?;
+    }
+    let _heap_limit = HeapLimit::new(cache.config.max_statement_memory_bytes);
+    let connection = VfsConnection::open(&cache, file)?;
+    install_math_functions(&connection.sqlite)?;
+    purge_tables(&connection.sqlite).map_err(|error| connection.get_files().explain_error(error))?;
+    Snapshot::create(&extract_database(&connection)?)
+}
+
+fn purge_tables(connection: &Connection) -> rusqlite::Result<()> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+    connection.query_row("PRAGMA journal_mode = OFF", [], |_| Ok(()))?;
+    connection.execute_batch("BEGIN")?;
+    let table_names: Vec<String> = connection
+        .prepare(
+            "SELECT name FROM pragma_table_list() WHERE type = 'shadow' OR name GLOB 'sqlite_stat[234]'",
+        )?
+        .query_map([], |row| row.get(0))?
+        .collect::<rusqlite::Result<_>>()?;
+    // The suffix of a shadow table tells its virtual table's module.
+    for table_name in &table_names {
+        match table_name.rsplit_once('_') {
+            Some(("sqlite", _)) => connection.execute_batch(&format!("DELETE FROM {table_name}"))?,
+            // FTS5 and FTS4 keep the terms of a deleted row until they merge the segments that hold them.
+            Some((name, "idx" | "segdir")) => {
+                let name = quote_identifier(name);
+                connection.execute_batch(&format!("INSERT INTO {name} ({name}) VALUES ('optimize')"))?;
+            }
+            Some((name, "node")) => purge_rtree(connection, name)?,
+            _ => {}
+        }
+    }
+    connection.execute_batch("COMMIT")
+}
+
+/// A node is a blob of a fixed size: a depth and a cell count of two bytes each, then the cells. A cell has an id of
+/// eight bytes and coordinates of four bytes each. Removed cells stay behind the last one.
+fn purge_rtree(connection: &Connection, name: &str) -> rusqlite::Result<()> {
+    let count_columns = |table_name: &str| {
+        connection
+            .prepare(&format!("SELECT * FROM {}", quote_identifier(table_name)))
+            .map(|select| select.column_count())
+    };
+    let auxiliary_count = count_columns(&format!("{name}_rowid"))?.saturating_sub(2);
+    let cell_bytes = 8 + 4 * count_columns(name)?.saturating_sub(1 + auxiliary_count);
+    let node_table = quote_identifier(&format!("{name}_node"));
+    let mut update = connection.prepare(&format!("UPDATE {node_table} SET data = ?2 WHERE nodeno = ?1"))?;
+    let mut select =
+        connection.prepare(&format!("SELECT nodeno, data FROM {node_table} WHERE length(data) >= 4"))?;
+    for node in select.query_map([], |row| <(i64, Vec<u8>)>::try_from(row))? {
+        let (node_number, mut data) = node?;
+        let cell_count = usize::from(u16::from_be_bytes([data[2], data[3]]));
+        data.get_mut(4 + cell_count * cell_bytes..).unwrap_or_default().fill(0);
+        update.execute((node_number, data))?;
+    }
+    Ok(())
+}

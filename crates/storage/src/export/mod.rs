@@ -1,0 +1,72 @@
+//! A snapshot as users receive it: without the remains of deleted rows, and without the stored results of calls.
+//!
+//! `secure_delete` is not enough for that. SQLite leaves copies of cells behind when it rebalances pages, and a file
+//! may have been written without the setting (journal/erasure.md).
+
+mod btree_page;
+mod derived_data;
+mod page_eraser;
+
+use bytes::Bytes;
+
+use self::page_eraser::PageEraser;
+use crate::error::Result;
+use crate::{Session, Snapshot};
+
+/// An export whose content is fixed, so that it needs its session no longer.
+pub struct PendingExport {
+    snapshot: Snapshot,
+    has_derived_data: bool,
+    results_root_page: Option<u32>,
+}
+
+pub struct Export {
+    snapshot: Snapshot,
+    eraser: PageEraser,
+}
+
+impl Session {
+    /// Captures the published state. No transaction or prepared commit may be open.
+    pub fn create_export(&self) -> Result<PendingExport> {
+        const INSPECT_SCHEMA: &str = "SELECT \
+            EXISTS (SELECT 1 FROM sqlite_schema WHERE type = 'table' AND (rootpage = 0 OR name GLOB 'sqlite_stat[234]')), \
+            (SELECT rootpage FROM sqlite_schema WHERE name = '_pindb_results')";
+        let snapshot = self.create_snapshot()?;
+        self.begin()?;
+        let inspect_schema = || self.prepare_internal(INSPECT_SCHEMA)?.query_row([], |row| row.try_into());
+        let result = inspect_schema().map_err(|error| self.get_failure().unwrap_or(error.into()));
+        self.rollback();
+        let (has_derived_data, results_root_page) = result?;
+        Ok(PendingExport { snapshot, has_derived_data, results_root_page })
+    }
+}
+
+impl PendingExport {
+    /// Blocks on page faults. A database with virtual tables or index samples is first copied whole.
+    pub fn prepare_file(self) -> Result<Export> {
+        let snapshot = if self.has_derived_data {
+            derived_data::create_purged_copy(self.snapshot)?
+        } else {
+            self.snapshot
+        };
+        Ok(Export { eraser: PageEraser::new(&snapshot, self.results_root_page)?, snapshot })
+    }
+}
+
+impl Export {
+    pub fn get_size_bytes(&self) -> u64 {
+        self.snapshot.get_size_bytes()
+    }
+
+    /// Like [`Snapshot::read_chunk`], except that a failure ends the export.
+    pub fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let page_indexes = self.snapshot.get_next_chunk_range();
+        self.eraser.analyze_pages(&self.snapshot, page_indexes.clone())?;
+        let Some(chunk) = self.snapshot.read_chunk()? else { return Ok(None) };
+        let mut chunk = Vec::from(chunk);
+        for (page_index, page) in page_indexes.zip(chunk.as_chunks_mut().0) {
+            self.eraser.erase_page(page_index, page)?;
+        }
+        Ok(Some(chunk.into()))
+    }
+}
