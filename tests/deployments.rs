@@ -1,8 +1,12 @@
 //! `pindb deploy`, `deployments`, `rollback` and `secret`.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use pindb_archive::{Archive, connect_object_store};
 use pindb_client::Method;
+use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_node::NodeConfig;
 use pindb_test_support::{CommandOutput, Signal, TestCluster, run_command, send_request, write_application};
 use serde_json::{Value, json};
 
@@ -145,6 +149,21 @@ fn create_flight_source(class: &str, migrations: &[&str]) -> String {
     )
 }
 
+/// Rewrites the deployment manifest as version 0.2.0 stores it.
+async fn remove_migration_history(cluster: &TestCluster) {
+    let config_text =
+        std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
+    let config = NodeConfig::from_table(config_text.parse().unwrap(), &[]).unwrap();
+    let store = connect_object_store(&config.object_store).unwrap();
+    let archive =
+        Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
+    let remove_field = |manifest: &serde_json::Map<String, Value>| {
+        let mut manifest = manifest.clone();
+        manifest.remove("migration_history").map(|_| manifest).ok_or("the field is missing")
+    };
+    archive.update_manifest("application/deployments", remove_field).await.unwrap();
+}
+
 #[tokio::test]
 async fn deployment_that_existing_entities_cannot_follow_is_refused() {
     const TABLE: &str = "CREATE TABLE holds (seat)";
@@ -179,6 +198,8 @@ async fn deployment_that_existing_entities_cannot_follow_is_refused() {
     cluster.run_command(&["rollback", "--force"]).await.expect_success();
     deploy_class("Flight", &[TABLE, INDEX], &[]).await.expect_failure("migrations[1] differs");
     deploy_class("Leg", &[], &["--force"]).await.expect_success();
+    deploy_class("Flight", &[TABLE, INDEX], &[]).await.expect_failure("migrations[1] differs");
+    remove_migration_history(&cluster).await;
     deploy_class("Flight", &[TABLE, INDEX], &[]).await.expect_failure("migrations[1] differs");
     deploy_class("Flight", &["CREATE TABLE holds(\r\n  seat -- such as 1A\r\n);", COLUMN], &[])
         .await

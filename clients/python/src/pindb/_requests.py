@@ -140,7 +140,8 @@ def build_sql_request(
     pairs = [(statement, ()) if isinstance(statement, str) else statement for statement in statements]
     encoded = [{"sql": sql, "params": list(map(_encode_parameter, params))} for sql, params in pairs]
     content = _encode_json({"statements": encoded})
-    return Request(entity_path, "query" if options.is_read_only else "sql", content, options, convert_response)
+    suffix = "query" if options.is_read_only else "sql"
+    return Request(entity_path, suffix, content, options, convert_response)
 
 
 def build_location_request(entity_path: str) -> Request[Location]:

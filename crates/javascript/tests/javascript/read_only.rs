@@ -4,6 +4,7 @@ use pindb_protocol::EntityKey;
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{CallError, ErrorCode, Operation, Request};
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 
 use crate::support::{assert_contains, call_method, start_class};
 
@@ -58,6 +59,7 @@ async fn code_that_outlives_the_call_cannot_write() {
 async fn a_constructor_can_write_before_a_read_only_call() {
     for set_up in [
         "this.createTable()",
+        "this.ready = scheduler.wait(1).then(() => this.createTable())",
         "ctx.blockConcurrencyWhile(async () => this.createTable())",
         "ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); this.createTable(); })",
     ] {
@@ -83,4 +85,36 @@ async fn other_calls_write_while_a_read_only_call_waits() {
         tokio::join!(call_read_only(&host, "a", "readAfterWrite"), call_method(&host, "a", "write"));
     write.unwrap();
     assert_eq!(read.unwrap(), json!([1]));
+}
+
+#[tokio::test]
+async fn a_call_keeps_its_own_permission_when_another_call_resumes_it() {
+    let host = start_class(
+        "signal = Promise.withResolvers();
+         async waitAndWrite() { this.isWaiting = true; await this.signal.promise; this.append(1); }
+         async resume() { while (!this.isWaiting) await scheduler.wait(1); this.signal.resolve(); }",
+    );
+    let (read, write) =
+        tokio::join!(call_read_only(&host, "a", "waitAndWrite"), call_method(&host, "a", "resume"));
+    assert_eq!((read.unwrap_err().code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+
+    tokio::try_join!(call_method(&host, "b", "waitAndWrite"), call_read_only(&host, "b", "resume")).unwrap();
+    assert_eq!(call_method(&host, "b", "readLog").await.unwrap(), json!([1]));
+}
+
+#[tokio::test]
+async fn a_read_only_call_can_fetch_only_with_a_safe_method() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let host = start_class(&format!(
+        "url = 'http://{}';
+         async post() {{ await fetch(this.url, {{ method: 'POST' }}); }}
+         get() {{ fetch(this.url).catch(() => {{}}); }}",
+        listener.local_addr().unwrap()
+    ));
+    assert_eq!(call_read_only(&host, "a", "post").await.unwrap_err().code, ErrorCode::Forbidden);
+    call_read_only(&host, "a", "get").await.unwrap();
+    let mut method = [0; 3];
+    listener.accept().await.unwrap().0.read_exact(&mut method).await.unwrap();
+    assert_eq!(&method, b"GET");
 }
