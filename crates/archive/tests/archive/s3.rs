@@ -21,6 +21,13 @@ async fn assert_conformance(endpoint: String) {
     };
     let cluster = TestCluster::new(connect_object_store(&config).unwrap(), create_eager_config(4), 1);
     cluster.create_archive().check_object_store().await.unwrap();
+    let archive = cluster.create_archive();
+    for size_bytes in [0, 10, 15] {
+        let path = format!("truncated/{size_bytes}");
+        archive.put_object(&path, vec![0; size_bytes]).await.unwrap();
+        let error = archive.get_object_range(&path, 10..20).await.unwrap_err();
+        assert!(error.is_damage(), "{error:?}");
+    }
     assert_increments_apply_once(&cluster, 4, 5).await;
     run_workload(&cluster, 1, 200, 80).await;
 }

@@ -115,14 +115,17 @@ async fn finish_call(
 
 #[tokio::test]
 async fn callback_to_old_code_follows_the_calls_that_the_deploy_deferred() {
-    let members = "startCallback() { return this.env.Test.getByName('sender').callBack(); }
+    let members = "callReceiver() { return this.env.Test.getByName('receiver').startCallback(); }
+         startCallback() { return this.env.Test.getByName('sender').callBack(); }
          callBack() { return this.env.Test.getByName('receiver').append(3); }
          async sendCalls() {
            await Promise.all([1, 2].map((value) => this.env.Test.getByName('receiver').append(value)));
          }";
     let host = start_class(members);
     let mut held_calls = hold_calls(&host);
-    let old_call = spawn_call(&host, "receiver", "startCallback");
+    // At call depth 1, the old code cannot have caused the calls of `sendCalls`, which are therefore deferred.
+    let old_call = spawn_call(&host, "origin", "callReceiver");
+    deliver_call(&host, held_calls.recv().await.unwrap()).await;
     let callback = held_calls.recv().await.unwrap();
     host.runtime.set_application(load_class(members, &Default::default()));
     let sender_call = spawn_call(&host, "sender", "sendCalls");
