@@ -26,6 +26,14 @@ All readers now share that rule. A large database whose layers disappear is loca
 The same test then has no wrong failure. `export-all` now reads one group of 4 MiB at a time per partition, where it read up to four; it
 still reads 16 partitions at once.
 
+On a local cluster of five nodes, with a retention of 3 s and a garbage collection each second, four clients forked recent commits of a
+small and a 10 MB entity for 60 s, once with each version:
+
+| Version | Correct | Outside the retention window | Reported as damage |
+|---|---|---|---|
+| 0.2.0 | 391 | 13 | 8 |
+| With the shared rule | 399 | 8 | 0 |
+
 ## Truncated objects
 
 A ranged read that starts after an object's end gets 416, which the `object_store` crate reports as a generic error, like an outage. The
