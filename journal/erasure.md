@@ -18,6 +18,8 @@ rows of 1,000 bytes. Times are from a debug build on a busy machine, in three al
 | `ON` | 358 | 757 | not reached | refused: over the commit limit of 128 MiB |
 | `ON`, with zeroed pages logged without a base (chosen) | 358 | 704 | 1,040 | 4.5 MB in 1.55 to 1.64 s |
 
+With its idempotency row, a hold over HTTP takes 486 bytes, against 427 in version 0.2.0 (4,000 holds on one entity of a local cluster).
+
 - `FAST` leaves freed pages as they are, so it erases almost nothing of a large deletion, at the same cost per hold.
 - Plain `ON` logs each freed page as up to 4,096 zeros, which made large deletions fail. The delta format already had entries that
   apply to an all-zero page, of 14 bytes, so version 0.2.0 reads the new commits.
@@ -32,7 +34,8 @@ page, or live records that quote deleted rows. So an export is cleaned as well.
 
 - `VACUUM` on a copy was rejected: it may change rowids, and delays the first byte by the time to rebuild the file.
 - The export instead parses each page as it streams, and zeroes what no cell uses. Only a cell says how much of its last overflow page is
-  used, so the scan reads ahead until it has found that cell. Fragments of up to three bytes between cells are left.
+  used, so the scan reads ahead until it has found that cell. Fragments of up to three bytes between cells are left. A debug build
+  exported a cached database of 103 MB in 0.15 to 0.17 s.
 - FTS5's `secure-delete` option was rejected: it changes the index's format, does not remove terms that are already stale, and FTS4
   lacks it. A database with virtual tables or `sqlite_stat4` is copied and purged by SQL first.
 - An import drops all idempotency keys, so an export needs no stored results, and they are zeroed in place.
