@@ -140,10 +140,9 @@ impl Stream {
         if self.options.is_quorum_read {
             request = request.header("pindb-read", "quorum");
         }
-        let response = request.json(body).send().await.context("no response arrived (outcome: unknown)")?;
-        if !response.status().is_success() {
-            return Err(response.json::<StreamError>().await?.into_error());
-        }
+        let request = request.json(body);
+        let build_request = || request.try_clone().context("cannot build the request");
+        let response = self.client.send_until_accepted(build_request).await?;
         let sequence =
             response.headers().get("pindb-sequence").and_then(|value| value.to_str().ok()?.parse().ok());
         Ok((response.json().await?, sequence.unwrap_or_default()))

@@ -57,6 +57,10 @@ fn describe_statement(prepared: &Statement<'_>) -> StepOutput {
     }
 }
 
+fn has_multiple_statements(sql: &str) -> bool {
+    split_first_statement(sql).is_some_and(|(_, tail)| split_first_statement(tail).is_some())
+}
+
 /// Whether the error can come from `OR FAIL` or `RAISE(FAIL)`, after which SQLite commits the statement's earlier
 /// changes. With any other conflict resolution, SQLite has already undone them.
 fn can_keep_changes(failure: &StepError) -> bool {
@@ -105,10 +109,7 @@ impl StreamRunner<'_> {
         match command {
             SqlCommand::Execute { statement, returns_rows } => {
                 match parse_transaction_control(&statement.sql) {
-                    Some(_)
-                        if split_first_statement(&statement.sql)
-                            .is_some_and(|(_, tail)| split_first_statement(tail).is_some()) =>
-                    {
+                    Some(_) if has_multiple_statements(&statement.sql) => {
                         return Err(rusqlite::Error::MultipleStatement.into());
                     }
                     Some(control) => self.control_transaction(control, &statement.sql)?,

@@ -119,6 +119,8 @@ async fn interleaved_streams_behave_as_separate_sqlite_connections() {
         let setup_connection = open_connection();
         setup_connection.execute_batch(TABLES).unwrap();
         let mut pairs = [(); 2].map(|()| (Stream::new(&seed.to_string()), open_connection()));
+        // If SAVEPOINT opens a connection's first access to its file, SQLite's ROLLBACK TO can empty the database.
+        pairs.iter().for_each(|(_, connection)| _ = run_on_sqlite(connection, "SELECT * FROM item").unwrap());
         let (mut index, mut history) = (0, String::new());
         for _ in 0..150 {
             if !pairs[index].0.is_in_transaction {

@@ -184,6 +184,10 @@ fn check_application_action(context: &AuthContext<'_>) -> Result<Authorization, 
         CreateVtable { module_name, .. } if !contains_name(MODULES, module_name) => {
             Err(format!("the virtual table module {module_name} is not allowed"))
         }
+        // It would read the counter of the pooled connection. The session answers the statement form itself.
+        Read { table_name, .. } if table_name.eq_ignore_ascii_case("pragma_data_version") => {
+            Err("pragma_data_version is not allowed; use PRAGMA data_version".into())
+        }
         // Statistics contain samples of index keys.
         Analyze { table_name } if is_internal_name(table_name) => Ok(Authorization::Ignore),
         Select | Recursive | Function { .. } | Analyze { .. } | Reindex { .. } => Ok(Authorization::Allow),

@@ -104,6 +104,7 @@ fn files_are_unreachable() {
 #[test]
 fn connection_state_cannot_be_changed() {
     assert_refused("not allowed", &["BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT s"]);
+    assert_refused("use PRAGMA data_version", &["SELECT * FROM pragma_data_version"]);
     assert_refused(
         "temporary",
         &[

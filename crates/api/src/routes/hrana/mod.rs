@@ -39,10 +39,12 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route_layer(middleware::map_response(convert_error_response))
 }
 
-/// Hrana clients expect `message` and `code` at the top level of an error body.
+/// Hrana clients expect `message` and `code` at the top level of an error body. pindb's clients read `error`.
 async fn convert_error_response(response: Response) -> Response {
     let Some(error) = response.extensions().get::<LoggedError>() else { return response };
-    let body = responses::encode_error(error.0.clone().into());
+    let mut body = responses::encode_error(error.0.clone().into());
+    body["error"] =
+        json!({ "code": error.0.code.as_str(), "message": error.0.message, "outcome": error.0.outcome });
     let (mut parts, _) = response.into_parts();
     parts.headers.remove(header::CONTENT_LENGTH);
     (parts, Json(body)).into_response()
