@@ -67,6 +67,13 @@ export interface Host {
   queueJson(callId: number, json: string): void;
   queueFailure(callId: number, message: string, hasQueuedWork: boolean): void;
 
+  // emit.rs
+  createEmitEvent(
+    objectPrototype: object,
+    generalEncoder: (value: unknown) => string | undefined,
+  ): (event: unknown) => void;
+  canEmitEvents(): boolean;
+
   // entity.rs
   deleteAll(): void;
   getAlarm(): number | undefined;

@@ -40,3 +40,6 @@ function formatGeneralValue(value: unknown): string | undefined {
 
 /** Answers a call with the JSON of a value. */
 export const queueResult = host.createQueueResult(Object.prototype, formatGeneralValue);
+
+/** Adds the JSON of a value to the events of the open transaction. */
+export const emitEvent = host.createEmitEvent(Object.prototype, formatGeneralValue);

@@ -2,11 +2,15 @@
 
 import { blockEvents } from "./gate.ts";
 import { host, loadModule } from "./host.ts";
+import { emitEvent } from "./json.ts";
 import { EntityId } from "./namespace.ts";
 import type { Session } from "./session.ts";
 import { EntityStorage } from "./storage.ts";
 import { enterTransaction } from "./transaction.ts";
 import type { WebSocket, WebSocketRegistry, WebSocketRequestResponsePair } from "./web-socket.ts";
+
+/** The version of a cluster never falls, so the host is asked only until this is true. */
+let canEmitEvents = false;
 
 export class EntityState {
   readonly #session: Session;
@@ -22,6 +26,18 @@ export class EntityState {
   blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T> {
     enterTransaction(this.#session);
     return blockEvents(callback);
+  }
+
+  /** Until every node is upgraded, `emit` is undefined on the upgraded nodes too. */
+  get emit(): ((event: unknown) => void) | undefined {
+    return (canEmitEvents ||= host.canEmitEvents()) ? this.#emitEvent : undefined;
+  }
+
+  #emitEvent(event: unknown): void {
+    enterTransaction(this.#session);
+    if (event === undefined || typeof event === "function" || typeof event === "symbol")
+      throw new TypeError(`emit() takes a value that JSON can represent, but its type is ${typeof event}`);
+    emitEvent(event);
   }
 
   waitUntil(): void {

@@ -84,6 +84,8 @@ declare module "pindb:runtime" {
     readonly storage: EntityStorage;
     /** Delivers no other event until `callback` has finished. If it throws, the instance is discarded. */
     blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T>;
+    /** Adds a JSON value to the open transaction. The change feed reports it if the transaction commits. */
+    emit(event: unknown): void;
     waitUntil(promise: Promise<unknown>): void;
     /** Rolls back the open transaction, fails all unanswered calls and discards the instance. */
     abort(reason?: string): never;

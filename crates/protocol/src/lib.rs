@@ -1,6 +1,7 @@
 //! Identifiers, records, messages and the sans-IO log writer, relay and recovery.
 
 mod batch;
+pub mod commit_events;
 mod commit_log;
 mod encoding;
 mod ensemble;

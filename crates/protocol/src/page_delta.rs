@@ -17,6 +17,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::PAGE_BYTES;
+use crate::commit_events::split_events;
 
 pub type Page = [u8; PAGE_BYTES];
 
@@ -130,13 +131,17 @@ fn read_varint(input: &mut &[u8]) -> Option<usize> {
     if low < 0x80 { Some(low) } else { Some(low & 0x7f | usize::from(*input.split_off_first()?) << 7) }
 }
 
-/// Iterates over the entries of encoded deltas. The iterator ends after its first error.
-pub fn iterate_deltas(encoded: &[u8]) -> PageDeltas<'_> {
-    PageDeltas { input: encoded, previous_index: None }
+/// Iterates over the entries of encoded deltas, and skips a commit's events. The iterator ends after its first error.
+pub fn iterate_deltas(encoded: &[u8]) -> impl Iterator<Item = Result<PageDelta<'_>, DeltaError>> {
+    let (input, error) = match split_events(encoded) {
+        Ok((_, page_deltas)) => (page_deltas, None),
+        Err(error) => (&[][..], Some(Err(error))),
+    };
+    PageDeltas { input, previous_index: None }.chain(error)
 }
 
 #[derive(Clone, Debug)]
-pub struct PageDeltas<'a> {
+struct PageDeltas<'a> {
     input: &'a [u8],
     previous_index: Option<u32>,
 }

@@ -56,6 +56,6 @@ pub struct LogRecord {
     pub partition: PartitionId,
     pub epoch: Epoch,
     pub metadata: EntityMetadata,
-    /// Encoded byte-range page deltas against the previous sequence.
+    /// Encoded byte-range page deltas against the previous sequence, after the commit's events if it has any.
     pub deltas: Bytes,
 }

@@ -137,7 +137,7 @@ pub trait Turn {
     /// The same for several distinct calls, whose stored results are part of the one commit.
     fn respond_to_all(&mut self, answers: &mut [Answer]);
 
-    /// Discards the open transaction with its alarm change, entity calls, tasks and WebSocket messages.
+    /// Discards the open transaction with its alarm change, events, entity calls, tasks and WebSocket messages.
     fn roll_back(&mut self);
 
     /// Opens a nested transaction.
@@ -164,6 +164,12 @@ pub trait Turn {
 
     /// Sets or deletes the alarm, as a part of the open transaction.
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>);
+
+    /// Adds an event for the change feed to the open transaction, which then commits even if it changes no row.
+    fn emit_event(&mut self, event: &serde_json::value::RawValue) -> Result<(), EntityError>;
+
+    /// False while the cluster has a node that is too old to read events.
+    fn can_emit_events(&self) -> bool;
 
     /// Calls another entity. `arguments` is a JSON array.
     fn call_entity(

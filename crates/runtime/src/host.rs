@@ -28,6 +28,7 @@ pub(crate) struct Host {
     pub storage: Storage,
     pub pool: Arc<WorkerPool>,
     pub environment: Arc<dyn Environment>,
+    pub get_cluster_version: Box<dyn Fn() -> pindb_protocol::ProtocolVersion + Send + Sync>,
     pub tasks: TaskScope,
     pub deployment: ArcSwapOption<Deployment>,
     pub router: ArcSwapOption<Arc<dyn Router>>,

@@ -11,6 +11,7 @@ mod application;
 mod arguments;
 mod call_order;
 mod config;
+mod emitted_events;
 mod entity;
 mod error;
 mod events;

@@ -38,7 +38,15 @@ pub struct Runtime {
 impl Runtime {
     /// `cache_directory` holds spilled pages. Nothing in it is read after a restart.
     pub fn start(config: HostConfig, cache_directory: &Path, context: NodeContext) -> io::Result<Arc<Self>> {
-        Self::start_with_environment(config, cache_directory, context.environment, &context.tasks)
+        let peers = context.network.accepted_peers().clone();
+        let get_cluster_version = move || peers.get_cluster_version();
+        Self::start_with_environment(
+            config,
+            cache_directory,
+            context.environment,
+            &context.tasks,
+            get_cluster_version,
+        )
     }
 
     pub(crate) fn start_with_environment(
@@ -46,6 +54,7 @@ impl Runtime {
         cache_directory: &Path,
         environment: Arc<dyn pindb_executor::Environment>,
         tasks: &pindb_executor::TaskScope,
+        get_cluster_version: impl Fn() -> pindb_protocol::ProtocolVersion + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
         let clock = environment.clone();
         let storage_config = StorageConfig {
@@ -65,6 +74,7 @@ impl Runtime {
             )?,
             config,
             environment,
+            get_cluster_version: Box::new(get_cluster_version),
             tasks: tasks.child(),
             deployment: Default::default(),
             router: Default::default(),

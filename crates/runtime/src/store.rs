@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 
@@ -107,6 +108,8 @@ pub(crate) struct Transaction {
     is_open: bool,
 
     pub alarm_change: Option<Option<u64>>,
+    /// The JSON of the emitted events, separated by commas.
+    pub events: String,
     /// The bucket of the latest idempotency key lookup, until the next insert.
     pub key_bucket: Option<Bucket>,
 }
@@ -205,7 +208,7 @@ impl<'a> Store<'a> {
 
     /// Whether a commit might append a record.
     pub fn has_changes(&self) -> bool {
-        self.has_alarm_change() || self.session.has_writes()
+        self.has_alarm_change() || !self.transaction.events.is_empty() || self.session.has_writes()
     }
 
     fn has_alarm_change(&self) -> bool {
@@ -253,17 +256,21 @@ impl<'a> Store<'a> {
         }
         self.begin()?;
         let (alarm_time_ms, has_alarm_change) = (self.get_alarm_time_ms(), self.has_alarm_change());
-        self.transaction = Transaction::default();
+        let Transaction { events, .. } = std::mem::take(&mut self.transaction);
         let prepared = self.session.prepare_commit()?;
         let has_pages = prepared.is_some();
-        if !has_pages && !has_alarm_change {
+        if !has_pages && !has_alarm_change && events.is_empty() {
             return Ok(());
         }
         let EntityMetadata { page_count, checksum, .. } = self.stored.metadata;
-        let commit = match &self.initial_database {
+        let mut commit = match &self.initial_database {
             Some(initial) => initial.build_first_commit(prepared),
             None => prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum }),
         };
+        if !events.is_empty() {
+            let page_deltas = defer_large_release(commit.deltas, &self.slot.get_host().pool);
+            commit.deltas = prepend_events(events.as_bytes(), &page_deltas);
+        }
         let result = claim()
             .and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms, self.queue_time));
         match result {

@@ -32,6 +32,7 @@ enum Effect {
 struct Savepoint {
     effect_count: usize,
     alarm_change: Option<Option<u64>>,
+    event_bytes: usize,
 }
 
 pub(crate) struct ActiveTurn<'a> {
@@ -361,7 +362,8 @@ impl Turn for ActiveTurn<'_> {
     fn begin_savepoint(&mut self) -> Result<(), EntityError> {
         self.get_session()?.begin_savepoint()?;
         let alarm_change = self.store.transaction.alarm_change;
-        self.savepoints.push(Savepoint { effect_count: self.effects.len(), alarm_change });
+        let event_bytes = self.store.transaction.events.len();
+        self.savepoints.push(Savepoint { effect_count: self.effects.len(), alarm_change, event_bytes });
         Ok(())
     }
 
@@ -373,6 +375,7 @@ impl Turn for ActiveTurn<'_> {
     fn roll_back_savepoint(&mut self) -> Result<(), EntityError> {
         let savepoint = self.pop_savepoint()?;
         self.store.transaction.alarm_change = savepoint.alarm_change;
+        self.store.transaction.events.truncate(savepoint.event_bytes);
         self.discard_effects(savepoint.effect_count);
         Ok(self.get_session()?.rollback_savepoint()?)
     }
@@ -406,6 +409,15 @@ impl Turn for ActiveTurn<'_> {
         if self.check_effect("change its alarm").is_ok() {
             self.store.transaction.alarm_change = Some(time_ms);
         }
+    }
+
+    fn emit_event(&mut self, event: &serde_json::value::RawValue) -> Result<(), EntityError> {
+        self.check_effect("emit an event")?;
+        self.store.add_event(event)
+    }
+
+    fn can_emit_events(&self) -> bool {
+        self.store.can_emit_events()
     }
 
     fn call_entity(

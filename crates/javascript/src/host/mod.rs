@@ -2,6 +2,7 @@
 
 mod crypto;
 mod cursor;
+mod emit;
 mod encoding;
 mod entity;
 mod fetch;
@@ -33,6 +34,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     let host = HostObject(Object::new(ctx.clone())?);
     crypto::install_functions(&host)?;
     cursor::install_functions(&host)?;
+    emit::install_functions(&host)?;
     encoding::install_functions(&host)?;
     entity::install_functions(&host)?;
     fetch::install_functions(&host, program.fetch_client.clone())?;

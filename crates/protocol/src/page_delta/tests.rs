@@ -86,5 +86,5 @@ fn the_encoding_is_stable() {
     let ranges = [1, 3, 7, 0, 8, 0xfb, 0x1f, 1, 9];
     assert_eq!(builder.finish(), [&[1, 7, 0, 0, 0][..], &checksum.to_le_bytes(), &[9, 0], &ranges].concat());
     assert_ne!(compute_page_checksum(4, &page), checksum);
-    assert_eq!(iterate_deltas(&[2]).collect::<Vec<_>>(), [Err(DeltaError::UnsupportedVersion(2))]);
+    assert_eq!(iterate_deltas(&[9]).collect::<Vec<_>>(), [Err(DeltaError::UnsupportedVersion(9))]);
 }

@@ -66,6 +66,7 @@ impl TestHost {
             cache_directory.path(),
             environment.clone(),
             &TaskScope::new(),
+            || pindb_protocol::ProtocolVersion::CURRENT,
         )
         .expect("cannot start the runtime");
         runtime.set_application(application);

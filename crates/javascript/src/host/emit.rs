@@ -1,0 +1,27 @@
+//! `ctx.emit()`.
+
+use rquickjs::{Ctx, Result};
+
+use super::HostObject;
+use super::entity::use_turn;
+use super::json::format_json;
+use super::scope::with_raw_turn;
+use super::writes::count_writes;
+use crate::raw::{Call, OwnedValue, RawResult};
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define_native(c"createEmitEvent", create_emit_event)?;
+    host.define("canEmitEvents", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.can_emit_events()))
+}
+
+fn create_emit_event<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    call.context.create_function(c"emitEvent", [call.get_argument(0), call.get_argument(1)], emit_event)
+}
+
+fn emit_event<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
+    let [object_prototype, general_encoder] = call.captures;
+    let json = format_json(call.get_argument(0), object_prototype, general_encoder)?;
+    with_raw_turn(call.context, |turn| turn.emit_event(serde_json::from_slice(&json)?))?;
+    count_writes(1);
+    Ok(call.context.create_undefined())
+}

@@ -1,0 +1,65 @@
+//! The events that a transaction emits for the change feed. They precede the page deltas in its log record.
+//!
+//! ```text
+//! deltas with events = version 2: u8, event_bytes: u24 (little-endian), events, encoded page deltas
+//! events = JSON values, separated by commas
+//! ```
+//!
+//! A commit without events has only its page deltas, which start with version 1. Merging deltas drops the events, so
+//! no layer holds any. Only `ProtocolVersion::V2` and later can read this format.
+
+use bytes::Bytes;
+
+use crate::page_delta::DeltaError;
+
+const FORMAT_VERSION: u8 = 2;
+const HEADER_BYTES: usize = 4;
+
+/// The limit on the events of one transaction.
+pub const MAX_EVENT_BYTES: usize = 1 << 20;
+/// A prefix of this size of a record's deltas contains all of its events.
+pub const MAX_EVENT_PREFIX_BYTES: usize = HEADER_BYTES + MAX_EVENT_BYTES;
+
+/// # Panics
+/// If `events` is longer than `MAX_EVENT_BYTES`.
+pub fn prepend_events(events: &[u8], page_deltas: &[u8]) -> Bytes {
+    assert!(events.len() <= MAX_EVENT_BYTES, "a commit cannot have {} bytes of events", events.len());
+    let header = (events.len() as u32) << 8 | u32::from(FORMAT_VERSION);
+    [&header.to_le_bytes(), events, page_deltas].concat().into()
+}
+
+/// Splits a record's deltas, or a prefix of them that contains the events, into the events and the page deltas.
+pub fn split_events(deltas: &[u8]) -> Result<(&[u8], &[u8]), DeltaError> {
+    if deltas.first() != Some(&FORMAT_VERSION) {
+        return Ok((&[], deltas));
+    }
+    deltas
+        .split_first_chunk::<HEADER_BYTES>()
+        .and_then(|(header, rest)| rest.split_at_checked(u32::from_le_bytes(*header) as usize >> 8))
+        .ok_or(DeltaError::Malformed("the events are truncated"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::page_delta::{DeltaBuilder, ZERO_PAGE, apply_deltas, iterate_deltas, merge_deltas};
+
+    /// Two events, and one new page of zeros. Every later version must read it.
+    const FIXTURE: &[u8] = b"\x02\x09\0\0{\"a\":1},7\x01\x01\0\0\0\0\0\0\0\0\0\0\0\0\0";
+
+    #[test]
+    fn events_are_stored_before_page_deltas_and_dropped_by_a_merge() {
+        let mut builder = DeltaBuilder::default();
+        builder.add_page(0, None, &ZERO_PAGE);
+        let (events, page_deltas) = (&br#"{"a":1},7"#[..], builder.finish());
+        assert_eq!(prepend_events(events, &page_deltas), FIXTURE);
+        assert_eq!(split_events(FIXTURE), Ok((events, &page_deltas[..])));
+        assert_eq!(split_events(&page_deltas), Ok((&[][..], &page_deltas[..])));
+
+        let mut image = Vec::new();
+        apply_deltas(&mut image, FIXTURE, 1).unwrap();
+        assert_eq!(image, ZERO_PAGE);
+        assert_eq!(merge_deltas([FIXTURE, &prepend_events(events, &[])], 1), Ok(page_deltas));
+        assert!(matches!(Vec::from_iter(iterate_deltas(&FIXTURE[..8]))[..], [Err(DeltaError::Malformed(_))]));
+    }
+}
