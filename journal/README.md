@@ -40,6 +40,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
+| | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
 | Tools | [console](console.md) | The source of the console's charts, and a test of the alerts |

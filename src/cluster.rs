@@ -1,8 +1,9 @@
-//! `pindb cluster init` and `certificate`.
+//! `pindb cluster init`, `certificate`, `backup` and `fork`.
 
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+mod copies;
+mod files;
+
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use anyhow::{Context, ensure};
 use pindb_archive::{Archive, ArchiveConfig, ObjectStoreConfig, connect_object_store};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::{NodeConfig, Secret, initialize_bucket};
-use pindb_transport::ClusterAuthority;
 
-const FILE_NAMES: [&str; 3] = ["node.toml", "admin-token", "ca.pem"];
+use self::files::ClusterFiles;
+
 const OBJECT_STORE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
@@ -27,6 +28,16 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Copy a cluster's bucket to an empty bucket or prefix, and verify the copy
+    ///
+    /// The cluster may be running. After an interruption, run the command again. The copy's credentials are read from
+    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and default to the original's.
+    Backup(copies::CopyArguments),
+    /// Turn a backup or any other copy of a bucket into a separate cluster, with a new secret and new tokens
+    ///
+    /// The copy is changed in place. After an interruption, run the command again. The copy's credentials are read from
+    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and default to the original's.
+    Fork(copies::ForkArguments),
 }
 
 #[derive(clap::Args)]
@@ -57,6 +68,8 @@ pub struct InitArguments {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => initialize_cluster(arguments).await,
+        Command::Backup(arguments) => copies::back_up_cluster(arguments).await,
+        Command::Fork(arguments) => copies::fork_cluster(arguments).await,
         Command::Certificate { config } => {
             let security = NodeConfig::load_unvalidated(Some(&config), &[])?.security;
             ensure!(
@@ -83,21 +96,10 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
         access_key_id: read_variable("AWS_ACCESS_KEY_ID")?,
         secret_access_key: read_variable("AWS_SECRET_ACCESS_KEY")?,
     };
-    let directory = arguments.output_directory;
-    let paths = FILE_NAMES.map(|name| directory.join(name));
-    for path in &paths {
-        ensure!(!path.exists(), "{} exists; choose another --output-directory", path.display());
-    }
-    let result = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory);
-    result.with_context(|| format!("cannot create {}", directory.display()))?;
+    let files = ClusterFiles::new(arguments.output_directory);
+    files.create_directory()?;
 
-    let environment = Arc::new(SystemEnvironment::default());
-    let archive = Archive::new(
-        connect_object_store(&store_config)?,
-        ArchiveConfig::default(),
-        environment,
-        TaskScope::new(),
-    );
+    let archive = open_archive(&store_config)?;
     let cluster_secret = Secret::generate();
     let admin_token =
         tokio::time::timeout(OBJECT_STORE_TIMEOUT, initialize_bucket(&archive, &cluster_secret)).await;
@@ -116,24 +118,14 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
         initial_site_hosts = (arguments.hosts.div_ceil(arguments.sites))
     };
     config.insert("object_store".into(), toml::Value::try_from(store_config)?);
-    let certificate = ClusterAuthority::from_secret(cluster_secret.expose())?.get_certificate_pem();
-    for (path, content) in paths.iter().zip([config.to_string(), admin_token + "\n", certificate]) {
-        write_private_file(path, &content).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    let [config_path, token_path, certificate_path] = paths.map(|path| path.display().to_string());
-    println!(
-        "Created the cluster. {config_path} holds its secrets: keep a backup.\n\n\
-         Copy it to each machine (at least 4; 7 or more to keep serving through three losses), and run:\n\n    \
-         pindb node --config node.toml --id NAME --site SITE --advertise-host ADDRESS\n\n\
-         Then, from here:\n\n    \
-         export PINDB_URL=https://ADDRESS:7400 PINDB_TOKEN_FILE={token_path} PINDB_CA_CERTIFICATE={certificate_path}\n    \
-         pindb deploy APPLICATION_DIRECTORY"
-    );
+    files.write_config(&config)?;
+    files.write_credentials(&cluster_secret, &admin_token)?;
+    print!("Created the cluster. ");
+    files.print_instructions("pindb deploy APPLICATION_DIRECTORY");
     Ok(())
 }
 
-fn write_private_file(path: &Path, content: &str) -> std::io::Result<()> {
-    let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(content.as_bytes())?;
-    file.sync_all()
+fn open_archive(config: &ObjectStoreConfig) -> anyhow::Result<Archive> {
+    let environment = Arc::new(SystemEnvironment::default());
+    Ok(Archive::new(connect_object_store(config)?, ArchiveConfig::default(), environment, TaskScope::new()))
 }

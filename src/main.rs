@@ -72,7 +72,7 @@ enum Command {
     Quarantine(quarantine::Arguments),
     /// List blocked recoveries, or accept a possible loss
     Recovery(recovery::Arguments),
-    /// Set up a production cluster
+    /// Set up, back up or fork a production cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Verify, list or export the data in the object store, with or without a running cluster

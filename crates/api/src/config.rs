@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use pindb_runtime::{CallError, ErrorCode};
 use pindb_transport::{CertificateError, ClusterAuthority, TlsMode};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,13 @@ impl SecurityConfig {
 
     pub fn list_cluster_secrets(&self) -> impl Iterator<Item = &Secret> {
         std::iter::once(&self.cluster_secret).chain(self.get_secondary_secret())
+    }
+
+    pub(crate) fn decrypt_secret(&self, name: &str, encrypted: &str) -> Result<String, CallError> {
+        let value = self.list_cluster_secrets().find_map(|secret| secret.decrypt_text(name, encrypted));
+        value.ok_or_else(|| {
+            CallError::not_applied(ErrorCode::Internal, format!("cannot decrypt the secret {name}"))
+        })
     }
 
     pub fn create_authority(&self) -> Result<ClusterAuthority, CertificateError> {

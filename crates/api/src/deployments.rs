@@ -76,7 +76,7 @@ pub struct Deployments {
     class_names: parking_lot::RwLock<Option<BTreeSet<String>>>,
 }
 
-fn get_bundle_path(bundle_hash: &str) -> String {
+pub(crate) fn get_bundle_path(bundle_hash: &str) -> String {
     format!("application/bundles/{bundle_hash}")
 }
 
@@ -266,26 +266,6 @@ impl Deployments {
             .await
     }
 
-    fn decrypt_secret(&self, name: &str, encrypted: &str) -> Result<String, CallError> {
-        let value =
-            self.security.list_cluster_secrets().find_map(|secret| secret.decrypt_text(name, encrypted));
-        value.ok_or_else(|| {
-            CallError::not_applied(ErrorCode::Internal, format!("cannot decrypt the secret {name}"))
-        })
-    }
-
-    /// Encrypts every secret with `security.cluster_secret`. The version stays, because no value changes.
-    pub async fn reencrypt_secrets(&self) -> Result<(), CallError> {
-        let change = |manifest: &mut DeploymentManifest| {
-            for (name, encrypted) in &mut manifest.secrets {
-                *encrypted =
-                    self.security.cluster_secret.encrypt_text(name, &self.decrypt_secret(name, encrypted)?);
-            }
-            Ok(())
-        };
-        SharedManifest::Deployments.update_body(&self.archive, change).await.map(drop)
-    }
-
     async fn update_manifest(
         &self,
         mut change: impl FnMut(&mut DeploymentManifest) -> Result<(), CallError>,
@@ -315,7 +295,7 @@ impl Deployments {
         manifest: &DeploymentManifest,
     ) -> Result<Arc<dyn Application>, CallError> {
         let decrypt_secret = |(name, encrypted): (&String, &String)| {
-            self.decrypt_secret(name, encrypted).map(|value| (name.clone(), value.into()))
+            self.security.decrypt_secret(name, encrypted).map(|value| (name.clone(), value.into()))
         };
         let secrets: Vec<_> = manifest.secrets.iter().map(decrypt_secret).collect::<Result<_, _>>()?;
         let config = self.javascript_config.clone();

@@ -18,6 +18,7 @@ mod quarantine;
 mod routes;
 mod secrets;
 mod shared_manifest;
+mod stored_settings;
 mod tokens;
 
 pub use application_logs::create_application_log_layer;
@@ -33,4 +34,5 @@ pub use process_metrics::{install_recorder, read_cpu_seconds, read_resident_byte
 pub use quarantine::load_quarantine;
 pub use routes::ClusterActivity;
 pub use secrets::Secret;
-pub use tokens::{Permissions, Scope, TokenCache, create_token};
+pub use stored_settings::{delete_all_secrets, list_missing_bundles, reencrypt_secrets};
+pub use tokens::{Permissions, Scope, TokenCache, create_token, revoke_all_tokens};

@@ -194,3 +194,12 @@ pub(crate) async fn revoke_token(archive: &Archive, name: &str) -> Result<(), Ca
     };
     SharedManifest::Tokens.update_body(archive, remove_token).await.map(drop)
 }
+
+pub async fn revoke_all_tokens(archive: &Archive) -> Result<(), CallError> {
+    let remove_tokens = |manifest: &mut TokenManifest| {
+        manifest.version += 1;
+        manifest.tokens.clear();
+        Ok(())
+    };
+    SharedManifest::Tokens.update_body(archive, remove_tokens).await.map(drop)
+}

@@ -2,6 +2,7 @@
 
 mod archive;
 mod config;
+mod copy;
 mod error;
 mod format;
 mod maintenance;

@@ -16,7 +16,7 @@ use crate::config::ClusterConfig;
 use crate::fact::Fact;
 use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
 use crate::groups::{initialize_group, load_groups};
-use crate::membership::acceptance::accept_remaining_nodes;
+use crate::membership::acceptance::{accept_remaining_nodes, request_missing_vouchers};
 use crate::membership::registration::{monitor_registration, register_node};
 use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
@@ -119,6 +119,7 @@ impl Cluster {
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         tasks.spawn(accept_remaining_nodes(membership.clone()));
         tasks.spawn(synchronize_clock(membership.clone(), self.clock.clone()));
+        tasks.spawn(request_missing_vouchers(membership.clone()));
         tasks.spawn(update_gauges(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));

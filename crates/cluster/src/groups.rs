@@ -1,6 +1,6 @@
 //! The manifests of placement groups, which fix each group's initial partitions.
 
-use pindb_archive::ArchiveError;
+use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{PlacementGroup, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -26,16 +26,14 @@ fn format_path(group: PlacementGroup) -> String {
 impl Cluster {
     /// Asks the object store, since this node may not have heard of every site.
     pub async fn read_placement_groups(&self) -> Result<Vec<PlacementGroup>, ArchiveError> {
-        let parse_path = |path: &String| u64::from_str_radix(path.rsplit('/').next()?, 16).ok();
-        Ok(self
-            .archive
-            .list_paths(GROUP_DIRECTORY)
-            .await?
-            .iter()
-            .filter_map(parse_path)
-            .map(PlacementGroup)
-            .collect())
+        list_placement_groups(&self.archive).await
     }
+}
+
+/// The groups that have a manifest.
+pub async fn list_placement_groups(archive: &Archive) -> Result<Vec<PlacementGroup>, ArchiveError> {
+    let parse_path = |path: &String| u64::from_str_radix(path.rsplit('/').next()?, 16).ok();
+    Ok(archive.list_paths(GROUP_DIRECTORY).await?.iter().filter_map(parse_path).map(PlacementGroup).collect())
 }
 
 /// Reads a group's manifest, and adds the group to the directory.
@@ -58,10 +56,9 @@ fn publish_group(cluster: &Cluster, group: PlacementGroup, manifest: &GroupManif
 
 /// Adds the groups that no running node has announced, such as those of sites that are down.
 pub(crate) async fn load_groups(cluster: &Cluster) -> Result<(), ArchiveError> {
-    let paths = cluster.archive.list_paths("cluster/groups").await?;
-    let groups = paths.iter().filter_map(|path| u64::from_str_radix(path.rsplit('/').next()?, 16).ok());
+    let groups = list_placement_groups(&cluster.archive).await?;
     let is_unknown = |group: &_| cluster.membership.read_directory().routes().get_group(*group).is_none();
-    let unknown_groups: Vec<_> = groups.map(PlacementGroup).filter(is_unknown).collect();
+    let unknown_groups: Vec<_> = groups.into_iter().filter(is_unknown).collect();
     futures::future::try_join_all(unknown_groups.into_iter().map(|group| read_group(cluster, group))).await?;
     Ok(())
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_protocol::{
-    BatchIndex, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId, decode_versioned,
-    encode_versioned,
+    BatchIndex, BootId, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId,
+    decode_versioned, encode_versioned,
 };
 use pindb_transport::{Lane, NodeContext, RequestError, Service, Voucher};
 use serde::de::DeserializeOwned;
@@ -68,6 +68,7 @@ define_requests! {
     PollWithVouchers on Control -> Result<(PollReply, Vec<Voucher>), NotCoordinator>;
     SynchronizeWithVouchers on Bulk -> Result<(SynchronizeReply, Vec<Voucher>), NotCoordinator>;
     GetTime on Control -> u64;
+    GetVouchers on Control -> Vec<Voucher>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +135,12 @@ pub(crate) struct PollWithVouchers(pub Poll);
 /// The reply vouches for all accepted nodes of the directory (C1). It needs protocol version 2.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SynchronizeWithVouchers(pub Synchronize);
+
+/// Asks which of the processes the recipient has accepted (C1). It needs protocol version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetVouchers {
+    pub boot_ids: Vec<BootId>,
+}
 
 /// Gives facts to the sender's coordinator, for the whole cluster.
 #[derive(Serialize, Deserialize)]

@@ -104,6 +104,11 @@ fn handle_request(
                 |membership, reply| (reply, vouch_for_directory(membership)),
             );
         }
+        Request::GetVouchers(request) => {
+            let vouchers =
+                membership.context.network.accepted_peers().create_vouchers(request.boot_ids.into_iter());
+            send_reply::<messages::GetVouchers>(responder, vouchers);
+        }
         Request::Publish(request) => {
             let reply = membership.get_coordinator().map(|_| membership.publish_facts(request.facts));
             send_reply::<messages::Publish>(responder, reply);

@@ -14,6 +14,9 @@ use pindb_transport::{AcceptedPeers, Network, PeerAddress, Refusal, TcpNetwork, 
 
 use crate::SecurityConfig;
 
+/// It is no valid node id, because a peer of version 1 records the address of whoever connects.
+pub(crate) const PROBE_NODE_ID: &str = "(probe)";
+
 /// A running node with the cluster's secret.
 pub(crate) struct ProbedNode {
     pub node_id: NodeId,
@@ -44,8 +47,7 @@ impl BucketProbe<'_> {
             async move { Ok(read_boot_version(&archive, &peer).await.ok().flatten().unwrap_or_default()) }
         });
         let network = TcpNetwork::start(TcpNetworkOptions {
-            // A peer of version 1 records the address of whoever connects, so this must not be a valid node id.
-            instance: NodeInstance { node_id: "(probe)".into(), boot_id: self.boot_id },
+            instance: NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id: self.boot_id },
             address: PeerAddress { site: Default::default(), address: String::new() },
             listener: None,
             accepted_peers,

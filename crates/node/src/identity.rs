@@ -54,6 +54,12 @@ impl BucketIdentity {
         }
     }
 
+    /// Also raises `format_version`, since a node of version 1 ignores `copy_state`.
+    pub fn set_copy_state(&mut self, state: CopyState) {
+        self.format_version = self.format_version.max(ProtocolVersion::V2);
+        self.copy_state = Some(state);
+    }
+
     pub fn has_secret(&self, cluster_secret: &Secret) -> bool {
         self.secret_fingerprint == cluster_secret.compute_fingerprint()
     }

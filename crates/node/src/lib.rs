@@ -2,6 +2,7 @@
 
 mod allocator;
 mod archive_runtime;
+mod backup;
 mod bucket_probe;
 mod cluster_version;
 mod config;
@@ -9,15 +10,18 @@ mod config_loader;
 mod crash_handler;
 mod data_directory;
 mod faults;
+mod fork;
 mod identity;
 mod predecessor;
 mod process;
 mod startup;
 
 pub use allocator::{Allocator, disable_huge_pages};
+pub use backup::{CopyProgress, back_up_bucket};
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
 pub use faults::NodeFaults;
+pub use fork::BucketFork;
 pub use identity::initialize_bucket;
 pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
-    install_recorder, load_quarantine,
+    install_recorder, load_quarantine, reencrypt_secrets,
 };
 use pindb_archive::{Archive, ArchiveError};
 use pindb_cluster::{Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers};
@@ -122,7 +122,10 @@ pub(crate) async fn start_node(
     ));
     if config.security.get_secondary_secret().is_some() {
         // The fingerprint changes last, since it lets nodes start without the former secret.
-        wait_for_object_store(|| async { Ok(deployments.reencrypt_secrets().await?) }).await?;
+        wait_for_object_store(|| async {
+            Ok(reencrypt_secrets(&archive, &config.security, &config.security.cluster_secret).await?)
+        })
+        .await?;
         wait_for_object_store(|| identity::record_cluster_secret(&archive, &config.security.cluster_secret))
             .await?;
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
 
-const REPORT_DIRECTORY: &str = "recovery/blocked";
+pub(crate) const REPORT_DIRECTORY: &str = "recovery/blocked";
 const FORMAT_VERSION: u8 = 1;
 const MAX_CONCURRENT_READS: usize = 16;
 

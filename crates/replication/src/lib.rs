@@ -21,7 +21,9 @@ pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries};
 pub use floor_probe::{ProbeError, probe_floor};
 pub use host_log::{HostLog, RelaySelector};
 pub use log_monitor::monitor_request;
-pub use operator_decisions::{OperatorDecisions, accept_loss, read_operator_decisions, remove_node};
+pub use operator_decisions::{
+    OperatorDecisions, accept_loss, delete_recovery_state, read_operator_decisions, remove_node,
+};
 pub use pindb_protocol::LogWriterConfig as LogConfig;
 pub use recovery::{RecoveryError, recover_log, recover_log_if_silent};
 pub use relay_config::RelayConfig;

@@ -7,6 +7,8 @@ use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_protocol::{LogId, NodeId, RecoveryOptions};
 use serde::{Deserialize, Serialize};
 
+use crate::blocked_recoveries::REPORT_DIRECTORY;
+
 const MANIFEST_PATH: &str = "recovery/decisions.json";
 
 /// Decisions are never withdrawn, because a recovery may already rely on them.
@@ -40,6 +42,12 @@ pub async fn remove_node(archive: &Archive, node_id: &NodeId) -> Result<(), Arch
 /// Lets the recovery of `log_id` close it with what its relays still hold. Acknowledged writes may be lost.
 pub async fn accept_loss(archive: &Archive, log_id: LogId) -> Result<(), ArchiveError> {
     record_decision(archive, |decisions| decisions.accepted_loss_logs.extend([log_id])).await
+}
+
+/// Deletes the decisions and the reports of blocked recoveries from a bucket whose logs are all closed.
+pub async fn delete_recovery_state(archive: &Archive) -> Result<(), ArchiveError> {
+    archive.delete_object(MANIFEST_PATH).await?;
+    archive.delete_directory(REPORT_DIRECTORY).await
 }
 
 async fn record_decision(

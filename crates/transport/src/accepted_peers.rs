@@ -3,7 +3,7 @@
 //! The cluster secret does not tell a cluster from a copy of its bucket. A boot id does: a process records its own
 //! in its bucket before it opens a connection, so the original bucket never has that of a process on the copy.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -43,6 +43,8 @@ pub struct AcceptedPeers {
     cluster_version: AtomicU32,
     look_up_boot: BootLookup,
     pending_lookups: Mutex<HashMap<BootId, Shared<BoxFuture<'static, Acceptance>>>>,
+    /// The processes whose lookups have failed or are pending.
+    undecided_peers: Mutex<BTreeSet<NodeInstance>>,
     tasks: TaskScope,
 }
 
@@ -59,6 +61,7 @@ impl AcceptedPeers {
             cluster_version: AtomicU32::new(ProtocolVersion::default().0),
             look_up_boot: Box::new(move |instance| look_up_boot(instance).boxed()),
             pending_lookups: Mutex::default(),
+            undecided_peers: Mutex::default(),
             tasks,
         })
     }
@@ -88,6 +91,7 @@ impl AcceptedPeers {
         if let Some(version) = self.get_version(boot_id) {
             return Ok(version);
         }
+        self.undecided_peers.lock().insert(instance.clone());
         // The lookup has its own task, so that one which outlasts a handshake's timeout serves the next handshake.
         let start_lookup = || {
             let (peers, lookup) = (self.clone(), (self.look_up_boot)(instance.clone()));
@@ -100,7 +104,16 @@ impl AcceptedPeers {
             task.map(|output| output.ok().flatten().unwrap_or(Err(Refusal::LookupFailed))).boxed().shared()
         };
         let lookup = self.pending_lookups.lock().entry(boot_id).or_insert_with(start_lookup).clone();
-        lookup.await
+        let acceptance = lookup.await;
+        if acceptance != Err(Refusal::LookupFailed) {
+            self.undecided_peers.lock().remove(instance);
+        }
+        self.get_version(boot_id).map_or(acceptance, Ok)
+    }
+
+    /// The processes that were looked up since the last call, and about which the bucket has given no answer.
+    pub fn take_undecided_peers(&self) -> BTreeSet<NodeInstance> {
+        std::mem::take(&mut self.undecided_peers.lock())
     }
 
     /// Vouches for those of `boot_ids` that this process has accepted.

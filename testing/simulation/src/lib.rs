@@ -4,6 +4,7 @@
 //! A small host with page-array databases stands in for SQLite and the entity runtime.
 
 mod audits;
+mod bucket_copy;
 pub mod checkers;
 mod clients;
 mod clock;
@@ -19,6 +20,7 @@ mod simulator;
 mod trace;
 mod world;
 
+pub use bucket_copy::BucketCopy;
 pub use clients::Traffic;
 pub use host::{CallError, Operation};
 pub use network::NetworkFaults;

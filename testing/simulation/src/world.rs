@@ -39,7 +39,7 @@ pub struct World {
     /// The background calls, if any.
     pub traffic: Mutex<Option<Traffic>>,
     pub(crate) network: Arc<MemoryNetwork>,
-    store_contents: Arc<InMemory>,
+    pub(crate) store_contents: Arc<InMemory>,
     machines: Mutex<Vec<Machine>>,
 }
 

@@ -6,7 +6,8 @@ use pindb_protocol::{BatchIndex, Epoch, LogId, PartitionId, PlacementGroup, Segm
 
 pub(crate) const PARTITION_DIRECTORY: &str = "partitions";
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
-const LAYER_DIRECTORY: &str = "layers";
+pub(crate) const LAYER_DIRECTORY: &str = "layers";
+pub(crate) const LOG_DIRECTORY: &str = "logs";
 
 pub(crate) fn format_segment_path(log_id: LogId, segment: &SegmentReference) -> String {
     let SegmentReference { id, first_batch, last_batch, index_offset, .. } = segment;
@@ -66,7 +67,11 @@ pub(crate) fn parse_partition_path(path: &str) -> Option<PartitionId> {
 }
 
 pub(crate) fn format_log_path(log_id: LogId) -> String {
-    format!("logs/{log_id}")
+    format!("{LOG_DIRECTORY}/{log_id}")
+}
+
+pub(crate) fn parse_log_path(path: &str) -> Option<LogId> {
+    parse_fields(path, LOG_DIRECTORY).map(|[log_id]| LogId(log_id))
 }
 
 fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {

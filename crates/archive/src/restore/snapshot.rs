@@ -103,7 +103,7 @@ impl Archive {
     pub(crate) async fn open_snapshots(&self, partition: PartitionId) -> Result<Vec<Arc<PartitionReader>>> {
         retry_stale_read(|_| async move {
             let mut readers = Vec::new();
-            for manifest in self.read_leaf_manifests(partition).await? {
+            for manifest in self.read_leaves_within(partition).await? {
                 readers.push(self.open_snapshot(manifest).await?);
             }
             Ok(readers)

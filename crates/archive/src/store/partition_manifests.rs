@@ -68,6 +68,18 @@ impl Archive {
         self.read_versioned(&path).await?.ok_or(ArchiveError::NotFound(path))
     }
 
+    /// Like [`Self::read_leaf_manifests`], but `partition` may be a child that only its parent's tombstone holds so far.
+    pub(crate) async fn read_leaves_within(&self, partition: PartitionId) -> Result<Vec<PartitionManifest>> {
+        let error = match self.read_leaf_manifests(partition).await {
+            Err(error @ ArchiveError::NotFound(_)) => error,
+            result => return result,
+        };
+        let root = self.list_root_partitions().await?.into_iter().find(|root| root.overlaps(&partition));
+        let mut leaves = self.read_leaf_manifests(root.ok_or(error)?).await?;
+        leaves.retain(|leaf| leaf.partition.overlaps(&partition));
+        Ok(leaves)
+    }
+
     /// The manifest of `partition` or, if it was split, those of all its descendants that were not.
     pub(crate) async fn read_leaf_manifests(&self, partition: PartitionId) -> Result<Vec<PartitionManifest>> {
         let mut pending = vec![self.require_partition_manifest(partition).await?.body];

@@ -11,7 +11,7 @@ use crate::faulty_store::FaultyStore;
 use crate::host::{Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config};
 use crate::model::{Model, assert_commit, create_key};
 
-const ENTITY_COUNT: usize = 12;
+pub const ENTITY_COUNT: usize = 12;
 
 fn append_random_entry(hosts: &mut [Host], model: &mut Model) {
     let entity_index = model.random.random_range(0..ENTITY_COUNT);

@@ -15,12 +15,15 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use super::registration::{Registration, format_registration_path};
 use crate::fact::Fact;
+use crate::messages::{GetVouchers, send_request};
 
 pub(super) const BOOT_DIRECTORY: &str = "cluster/boots";
 /// A node waits this long for each node of the cluster between two lookups in advance, which limits the whole
 /// cluster to 100 of them a second.
 const LOOKUP_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of nodes that are asked for vouchers in one heartbeat interval.
+const MAX_VOUCHER_REQUESTS: usize = 3;
 
 /// It never changes and is never deleted, since an old copy of a data directory can name any earlier boot id (C2).
 #[derive(Serialize, Deserialize)]
@@ -100,4 +103,44 @@ pub(crate) async fn accept_remaining_nodes(membership: Arc<Membership>) {
             let _ = peers.accept_peer(&remaining[index]).await;
         }
     }
+}
+
+/// Asks other nodes about the processes that this node cannot look up. No voucher for a restarted coordinator would
+/// reach it otherwise, since all of a site's vouchers come through that coordinator.
+pub(crate) async fn request_missing_vouchers(membership: Arc<Membership>) {
+    let (context, interval) = (&membership.context, membership.config.get_heartbeat_interval());
+    let peers = context.network.accepted_peers();
+    loop {
+        tokio::time::sleep(interval).await;
+        let undecided = peers.take_undecided_peers();
+        let requests = undecided
+            .iter()
+            .filter_map(|instance| select_voucher_source(&membership, &instance.node_id))
+            .map(|source| {
+                let request =
+                    GetVouchers { boot_ids: undecided.iter().map(|instance| instance.boot_id).collect() };
+                let timeout = membership.get_reply_timeout(&source);
+                async move {
+                    peers.accept_vouchers(
+                        &send_request(context, &source, request, timeout).await.unwrap_or_default(),
+                    )
+                }
+            });
+        futures::future::join_all(Vec::from_iter(requests.take(MAX_VOUCHER_REQUESTS))).await;
+    }
+}
+
+/// A random accepted node, from the site of `node_id` if there is one.
+fn select_voucher_source(membership: &Membership, node_id: &NodeId) -> Option<NodeId> {
+    let (directory, peers) = (membership.read_directory(), membership.context.network.accepted_peers());
+    let site = directory.get_node(node_id).map(|entry| &entry.record.site);
+    directory
+        .iter_nodes()
+        .map(|entry| &entry.record)
+        .filter(|record| {
+            record.state.is_running() && ![node_id, membership.node_id()].contains(&record.node_id())
+        })
+        .filter(|record| peers.get_version(record.instance.boot_id) >= Some(ProtocolVersion::V2))
+        .max_by_key(|record| (Some(&record.site) == site, membership.context.environment.generate_random()))
+        .map(|record| record.node_id().clone())
 }

@@ -2,6 +2,7 @@
 //! every entity accepts writes again.
 
 mod backpressure;
+mod bucket_copies;
 mod clocks;
 mod failovers;
 mod known_bugs;

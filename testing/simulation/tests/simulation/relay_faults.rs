@@ -103,13 +103,28 @@ fn second_process_takes_the_owners_id() {
 
 #[test]
 pub fn relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes() {
+    // An empty relay lacks the unarchived tail, so only an archived log lets it store the owner's next batch.
+    [true, false].into_iter().for_each(check_old_owner_with_restarted_relays);
+}
+
+fn check_old_owner_with_restarted_relays(is_log_archived: bool) {
     check_scenario(Settings { eviction_fraction: 0.0, ..Settings::default() }, async |world, target| {
+        if is_log_archived {
+            *world.traffic.lock() = None;
+            sleep_ms(500).await;
+            target.owner.run_on_cluster(async |cluster| cluster.archive_log().await).await.unwrap().unwrap();
+        }
         target.supersede_paused_owner().await;
         for &relay in &target.relays {
             world.cut_power(relay);
             world.replace_disk(relay, world.create_disk());
             world.start_process(relay);
             sleep_ms(4000).await;
+            // Without a voucher, C1 would keep the old owner from reaching the relay, and R4 would go untested.
+            let context = &world.get_process(relay).context;
+            let vouchers =
+                context.network.accepted_peers().create_vouchers([context.instance.boot_id].into_iter());
+            target.owner.context.network.accepted_peers().accept_vouchers(&vouchers);
         }
         world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
         target.owner.set_paused(false);

@@ -1,5 +1,7 @@
 //! An operator's path without `pindb dev`: `pindb cluster init`, `pindb node` and TLS.
 
+mod bucket_copies;
+
 use std::path::Path;
 use std::process::Stdio;
 
@@ -55,10 +57,13 @@ fn create_node_command(directory: &Path, config: &str, id: &str) -> Command {
     command
 }
 
-/// Returns the process and its URL.
 async fn start_node(directory: &Path, id: &str) -> (Child, String) {
-    let mut child =
-        create_node_command(directory, "first/node.toml", id).stderr(Stdio::piped()).spawn().unwrap();
+    spawn_node(create_node_command(directory, "first/node.toml", id)).await
+}
+
+/// Returns the process and its URL.
+async fn spawn_node(mut command: Command) -> (Child, String) {
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     loop {
         let line = lines.next_line().await.unwrap().expect("the node has exited");

@@ -1,0 +1,6 @@
+//! Copies of a bucket whose cluster may be running, so that each object is of another instant.
+
+mod reconciliation;
+mod transfer;
+
+const CONCURRENT_REQUESTS: usize = 16;

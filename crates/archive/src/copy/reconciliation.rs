@@ -1,0 +1,219 @@
+//! Makes the manifests of a copied bucket agree with each other. No node may use the bucket.
+//!
+//! The partition manifests are taken as they are. A log manifest of another instant is rebuilt to suit them, from the
+//! segments that the copy holds. Any stored segment will do, since one batch index never has two payloads (R3).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::{BatchIndex, LogId, LogManifest, PartitionId, SegmentReference};
+
+use super::CONCURRENT_REQUESTS;
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::{
+    LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY, format_log_path,
+    parse_layer_path, parse_log_path, parse_partition_path,
+};
+
+/// The batches of one log that the partition manifests rely on.
+#[derive(Clone, Copy)]
+struct RequiredBatches {
+    /// The first batch that a restore replays.
+    first: BatchIndex,
+    /// The last batch that a release or a checkpoint shows to have been archived.
+    last: BatchIndex,
+}
+
+impl Default for RequiredBatches {
+    fn default() -> Self {
+        Self { first: BatchIndex(u64::MAX), last: BatchIndex(0) }
+    }
+}
+
+fn find_required_batches(leaves: &[PartitionManifest]) -> BTreeMap<LogId, RequiredBatches> {
+    let mut logs: BTreeMap<LogId, RequiredBatches> = BTreeMap::new();
+    for leaf in leaves {
+        let start = leaf.checkpoint.replay_start;
+        for range in &leaf.log_ranges {
+            let is_checkpointed = range.epoch == start.epoch && range.first_batch < start.batch;
+            let last = range.last_batch.or(is_checkpointed.then(|| BatchIndex(start.batch.0 - 1)));
+            let required = logs.entry(range.log_id).or_default();
+            required.last = required.last.max(last.unwrap_or_default());
+        }
+        for range in leaf
+            .get_replay_ranges()
+            .filter(|range| range.last_batch.is_none_or(|last| range.first_batch <= last))
+        {
+            let required = logs.entry(range.log_id).or_default();
+            required.first = required.first.min(range.first_batch);
+        }
+    }
+    logs
+}
+
+/// Returns consecutive `stored` segments that hold every batch that `log` records and reach `last_batch`. They end as
+/// early, begin as early and are as few as possible, in that order of priority.
+fn find_segment_chain(
+    log: &LogManifest,
+    stored: &[SegmentReference],
+    last_batch: BatchIndex,
+) -> Option<Vec<SegmentReference>> {
+    // For each batch, the best chain that ends before it: its first batch, its length and its last segment's index.
+    let mut chains: BTreeMap<BatchIndex, (BatchIndex, usize, usize)> = BTreeMap::new();
+    for (index, segment) in stored.iter().enumerate() {
+        let (first_batch, length, _) =
+            chains.get(&segment.first_batch).copied().unwrap_or((segment.first_batch, 0, 0));
+        let chain = (first_batch, length + 1, index);
+        chains.entry(segment.last_batch.next()).and_modify(|best| *best = chain.min(*best)).or_insert(chain);
+    }
+    let (&next_batch, _) = chains
+        .range(last_batch.next()..)
+        .take_while(|(next_batch, _)| log.end_index.is_none_or(|end_index| **next_batch <= end_index.next()))
+        .find(|(_, (first_batch, ..))| *first_batch <= log.get_pruned_index().next())?;
+    let get_predecessor = |batch: BatchIndex| chains.get(&batch).map(|&(.., index)| stored[index].clone());
+    let mut chain: Vec<_> =
+        std::iter::successors(get_predecessor(next_batch), |segment| get_predecessor(segment.first_batch))
+            .collect();
+    chain.reverse();
+    Some(chain)
+}
+
+/// Whether `partition` results from a split that the manifest of its ancestor does not show. `leaves` is ordered by
+/// group and first hash.
+fn is_orphan(leaves: &[PartitionManifest], partition: PartitionId) -> bool {
+    let start = (partition.group, partition.first_hash);
+    let end_index = leaves.partition_point(|leaf| (leaf.partition.group, leaf.partition.first_hash) <= start);
+    leaves[..end_index].last().map(|leaf| leaf.partition).is_some_and(|leaf| {
+        leaf != partition && leaf.group == partition.group && partition.last_hash <= leaf.last_hash
+    })
+}
+
+impl Archive {
+    /// Returns the problems that remain and that `verify_contents` cannot see. It can be repeated.
+    /// `is_ordered` says that `copy_objects` made the copy, so that no log is pruned past a partition's checkpoint.
+    pub async fn reconcile_copy(&self, is_ordered: bool) -> Result<Vec<String>> {
+        let mut leaves = stream::iter(self.list_root_partitions().await?)
+            .map(|root| self.read_leaf_manifests(root))
+            .buffered(CONCURRENT_REQUESTS)
+            .try_concat()
+            .await?;
+        leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
+        let (partitions, mut problems) = self.delete_orphans(&leaves).await?;
+        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
+        let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
+        // Garbage collection would fail on the segments of a log that has no manifest.
+        for log_id in
+            segments.keys().filter(|&log_id| !log_ids.contains(log_id) && !required.contains_key(log_id))
+        {
+            self.delete_directory(&format!("{SEGMENT_DIRECTORY}/{log_id}")).await?;
+        }
+        let reconcile_log = async |log_id: LogId| {
+            let stored = segments.get(&log_id).map_or(&[][..], Vec::as_slice);
+            let required = required.get(&log_id).copied().unwrap_or_default();
+            match self.reconcile_log(log_id, stored, required, is_ordered, &partitions).await {
+                Err(error) if !error.is_damage() => Err(error),
+                result => Ok(Vec::from_iter(result.err().map(|error| error.to_string()))),
+            }
+        };
+        problems.extend(
+            stream::iter(log_ids).map(reconcile_log).buffered(CONCURRENT_REQUESTS).try_concat().await?,
+        );
+        Ok(problems)
+    }
+
+    /// Deletes the manifests and layers of orphans, which a later split of their ancestor would adopt. Returns the
+    /// partitions that have a manifest, and a problem for each other one that has layers.
+    async fn delete_orphans(
+        &self,
+        leaves: &[PartitionManifest],
+    ) -> Result<(BTreeSet<PartitionId>, Vec<String>)> {
+        let list_partitions = async |directory: &str, parse_path: fn(&str) -> Option<PartitionId>| {
+            let mut partitions = BTreeSet::new();
+            for path in self.list_paths(directory).await? {
+                match parse_path(&path) {
+                    Some(partition) if is_orphan(leaves, partition) => self.delete_object(&path).await?,
+                    partition => partitions.extend(partition),
+                }
+            }
+            Ok::<_, ArchiveError>(partitions)
+        };
+        let partitions = list_partitions(PARTITION_DIRECTORY, parse_partition_path).await?;
+        let layered =
+            list_partitions(LAYER_DIRECTORY, |path| Some(parse_layer_path(path)?.partition)).await?;
+        let problems = layered
+            .difference(&partitions)
+            .map(|partition| format!("partition {partition} has layers but no manifest"))
+            .collect();
+        Ok((partitions, problems))
+    }
+
+    async fn reconcile_log(
+        &self,
+        log_id: LogId,
+        stored: &[SegmentReference],
+        required: RequiredBatches,
+        is_ordered: bool,
+        partitions: &BTreeSet<PartitionId>,
+    ) -> Result<()> {
+        let report_damage =
+            |problem: String| Err(ArchiveError::from_damage(format_log_path(log_id), problem));
+        let log = self
+            .rewrite_log(log_id, |log| {
+                let Some(mut chain) = find_segment_chain(log, stored, required.last.max(log.archived_index))
+                else {
+                    return;
+                };
+                let first_recorded = log.get_pruned_index().next();
+                let first_batch =
+                    if is_ordered { first_recorded } else { first_recorded.min(required.first) };
+                log.archived_index = chain[chain.len() - 1].last_batch;
+                chain.retain(|segment| segment.last_batch >= first_batch);
+                log.segments = chain;
+            })
+            .await?;
+        // Garbage collection deletes a log's segments from its start, so a gap is a fault of the copy.
+        let pruned_index = log.get_pruned_index();
+        if !is_ordered
+            && required.first <= pruned_index
+            && stored.first().is_some_and(|first| first.first_batch <= pruned_index)
+        {
+            return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
+        }
+        let written_partitions = self.list_written_partitions(&log).await?;
+        match written_partitions.into_iter().find(|partition| !partitions.contains(partition)) {
+            Some(partition) => {
+                report_damage(format!("it has commits of partition {partition}, which the copy lacks"))
+            }
+            None => self.prune_log(log_id).await,
+        }
+    }
+
+    /// Closes every open log at its archived end. Commits that only the original cluster's relays hold are left out.
+    pub async fn close_copied_logs(&self) -> Result<()> {
+        stream::iter(self.list_logs().await?)
+            .map(async |log_id| {
+                self.rewrite_log(log_id, |log| log.end_index = Some(log.archived_index)).await.map(drop)
+            })
+            .buffer_unordered(CONCURRENT_REQUESTS)
+            .try_collect()
+            .await
+    }
+
+    async fn list_logs(&self) -> Result<BTreeSet<LogId>> {
+        Ok(self.list_paths(LOG_DIRECTORY).await?.iter().filter_map(|path| parse_log_path(path)).collect())
+    }
+
+    async fn rewrite_log(&self, log_id: LogId, update: impl Fn(&mut LogManifest)) -> Result<LogManifest> {
+        let change = |current: &LogManifest| {
+            let mut log = current.clone();
+            update(&mut log);
+            Ok::<_, Infallible>(log)
+        };
+        self.update_manifest(&format_log_path(log_id), change)
+            .await
+            .map_err(|UpdateError::Archive(error)| error)
+    }
+}

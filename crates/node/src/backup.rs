@@ -1,0 +1,95 @@
+//! Copies a cluster's bucket, running or not, into a backup that no node can start on.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, ensure};
+use pindb_api::list_missing_bundles;
+use pindb_archive::{Archive, VerificationReport};
+use pindb_cluster::list_placement_groups;
+use pindb_protocol::PlacementGroup;
+
+use crate::SecurityConfig;
+use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
+
+/// Each pass copies less than the one before, so the cluster changes less during it.
+const MAX_COPY_PASSES: usize = 4;
+
+/// Receives the progress of a backup or a fork.
+pub trait CopyProgress {
+    fn add_copied_bytes(&self, byte_count: u64);
+    fn set_verified_partitions(&self, verified_count: usize, total_count: usize);
+}
+
+/// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
+/// complete if the returned report has no problem.
+pub async fn back_up_bucket(
+    source: &Archive,
+    security: &SecurityConfig,
+    target: &Archive,
+    progress: &impl CopyProgress,
+) -> anyhow::Result<VerificationReport> {
+    let identity =
+        read_identity(source).await?.context("the bucket in the configuration holds no cluster")?;
+    identity.check_access(security)?;
+    ensure!(
+        matches!(identity.copy_state, None | Some(CopyState::Backup)),
+        "the bucket in the configuration holds an incomplete backup or fork"
+    );
+    let mut incomplete = identity;
+    incomplete.set_copy_state(CopyState::IncompleteBackup);
+    let stored = match read_identity(target).await? {
+        Some(stored) => stored,
+        None => {
+            ensure!(
+                target.list_paths("").await?.is_empty(),
+                "the destination is not empty; use another --prefix"
+            );
+            target.create_manifest(IDENTITY_PATH, incomplete.clone()).await?
+        }
+    };
+    ensure!(
+        stored.copy_state == incomplete.copy_state && stored.cluster_id == incomplete.cluster_id,
+        "the destination already holds {}cluster {}; use another --bucket or --prefix",
+        if stored.copy_state.is_some() { "a copy of " } else { "" },
+        stored.cluster_id
+    );
+    let mut report = VerificationReport::default();
+    for _ in 0..MAX_COPY_PASSES {
+        source
+            .copy_objects(target, IDENTITY_PATH, |byte_count| progress.add_copied_bytes(byte_count))
+            .await?;
+        // The cluster may have been upgraded or have changed its secret during the copy.
+        let mut complete = read_identity(source).await?.context("the cluster's identity was deleted")?;
+        complete.set_copy_state(CopyState::Backup);
+        let problems = target.reconcile_copy(true).await?;
+        report = verify_copy(target, problems, progress).await?;
+        if report.problems.is_empty() {
+            update_identity(target, |identity| *identity = complete.clone()).await?;
+            break;
+        }
+    }
+    Ok(report)
+}
+
+/// Restores every entity of a reconciled copy. The report includes `known_problems`.
+pub(crate) async fn verify_copy(
+    archive: &Archive,
+    known_problems: Vec<String>,
+    progress: &impl CopyProgress,
+) -> anyhow::Result<VerificationReport> {
+    let mut report =
+        archive.verify_contents(|count, total| progress.set_verified_partitions(count, total)).await?;
+    report.problems.extend(known_problems);
+    let missing_bundles = list_missing_bundles(archive).await?;
+    report.problems.extend(missing_bundles.iter().map(|path| format!("object {path} does not exist")));
+    let groups: BTreeSet<PlacementGroup> = list_placement_groups(archive).await?.into_iter().collect();
+    let partitioned_groups = archive.list_root_partitions().await?.iter().map(|root| root.group).collect();
+    report.problems.extend(groups.symmetric_difference(&partitioned_groups).map(|group| {
+        let missing = if groups.contains(group) { "partition" } else { "group" };
+        format!("placement group {:016x} has no {missing} manifest", group.0)
+    }));
+    if report.partition_count == 0 {
+        report.problems.push("the copy holds no partition".into());
+    }
+    Ok(report)
+}

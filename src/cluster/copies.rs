@@ -1,0 +1,179 @@
+//! `pindb cluster backup` and `fork`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{HumanBytes, ProgressBar};
+use pindb_archive::{ObjectStoreConfig, VerificationReport};
+use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket};
+
+use super::files::ClusterFiles;
+use super::open_archive;
+
+const MAX_PRINTED_PROBLEMS: usize = 50;
+/// The settings of the original cluster that would give the fork its machines' names or its credentials.
+const OMITTED_SETTINGS: [(&str, &[&str]); 2] = [
+    ("node", &["id", "site", "data_directory", "advertise_host", "advertise_url", "peer_advertise_address"]),
+    ("security", &["secondary_cluster_secret", "admin_token", "certificate_file", "private_key_file"]),
+];
+
+#[derive(clap::Args)]
+pub struct CopyArguments {
+    /// The original cluster's node.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The name of the copy's bucket
+    #[arg(long)]
+    bucket: String,
+    /// The key prefix of the copy's objects
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// The region of the copy's bucket [default: the original's]
+    #[arg(long)]
+    region: Option<String>,
+    /// The URL of the copy's S3-compatible service [default: the original's]
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ForkArguments {
+    #[command(flatten)]
+    copy: CopyArguments,
+    /// The directory for the new cluster's node.toml, admin-token and ca.pem
+    #[arg(long, default_value = "pindb-fork", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Delete the application's secrets, so that a drill cannot act on other services in production's name
+    #[arg(long)]
+    without_secrets: bool,
+    /// Confirm that every node of the original cluster has stopped for good. It is needed if the copy is at the
+    /// original's location, or if neither the original bucket nor its nodes answer
+    #[arg(long)]
+    original_is_stopped: bool,
+    /// Do not restore every entity first. Entities of an incomplete copy then fail, or lack commits
+    #[arg(long)]
+    no_verify: bool,
+}
+
+impl CopyArguments {
+    /// Returns the original's configuration, and the location and credentials of the copy.
+    fn load_configs(&self) -> anyhow::Result<(NodeConfig, ObjectStoreConfig)> {
+        let config = NodeConfig::load_unvalidated(Some(&self.config), &[])?;
+        let original = config.object_store.clone();
+        let copy = ObjectStoreConfig {
+            endpoint: self.endpoint.clone().unwrap_or(original.endpoint),
+            bucket: self.bucket.clone(),
+            prefix: self.prefix.clone(),
+            region: self.region.clone().unwrap_or(original.region),
+            access_key_id: std::env::var("AWS_ACCESS_KEY_ID").unwrap_or(original.access_key_id),
+            secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY").unwrap_or(original.secret_access_key),
+        };
+        Ok((config, copy))
+    }
+}
+
+struct Spinner(ProgressBar);
+
+impl CopyProgress for Spinner {
+    fn add_copied_bytes(&self, byte_count: u64) {
+        self.0.inc(byte_count);
+        self.0.set_message(format!("copied {}", HumanBytes(self.0.position())));
+    }
+
+    fn set_verified_partitions(&self, verified_count: usize, total_count: usize) {
+        self.0.set_message(format!("verified {verified_count} of {total_count} partitions"));
+    }
+}
+
+pub async fn back_up_cluster(arguments: CopyArguments) -> anyhow::Result<()> {
+    let (config, copy_store) = arguments.load_configs()?;
+    let (source_url, copy_url) = (config.object_store.format_url(), copy_store.format_url());
+    ensure!(
+        !copy_url.starts_with(&source_url),
+        "the destination {copy_url} is within the source {source_url}"
+    );
+    let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
+    let report =
+        back_up_bucket(&source, &config.security, &copy, &Spinner(ProgressBar::new_spinner())).await?;
+    check_report(
+        &report,
+        "Run the command again. If that fails too, check the source with `pindb archive verify`",
+    )?;
+    println!("The backup at {copy_url} is complete.");
+    Ok(())
+}
+
+pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
+    let (original_config, copy_store) = arguments.copy.load_configs()?;
+    let (files, copy_url) = (ClusterFiles::new(arguments.output_directory), copy_store.format_url());
+    let stored_secret = read_fork_secret(&files.config_path, &original_config, &copy_url);
+    let new_secret = stored_secret.clone().unwrap_or_else(Secret::generate);
+    let (original, copy) = (open_archive(&original_config.object_store)?, open_archive(&copy_store)?);
+    let fork = BucketFork {
+        original_config: &original_config,
+        original: &original,
+        copy: &copy,
+        new_secret: &new_secret,
+    };
+    if !fork.is_complete().await? {
+        fork.check_copy(arguments.original_is_stopped)
+            .await
+            .with_context(|| format!("cannot fork {copy_url}"))?;
+        if stored_secret.is_none() {
+            files.create_directory()?;
+            files.write_config(&create_fork_config(&arguments.copy.config, &copy_store, &new_secret)?)?;
+        }
+        let report = fork.reconcile_copy(!arguments.no_verify, &Spinner(ProgressBar::new_spinner())).await?;
+        if let Some(report) = report {
+            check_report(
+                &report,
+                "Make a new copy with `pindb cluster backup`, or accept the damage with --no-verify",
+            )?;
+        }
+        files.write_credentials(&new_secret, &fork.replace_state(!arguments.without_secrets).await?)?;
+        fork.complete_fork().await?;
+    }
+    print!("{copy_url} is a separate cluster, whose nodes need empty data directories. ");
+    files.print_instructions("pindb status");
+    Ok(())
+}
+
+fn check_report(report: &VerificationReport, advice: &str) -> anyhow::Result<()> {
+    if !report.problems.is_empty() {
+        report.problems.iter().take(MAX_PRINTED_PROBLEMS).for_each(|problem| eprintln!("{problem}"));
+        bail!("the copy is incomplete or damaged: found {} problems. {advice}", report.problems.len());
+    }
+    let size = HumanBytes(report.database_bytes);
+    println!("Verified {} entities ({size}) in {} partitions.", report.entity_count, report.partition_count);
+    Ok(())
+}
+
+/// The cluster secret that an earlier run of the same fork wrote to `path`.
+fn read_fork_secret(path: &Path, original_config: &NodeConfig, copy_url: &str) -> Option<Secret> {
+    let config: NodeConfig = toml::from_str(&std::fs::read_to_string(path).ok()?).ok()?;
+    let secret = config.security.cluster_secret;
+    let is_new =
+        original_config.security.list_cluster_secrets().all(|original| original.expose() != secret.expose());
+    (is_new && !secret.expose().is_empty() && config.object_store.format_url() == copy_url).then_some(secret)
+}
+
+/// The original's settings, with the fork's bucket and secret.
+fn create_fork_config(
+    original_path: &Path,
+    copy_store: &ObjectStoreConfig,
+    new_secret: &Secret,
+) -> anyhow::Result<toml::Table> {
+    let mut config: toml::Table = std::fs::read_to_string(original_path)?.parse()?;
+    config.remove("simulation");
+    for (section_name, omitted_keys) in OMITTED_SETTINGS {
+        let mut section =
+            config.get(section_name).and_then(toml::Value::as_table).cloned().unwrap_or_default();
+        section.retain(|key, _| !omitted_keys.contains(&key));
+        if section_name == "security" {
+            section.insert("cluster_secret".into(), new_secret.expose().into());
+        }
+        config.insert(section_name.into(), section.into());
+    }
+    config.insert("object_store".into(), toml::Value::try_from(copy_store)?);
+    Ok(config)
+}

@@ -1,0 +1,148 @@
+//! The commands of docs/backup.md, and the mistakes that an operator can make with a copy of a bucket.
+
+use std::sync::Arc;
+
+use pindb_archive::{Archive, ArchiveConfig, connect_object_store};
+use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_node::NodeConfig;
+
+use super::*;
+
+const NODE_IDS: [&str; 4] = ["a", "b", "c", "d"];
+
+fn open_prefix(directory: &Path, prefix: &str) -> Archive {
+    let overrides = [format!("object_store.prefix={prefix}")];
+    let config = NodeConfig::load_unvalidated(Some(&directory.join("node.toml")), &overrides).unwrap();
+    let store = connect_object_store(&config.object_store).unwrap();
+    Archive::new(store, ArchiveConfig::default(), Arc::new(SystemEnvironment::default()), TaskScope::new())
+}
+
+/// Copies the objects as a sync tool does: in the order of one listing.
+async fn copy_prefix(directory: &Path, prefix: &str, is_included: impl Fn(&str) -> bool) {
+    let (source, target) = (open_prefix(directory, "first"), open_prefix(directory, prefix));
+    for path in source.list_paths("").await.unwrap().iter().filter(|path| is_included(path)) {
+        if let Ok(content) = source.get_object(path).await {
+            target.put_object(path, content).await.unwrap();
+        }
+    }
+}
+
+fn create_shell_command(directory: &Path, script: &str) -> Command {
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_pindb")).parent().unwrap();
+    let mut command = Command::new("bash");
+    command.args(["-euc", script]).current_dir(directory).kill_on_drop(true);
+    command.env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
+    command.envs([("BACKUP_BUCKET", "bookings"), ("BACKUP_PREFIX", "backup")]);
+    command.envs([("NEW_BUCKET", "bookings"), ("NEW_PREFIX", "restored")]);
+    command
+}
+
+/// `cluster_directory` holds the admin token and the certificate.
+async fn call_counter(directory: &Path, cluster_directory: &str, url: &str, method: &str) -> String {
+    let script = format!(
+        "PINDB_URL={url} PINDB_TOKEN_FILE={cluster_directory}/admin-token \
+         PINDB_CA_CERTIFICATE={cluster_directory}/ca.pem pindb call Counter c {method} --timeout-ms 120000"
+    );
+    run_command(&mut create_shell_command(directory, &script), "").await.expect_success()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_restored_beside_the_running_cluster() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let run_script = async |script: &str| run_command(&mut create_shell_command(directory, script), "").await;
+    let endpoint = start_object_store(directory);
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
+    let config = std::fs::read_to_string(directory.join("first/node.toml")).unwrap();
+    let config = config
+        .replace("[cluster]", "[log]\nsegment_interval_ms = 200\n[cluster]\ngroup_partitions_per_host = 1");
+    for path in ["first/node.toml", "node.toml"] {
+        std::fs::write(directory.join(path), &config).unwrap();
+    }
+    let mut nodes = futures::future::join_all(NODE_IDS.map(|id| start_node(directory, id))).await;
+    let (url, application) = (nodes[0].1.clone(), write_application(APPLICATION));
+    for arguments in [&["deploy", application.path().to_str().unwrap()][..], &["secret", "put", "API_KEY"]] {
+        run_client_command(directory, &url, arguments, "first/ca.pem", "value").await.expect_success();
+    }
+    assert!(call_counter(directory, "first", &url, "addEvent").await.contains("event 1"));
+    wait_until("the commit and every partition are archived", async || {
+        let output = run_script("pindb archive verify --config node.toml").await.stdout;
+        (output.contains("Restored 1 entities") && output.contains("8 partitions")).then_some(())
+    })
+    .await;
+
+    let code_block = regex::Regex::new(r"(?s)```sh\n(.*?)```").unwrap();
+    let scripts = code_block
+        .captures_iter(include_str!("../../docs/backup.md"))
+        .map(|block| block[1].trim().to_owned());
+    let [back_up, copy_backup, fork, start_fork_node, check_fork] =
+        <[String; 5]>::try_from(Vec::from_iter(scripts)).unwrap();
+    assert!(run_script(&back_up).await.expect_success().contains("Verified 1 entities"));
+    assert!(call_counter(directory, "first", &url, "addEvent").await.contains("event 2"));
+    run_script(&back_up).await.expect_failure("already holds a copy");
+    run_script(&copy_backup).await.expect_success();
+
+    // A damaged object interrupts the fork after it has closed the logs and encrypted the secrets.
+    let restored = open_prefix(directory, "restored");
+    let tokens = restored.get_object("tokens").await.unwrap();
+    restored.put_object("tokens", "damaged").await.unwrap();
+    run_script(&fork).await.expect_failure("manifest tokens");
+    let run_node = async |id: &str, prefix: &str| {
+        let mut command = create_node_command(directory, "node.toml", id);
+        run_command(command.args(["--set", &format!("object_store.prefix={prefix}")]), "").await
+    };
+    run_node("e", "backup").await.expect_failure("holds a backup");
+    run_node("e", "restored").await.expect_failure("has not finished");
+    restored.put_object("tokens", tokens).await.unwrap();
+    run_script(&fork).await.expect_success();
+
+    let fork_nodes = futures::future::join_all(NODE_IDS.map(|id| {
+        let mut command =
+            create_shell_command(directory, &format!("exec {start_fork_node} --log-format json"));
+        command.envs([("NODE_ID", id), ("SITE", id), ("ADDRESS", "127.0.0.1")]).env_remove("PINDB_LOG");
+        command.envs([("PINDB_NODE__LISTEN", "127.0.0.1:0"), ("PINDB_NODE__PEER_LISTEN", "127.0.0.1:0")]);
+        command
+            .env("PINDB_NODE__DATA_DIRECTORY", format!("fork-{id}"))
+            .env("PINDB_SECURITY__CLIENT_TLS", "always");
+        spawn_node(command)
+    }))
+    .await;
+    let fork_url = &fork_nodes[0].1;
+    assert!(call_counter(directory, "pindb-fork", fork_url, "addEvent").await.contains("event 2"));
+    run_script(&format!("NODE_URL={fork_url}\n{check_fork}")).await.expect_success();
+    run_script(&fork).await.expect_success();
+    assert!(call_counter(directory, "pindb-fork", fork_url, "readSecret").await.contains("value"));
+    run_client_command(directory, fork_url, &["status"], "pindb-fork/ca.pem", "")
+        .await
+        .expect_failure("token");
+
+    let run_fork = async |prefix: &str, options: &str| {
+        let location = format!("--bucket bookings --prefix {prefix} --output-directory fork-of-{prefix}");
+        run_script(&format!("pindb cluster fork --config node.toml {location} {options}")).await
+    };
+    run_fork("first", "--original-is-stopped").await.expect_failure("is running on this bucket");
+    run_script("pindb cluster backup --config node.toml --bucket bookings --prefix restored")
+        .await
+        .expect_failure("already holds cluster");
+    copy_prefix(directory, "partial", |path| !path.starts_with("segments/")).await;
+    run_fork("partial", "").await.expect_failure("the copy is incomplete");
+    copy_prefix(directory, "partial", |_| true).await;
+    assert!(run_fork("partial", "").await.expect_success().contains("Verified 1 entities"));
+
+    copy_prefix(directory, "copy", |_| true).await;
+    nodes[3].0.kill().await.unwrap();
+    for id in ["d", "e"] {
+        run_node(id, "copy").await.expect_failure("on another copy of the bucket");
+    }
+    nodes[3] = start_node(directory, "d").await;
+    assert!(call_counter(directory, "first", &url, "addEvent").await.contains("event 3"));
+    for (process, _) in &mut nodes {
+        assert_eq!(process.try_wait().unwrap(), None);
+        process.kill().await.unwrap();
+    }
+    run_node("d", "copy").await.expect_failure("was last used with another copy");
+    let alias = format!("--endpoint {}", endpoint.replace("127.0.0.1", "localhost"));
+    run_fork("first", &alias).await.expect_failure("this is the bucket that --config names");
+    run_fork("first", "--original-is-stopped").await.expect_success();
+    run_node("a", "first").await.expect_failure("another security.cluster_secret");
+}
