@@ -29,7 +29,8 @@ the server's extra message instead.
 | Site loss | 1.04 s (0.98 to 1.12) | 1.01 s (0.96 to 1.10) |
 
 One run of 240 hosts in 40 sites had the same steady state before and after: 0.5 object store requests and 4.3 messages a second on the
-median node. The cold start rose from 4.3 s to 4.6 s, since coordinators read their members' and each other's boot ids. A host's loss took
+median node. The cold start rose from 4.3 s to 4.6 s, and the restart of all nodes from 5.3 s to 6.0 s, presumably because
+coordinators read their members' and each other's boot ids. A host's loss took
 0.86 s and 1.00 s, which is within the spread of the seeds above. The scenario `failover_reads_no_boot_id` checks that a failover adds no read.
 
 ## What failed
