@@ -160,6 +160,7 @@ paths:
                   epoch: { type: integer }
                   relays: { type: array, items: { type: string } }
                   partition: { type: [string, "null"] }
+                  standby_url: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/entities/{class}/{name}/migrate:
@@ -647,6 +648,35 @@ paths:
       security: [{ token: [admin] }]
       responses:
         "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/routes:
+    get:
+      operationId: getRoutes
+      summary: Get the routing table of a placement group
+      parameters:
+        - name: site
+          in: query
+          description: The site whose group is returned. Without it, the default group is.
+          schema: { type: string }
+      responses:
+        "200":
+          description: The group's partitions in hash order, or none if the node does not know the group
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [urls, partitions]
+                properties:
+                  urls: { type: array, items: { type: string } }
+                  partitions:
+                    type: array
+                    items:
+                      description: The first hash in 16 hexadecimal digits, and the indexes in `urls` of the owner and the standby
+                      type: array
+                      minItems: 3
+                      maxItems: 3
+                      prefixItems: [{ type: string }, { type: [integer, "null"] }, { type: [integer, "null"] }]
         default: { $ref: "#/components/responses/Error" }
 
   /v1/nodes:

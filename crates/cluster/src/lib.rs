@@ -4,6 +4,7 @@
 //! `directory`, which `membership` replicates and from which the other modules decide what to try.
 
 mod administration;
+mod client_routes;
 mod clock;
 mod cluster;
 mod config;
@@ -25,6 +26,7 @@ mod status;
 mod versions;
 
 pub use administration::AdministrationError;
+pub use client_routes::ClientRoute;
 pub use clock::ClusterClock;
 pub use cluster::{Cluster, ClusterOptions};
 pub use config::ClusterConfig;

@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use percent_encoding::percent_decode_str;
@@ -118,7 +118,14 @@ async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> Ap
         Route::Unknown => unreachable!("wait_for_route returns a known route"),
     };
     let partition = node.cluster.get_partition(&target.key).map(|partition| partition.to_string());
-    Ok(Json(json!({ "owner": owner, "url": url, "epoch": epoch, "relays": relays, "partition": partition })))
+    Ok(Json(json!({
+        "owner": owner,
+        "url": url,
+        "epoch": epoch,
+        "relays": relays,
+        "partition": partition,
+        "standby_url": node.cluster.get_standby_url(&target.key),
+    })))
 }
 
 /// Runs `operation` on the entity's owner.
@@ -146,7 +153,10 @@ async fn respond_with_operation(
     operation: Operation,
     field: &str,
 ) -> ApiResult<Response> {
-    let mut response = encode_response(field, execute_operation(node, target, operation).await?);
+    let mut response = match execute_operation(node, target, operation).await {
+        Ok(response) => encode_response(field, response),
+        Err(error) => error.into_response(),
+    };
     if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
         && let Ok(url) = HeaderValue::from_str(&url)
     {

@@ -30,6 +30,7 @@ mod hrana;
 mod logs;
 mod opaque_token;
 mod owner_routes;
+mod partition_routes;
 mod placement;
 mod quarantine;
 mod recoveries;
@@ -49,6 +50,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entities::create_routes())
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
+        .merge(partition_routes::create_routes())
         .merge(placement::create_routes())
         .merge(quarantine::create_routes())
         .merge(recoveries::create_routes())
