@@ -35,7 +35,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
-| JavaScript | [javascript-isolates](javascript-isolates.md) | Recycled isolates, the bundler and instruction counts |
+| JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
 | | [javascript-transactions](javascript-transactions.md) | What an exception in an async method rolls back |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |

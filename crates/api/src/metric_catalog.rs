@@ -104,7 +104,8 @@ define_catalog! {
     Counter pindb_http_shed_connections_total: "Client connections that were closed past http.max_refusals_per_second.";
     Histogram pindb_request_duration_seconds: "The duration of the entity requests that this node received, forwarding included.";
 
-    Gauge pindb_javascript_instances: "JavaScript instances in memory, bounded by javascript.max_instances.";
+    Gauge pindb_javascript_heap_bytes: "The size of all JavaScript heaps, bounded by javascript.max_total_heap_mib.";
+    Gauge pindb_javascript_instances: "JavaScript instances in memory.";
     Gauge pindb_javascript_isolate_startup_bytes: "The heap size of a new isolate with the application loaded.";
     Counter pindb_javascript_isolates_created_total: "JavaScript isolates that were created.";
 

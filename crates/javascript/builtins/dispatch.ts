@@ -14,10 +14,11 @@ import { completeOperation, getSession, type Instance, startSession } from "./se
 import { EntityState } from "./state.ts";
 import { beginTurn, finishTurn } from "./turn.ts";
 
+export { closeSession, enterSession } from "./session.ts";
 export { registerClasses, setVariables } from "./classes.ts";
 
-export function attachEntity(className: string, name: string): void {
-  startSession(getClass(className), name);
+export function createSession(sessionId: number, className: string, name: string): void {
+  startSession(sessionId, getClass(className), name);
 }
 
 function runEvent(

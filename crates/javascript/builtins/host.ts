@@ -22,6 +22,9 @@ export interface Host {
   getEnqueuedJobCount(): number;
   getLastAsyncContexts(jobCount: number): (Context | undefined)[];
   runJob(): void;
+  /** Removes the next job, and returns a function that runs it. */
+  takeJob(): () => void;
+  requestTurn(sessionId: number): void;
   /** Rejects with `reason` each promise that only the next job could have settled. */
   discardJob(reason: Error): void;
   resetUnresolvedPromiseCount(): void;

@@ -1,6 +1,6 @@
-// The entity that this isolate currently serves, and the operations that it waits for.
+// The instances that this isolate holds, and the operations that they wait for.
 
-import { getContext, type Handler } from "./context.ts";
+import { type Context, createContext, enqueueJob, getContext, type Handler } from "./context.ts";
 import type { Gate } from "./gate.ts";
 import { host } from "./host.ts";
 import type { WebSocketRegistry } from "./web-socket.ts";
@@ -14,8 +14,9 @@ export interface EntityClass {
   isDurableObject: boolean;
 }
 
-/** The life of one instance. Module-level variables outlive it, because the isolate goes on to another entity. */
+/** The life of one instance. Module-level variables are shared by all sessions of the isolate. */
 export interface Session {
+  id: number;
   entityClass: EntityClass;
   name: string;
   instance: Instance | undefined;
@@ -25,6 +26,8 @@ export interface Session {
   /** The operation id of each pending timer, by timer id. */
   timers?: Map<number, number>;
   webSockets?: WebSocketRegistry;
+  /** The jobs that the turns of other sessions have caused, through a promise in a module-level variable. */
+  postponedJobs?: [context: Context, job: () => void][];
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether an alarm has been delivered, and its handler waits for the constructor. */
@@ -46,10 +49,35 @@ interface Operation {
 /** `undefined` while the application's modules are evaluated. */
 export let currentSession: Session | undefined;
 
-export function startSession(entityClass: EntityClass, name: string): void {
+const sessions = new Map<number, Session>();
+
+export function startSession(id: number, entityClass: EntityClass, name: string): void {
+  currentSession = { id, entityClass, name, instance: undefined, unansweredCallCount: 0 };
+  sessions.set(id, currentSession);
+}
+
+export function enterSession(id: number): void {
+  currentSession = sessions.get(id);
+}
+
+export function closeSession(id: number): void {
+  const session = sessions.get(id);
+  if (session === undefined) return;
+  sessions.delete(id);
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
-  if (currentSession !== undefined) currentSession.instance = undefined;
-  currentSession = { entityClass, name, instance: undefined, unansweredCallCount: 0 };
+  session.instance = undefined;
+  if (session.operations?.size || session.postponedJobs) discardWork(session);
+}
+
+/** Hands the work of a closed session to a job. Discarding that rejects the promises that other sessions await. */
+function discardWork(session: Session): void {
+  const work = [session.operations, session.postponedJobs];
+  session.operations = session.postponedJobs = undefined;
+  enqueueJob(createContext(session), () => work);
+}
+
+export function isSessionOpen(session: Session): boolean {
+  return sessions.has(session.id);
 }
 
 export function getSession(): Session {

@@ -1,6 +1,6 @@
 // A turn: one event and all promise jobs that follow from it. It is one transaction (X1).
 
-import { beginHandlerTracking, type Context, createContext, setContext } from "./context.ts";
+import { beginHandlerTracking, type Context, createContext, enqueueJob, setContext } from "./context.ts";
 import {
   beginFailureTracking,
   needsInstanceEnd,
@@ -11,7 +11,7 @@ import {
   turnFailures,
 } from "./handler.ts";
 import { host } from "./host.ts";
-import { getSession, type Session } from "./session.ts";
+import { getSession, isSessionOpen, type Session } from "./session.ts";
 import { clearSavepoints, openSavepoints, recordResumption, resumeEmptyQueueWaiter } from "./transaction.ts";
 
 let isTurnOpen = false;
@@ -40,12 +40,26 @@ function discardJob(): void {
   host.discardJob(new Error("the code that would have settled this promise was cancelled"));
 }
 
+/** Sets the next job aside for a turn of the session that it belongs to. */
+function postponeJob(context: Context): void {
+  const { session } = context.handler;
+  if (!isSessionOpen(session)) return discardJob();
+  if (session.postponedJobs === undefined) host.requestTurn(session.id);
+  (session.postponedJobs ??= []).push([context, host.takeJob()]);
+}
+
+function enqueuePostponedJobs(session: Session): void {
+  for (const [context, job] of session.postponedJobs ?? []) enqueueJob(context, job);
+  session.postponedJobs = undefined;
+}
+
 function runJobs(session: Session): void {
+  if (session.postponedJobs !== undefined) enqueuePostponedJobs(session);
   do {
     for (let context; (context = host.getNextAsyncContext()) !== null;) {
       // A job has no context if top-level code or the garbage collector caused it.
       if (context === undefined) runJob(createContext(session));
-      else if (context.handler.session !== session) discardJob();
+      else if (context.handler.session !== session) postponeJob(context);
       else if (!context.handler.isCancelled) runJob(context);
       else {
         recordDiscardedCode(session);
@@ -65,7 +79,7 @@ function endInstanceIfIdle(session: Session): boolean {
   return true;
 }
 
-/** Runs the turn's jobs and applies X2 to X4. Returns whether no code of the instance is left unfinished. */
+/** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
   if (openSavepoints.length > 0)
@@ -84,5 +98,5 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (session.unansweredCallCount > 0 || session.gate !== undefined) return false;
   // No handler is left that could return these.
   session.webSockets?.unboundSockets.clear();
-  return !session.operations?.size && !session.hasDiscardedCode;
+  return !session.operations?.size;
 }

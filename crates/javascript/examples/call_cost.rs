@@ -4,11 +4,10 @@
 //!
 //! Labels select the measurements to run. `cold hold` needs `new flight` too.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pindb_javascript::{JavaScriptConfig, bundle_example, load_application};
-use pindb_protocol::EntityKey;
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{HostConfig, Request};
 use rustix::time::{ClockId, clock_gettime};
@@ -16,8 +15,6 @@ use serde_json::{Value, json};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-const ISOLATE_COUNT: u32 = 200;
 
 /// The CPU time of all threads but this one, which generates the load.
 fn get_worker_cpu_time() -> Duration {
@@ -65,11 +62,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let call_count: u32 = std::env::args().nth(1).map_or(Ok(100_000), |text| text.parse())?;
     let flight_count = call_count / 10;
     let application = load_application(&bundle_example()?, &JavaScriptConfig::default())?;
-    let (key, start_time) = (EntityKey::new("Flight", "any")?, Instant::now());
-    let instances: Vec<_> = (0..ISOLATE_COUNT).map(|_| application.create_entity(&key)).collect();
-    println!("{:16}{:>8.1?}", "new isolate", start_time.elapsed() / ISOLATE_COUNT);
-    assert!(instances.into_iter().all(|instance| instance.is_ok()));
-
     let host =
         TestHost::start_with_config(application, HostConfig { worker_threads: 1, ..HostConfig::default() });
     let hot_flight = flight_count;

@@ -11,6 +11,9 @@ use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::allocator::{Allocator, RustAllocator};
 use rquickjs::qjs::JSContext;
 
+use crate::JavaScriptConfig;
+use crate::heap_budget::{HeapBudget, HeapCharge, HeapUse};
+
 /// QuickJS polls for interrupts every 10,000 calls or loop iterations, however long each takes. Those that work
 /// on large values usually allocate one, so the allocator polls too.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
@@ -18,13 +21,22 @@ const LARGE_BLOCK_BYTES: usize = 64 << 10;
 const MAX_EXCESS_BYTES: usize = 16 << 20;
 /// About how many bytes built-ins may scan between two polls.
 const BYTES_PER_POLL: usize = 1 << 30;
+/// An instance with more data than this is among the first to fail when the host's budget fills.
+const LARGE_INSTANCE_BYTES: usize = 4 << 20;
 
 /// Only the thread that runs the isolate writes these, so a load and a store suffice for an update.
 #[derive(Default)]
 pub(crate) struct HeapUsage {
     max_mib: usize,
+    budget: HeapBudget,
+    charge: HeapCharge,
     byte_count: AtomicUsize,
+    /// The parts of `byte_count` that belong to the modules and to the instances that are not running.
+    startup_bytes: AtomicUsize,
+    neighbor_bytes: AtomicUsize,
     is_exhausted: AtomicBool,
+    is_budget_exhausted: AtomicBool,
+    is_corrupt: AtomicBool,
     /// The sum of the allocations that were granted past a limit.
     excess_bytes: AtomicUsize,
     is_interrupt_requested: AtomicBool,
@@ -34,8 +46,61 @@ pub(crate) struct HeapUsage {
 }
 
 impl HeapUsage {
-    pub fn new(max_mib: usize) -> Self {
-        Self { max_mib, ..Self::default() }
+    pub fn new(config: &JavaScriptConfig) -> Self {
+        // All that top-level code allocates belongs to the modules.
+        let startup_bytes = AtomicUsize::new(usize::MAX);
+        Self {
+            max_mib: config.max_heap_mib,
+            budget: HeapBudget::new(config),
+            startup_bytes,
+            ..Self::default()
+        }
+    }
+
+    /// Exempts the data of other instances from the next turn's limit.
+    pub fn begin_turn(&self, startup_bytes: usize, neighbor_bytes: usize) {
+        self.startup_bytes.store(startup_bytes, Relaxed);
+        self.neighbor_bytes.store(neighbor_bytes, Relaxed);
+    }
+
+    /// Charges the host's budget with the heap's present size.
+    pub fn update_charge(&self) {
+        self.charge.set_byte_count(self.get_byte_count());
+    }
+
+    /// Forgets the limits that the turn has passed. Until the next turn only built-in code runs, without limits.
+    pub fn end_turn(&self) {
+        self.neighbor_bytes.store(usize::MAX, Relaxed);
+        self.excess_bytes.store(0, Relaxed);
+        for flag in [&self.is_exhausted, &self.is_budget_exhausted, &self.is_interrupt_requested] {
+            flag.store(false, Relaxed);
+        }
+    }
+
+    /// Records that code was interrupted or an allocation failed, so that module-level state may be inconsistent.
+    pub fn mark_corrupt(&self) {
+        self.is_corrupt.store(true, Relaxed);
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        self.is_corrupt.load(Relaxed)
+    }
+
+    /// Whether a heap of `byte_count` bytes passes the running instance's limit or the host's budget.
+    #[inline]
+    fn exceeds_limit(&self, byte_count: usize) -> bool {
+        let own_bytes = byte_count.saturating_sub(self.neighbor_bytes.load(Relaxed));
+        if own_bytes > self.max_mib.saturating_mul(1 << 20) {
+            return true;
+        }
+        if own_bytes == 0 || byte_count <= self.charge.get_byte_count() {
+            return false;
+        }
+        let is_large = own_bytes.saturating_sub(self.startup_bytes.load(Relaxed)) > LARGE_INSTANCE_BYTES;
+        let heap_use = if is_large { HeapUse::LargeInstance } else { HeapUse::SmallInstance };
+        let is_refused = !self.charge.try_raise(byte_count, self.budget, heap_use);
+        self.is_budget_exhausted.fetch_or(is_refused, Relaxed);
+        is_refused
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -73,6 +138,8 @@ impl HeapUsage {
         let is_granted = excess_bytes <= MAX_EXCESS_BYTES;
         if is_granted {
             self.excess_bytes.store(excess_bytes, Relaxed);
+        } else {
+            self.mark_corrupt();
         }
         is_granted
     }
@@ -82,11 +149,13 @@ impl HeapUsage {
         self.excess_bytes.fetch_min(MAX_EXCESS_BYTES - LARGE_BLOCK_BYTES, Relaxed);
     }
 
-    /// Fails if an allocation ever passed the limit. The application may have caught the error, but QuickJS may
-    /// also have lost a promise job to it, so the isolate cannot go on.
+    /// Fails if an allocation of the current turn passed a limit, even if the application has caught an error.
     pub fn check_limit(&self) -> Result<(), EntityError> {
         if !self.is_exhausted.load(Relaxed) {
             return Ok(());
+        }
+        if self.is_budget_exhausted.load(Relaxed) {
+            return Err(self.budget.create_error());
         }
         let message = format!(
             "the JavaScript heap exceeded its memory limit (javascript.max_heap_mib = {})",
@@ -104,7 +173,7 @@ impl LimitedAllocator {
     /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes can be granted.
     fn resize_block(&self, old_size: usize, new_size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
         let other_bytes = self.usage.get_byte_count() - old_size;
-        let is_over_limit = other_bytes.saturating_add(new_size) > self.usage.max_mib.saturating_mul(1 << 20);
+        let is_over_limit = self.usage.exceeds_limit(other_bytes.saturating_add(new_size));
         if is_over_limit {
             self.usage.is_exhausted.store(true, Relaxed);
         }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use pindb_protocol::EntityKey;
 use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
 
 use crate::isolate::{Isolate, Program};
 use crate::nesting::run_on_parser_stack;
-use crate::pool::IsolatePool;
+use crate::pool::{Instance, IsolatePool};
 use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -29,8 +30,8 @@ impl Application for JavaScriptApplication {
         &self.classes
     }
 
-    fn create_entity(&self, _key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
-        Ok(Box::new(self.pool.create_instance()?))
+    fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
+        Ok(Box::new(Instance::new(&self.pool, key)))
     }
 }
 
@@ -55,7 +56,9 @@ fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityErr
     Isolate::define_facades(&program)?;
     // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
     Isolate::create(&program)?;
+    let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
+    let startup_duration = start_time.elapsed();
     let mut classes = Vec::new();
     for (name, methods, migrations) in
         serde_json::from_str::<Vec<(String, BTreeSet<String>, Vec<String>)>>(&classes_json)?
@@ -63,5 +66,5 @@ fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityErr
         EntityKey::new(&name, "name")?;
         classes.push(ClassDefinition { name, methods, migrations });
     }
-    Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate) })
+    Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate, startup_duration) })
 }

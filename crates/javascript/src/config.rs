@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct JavaScriptConfig {
     /// The largest JavaScript heap of one instance, its copy of the application's modules included.
     pub max_heap_mib: usize,
-    /// The largest number of instances in memory. Past it, calls that need another one are refused with 429.
-    pub max_instances: usize,
+    /// The largest sum of all JavaScript heaps, and at least twice `max_heap_mib`. Near it, calls that need more memory get 429.
+    pub max_total_heap_mib: usize,
     /// The longest time from the start of a `fetch` to the end of its response.
     pub fetch_timeout_ms: u64,
     /// The largest response body of a `fetch`.
@@ -17,6 +17,11 @@ pub struct JavaScriptConfig {
 
 impl Default for JavaScriptConfig {
     fn default() -> Self {
-        Self { max_heap_mib: 256, max_instances: 4_096, fetch_timeout_ms: 60_000, max_fetch_response_mib: 32 }
+        Self {
+            max_heap_mib: 256,
+            max_total_heap_mib: 1_024,
+            fetch_timeout_ms: 60_000,
+            max_fetch_response_mib: 32,
+        }
     }
 }

@@ -31,10 +31,24 @@ fn call_raw_export<const N: usize>(
     Ok(matches!(result.borrow().get_kind(), Kind::Boolean(true)))
 }
 
-pub(crate) fn attach_entity(dispatch: &Object<'_>, key: &EntityKey) -> Result<()> {
+pub(crate) fn create_session(dispatch: &Object<'_>, instance_id: u64, key: &EntityKey) -> Result<()> {
     let context = RawContext::from(dispatch.ctx());
-    let arguments = [context.create_string(key.class())?, context.create_string(key.name())?];
-    call_raw_export(dispatch, "attachEntity", arguments).map(drop)
+    let [class, name] = [context.create_string(key.class())?, context.create_string(key.name())?];
+    call_raw_export(dispatch, "createSession", [context.create_number(instance_id as f64), class, name])
+        .map(drop)
+}
+
+pub(crate) fn enter_session(dispatch: &Object<'_>, instance_id: u64) -> Result<()> {
+    call_with_instance_id(dispatch, "enterSession", instance_id)
+}
+
+pub(crate) fn close_session(dispatch: &Object<'_>, instance_id: u64) -> Result<()> {
+    call_with_instance_id(dispatch, "closeSession", instance_id)
+}
+
+fn call_with_instance_id(dispatch: &Object<'_>, name: &str, instance_id: u64) -> Result<()> {
+    call_raw_export(dispatch, name, [RawContext::from(dispatch.ctx()).create_number(instance_id as f64)])
+        .map(drop)
 }
 
 fn dispatch_call(dispatch: &Object<'_>, call_id: u64, method: &str, arguments: &str) -> Result<bool> {

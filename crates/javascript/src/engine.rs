@@ -1,39 +1,59 @@
 //! A QuickJS runtime and context under limits of memory, stack and time.
 
+use std::cell::Cell;
 use std::ptr::NonNull;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pindb_runtime::EntityError;
 use rquickjs::{CaughtError, Coerced, Context, Ctx, Object, Runtime, Undefined, Value, qjs};
 
+use crate::JavaScriptConfig;
 use crate::allocator::{HeapUsage, LimitedAllocator};
 use crate::host::{self, Activity};
 use crate::module_table::ModuleTable;
 
 pub(crate) const MAX_STACK_BYTES: usize = 1 << 20;
+/// An interrupt costs the other instances of an isolate their work in progress. If there is any, code that has passed
+/// its deadline gets this long to end by itself, while every host function throws.
+const INTERRUPT_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+enum InterruptTime {
+    AtOnce,
+    AfterDelay,
+    At(Instant),
+}
 
 pub(crate) struct Engine {
     context: Context,
-    usage: Arc<HeapUsage>,
+    pub usage: Arc<HeapUsage>,
+    interrupt_time: Rc<Cell<InterruptTime>>,
 }
 
 impl Engine {
-    pub fn new(modules: &ModuleTable, max_heap_mib: usize) -> rquickjs::Result<Self> {
-        let usage = Arc::new(HeapUsage::new(max_heap_mib));
+    pub fn new(modules: &ModuleTable, config: &JavaScriptConfig) -> rquickjs::Result<Self> {
+        let usage = Arc::new(HeapUsage::new(config));
         let runtime = Runtime::new_with_alloc(LimitedAllocator { usage: usage.clone() })?;
         runtime.set_max_stack_size(MAX_STACK_BYTES);
         runtime.set_loader(modules.clone(), modules.clone());
         runtime.set_host_promise_rejection_tracker(Some(Box::new(host::track_rejection)));
         let context = Context::full(&runtime)?;
-        let handler = InterruptHandler { context: context.as_raw(), usage: usage.clone() };
+        let interrupt_time = Rc::new(Cell::new(InterruptTime::AtOnce));
+        let handler = InterruptHandler {
+            context: context.as_raw(),
+            usage: usage.clone(),
+            time: interrupt_time.clone(),
+        };
         runtime.set_interrupt_handler(Some(Box::new(move || handler.poll_interrupt())));
         // SAFETY: `drop` clears the pointer before the context is freed.
         unsafe { usage.set_context(context.as_raw().as_ptr()) };
-        Ok(Self { context, usage })
+        Ok(Self { context, usage, interrupt_time })
     }
 
-    pub fn get_heap_bytes(&self) -> usize {
-        self.usage.get_byte_count()
+    pub fn set_interrupts_delayed(&self, is_delayed: bool) {
+        self.interrupt_time.set(if is_delayed { InterruptTime::AfterDelay } else { InterruptTime::AtOnce });
     }
 
     /// Runs `body` with host functions bound to `activity`. A passed limit wins over whatever `body` returns.
@@ -62,17 +82,31 @@ impl Drop for Engine {
 struct InterruptHandler {
     context: NonNull<qjs::JSContext>,
     usage: Arc<HeapUsage>,
+    time: Rc<Cell<InterruptTime>>,
 }
 
 impl InterruptHandler {
+    fn is_interrupt_due(&self) -> bool {
+        match self.time.get() {
+            _ if self.usage.is_corrupt() => true,
+            InterruptTime::AtOnce => true,
+            InterruptTime::AfterDelay => {
+                self.time.set(InterruptTime::At(Instant::now() + INTERRUPT_DELAY));
+                false
+            }
+            InterruptTime::At(time) => Instant::now() >= time,
+        }
+    }
+
     /// Returning true makes QuickJS throw an error that `catch` ignores. That alone does not stop a loop: the
     /// error needs memory, and QuickJS discards it if it comes from a stack trace hook or a promise's executor.
     /// So this also provides the memory, removes the hook, and makes every further function call fail.
     fn poll_interrupt(&self) -> bool {
-        if !host::should_stop() {
+        if !host::should_stop() || !self.is_interrupt_due() {
             self.usage.shorten_poll_interval();
             return false;
         }
+        self.usage.mark_corrupt();
         self.usage.grant_reserve();
         // SAFETY: QuickJS calls the handler only while this thread runs the runtime's only context.
         let ctx = unsafe { Ctx::from_raw(self.context) };

@@ -1,14 +1,14 @@
-//! A QuickJS runtime with its own copy of the application. It serves one entity at a time.
+//! A QuickJS runtime with its own copy of the application. It holds many instances, and runs one turn at a time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pindb_runtime::{EntityError, Event, Turn};
+use pindb_runtime::{Answer, EntityError, Event, Turn};
 use rquickjs::{Object, Persistent};
 
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
-use crate::dispatch::{attach_entity, call_export, dispatch_event};
+use crate::dispatch::{call_export, close_session, create_session, dispatch_event, enter_session};
 use crate::engine::Engine;
 use crate::host::{self, Activity, FetchClient};
 use crate::module_table::ModuleTable;
@@ -16,8 +16,6 @@ use crate::{Bundle, JavaScriptConfig};
 
 /// The limit on the top-level code of the application's modules.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
-/// An isolate whose heap grew by more than this is not passed on to another entity.
-const MAX_REUSABLE_GROWTH_BYTES: usize = 2 << 20;
 
 /// What all isolates of one application share.
 pub(crate) struct Program {
@@ -48,9 +46,35 @@ pub(crate) struct Isolate {
     engine: Engine,
     /// The size of the heap before the first event.
     pub startup_bytes: usize,
-    is_attached: bool,
-    /// Whether the last turn ended normally, with no unanswered call and no unfinished operation.
-    is_idle: bool,
+    /// The instance that ran last.
+    current_instance_id: u64,
+    /// The instances whose sessions the next turn closes.
+    pub closed_instance_ids: Vec<u64>,
+    /// The instances for which the last turn has caused promise jobs, also if it then failed.
+    pub woken_instance_ids: Vec<u64>,
+    pub has_other_busy_instances: bool,
+    /// It stays set after a panic.
+    is_in_turn: bool,
+}
+
+/// What an instance's turns have shown about it.
+#[derive(Default)]
+pub(crate) struct InstanceState {
+    /// Greater than 0.
+    pub id: u64,
+    pub has_session: bool,
+    /// Whether the instance has an unanswered call or an unfinished operation, or its last turn was aborted.
+    pub is_busy: bool,
+    pub has_discarded_code: bool,
+    pub had_busy_neighbors: bool,
+    /// The net growth of the heap during the instance's turns.
+    pub heap_bytes: usize,
+}
+
+impl InstanceState {
+    pub fn new(id: u64) -> Self {
+        Self { id, ..Self::default() }
+    }
 }
 
 // SAFETY: the isolate holds every reference to its QuickJS runtime, so they all move together, and the runtime
@@ -60,14 +84,23 @@ unsafe impl Send for Isolate {}
 impl Isolate {
     /// Creates an isolate with the built-in API and `env`'s variables, but none of the application's modules.
     fn create_empty(program: &Program) -> Result<Self, EntityError> {
-        let engine = Engine::new(&program.modules, program.config.max_heap_mib)?;
+        let engine = Engine::new(&program.modules, &program.config)?;
         let dispatch = engine.enter(begin_startup(), |ctx| {
             host::install_functions(ctx, program)?;
             let dispatch = host::import_module(ctx, DISPATCH_MODULE)?;
             call_export::<()>(&dispatch, "setVariables", (program.variables_json.as_str(),))?;
             Ok(Persistent::save(ctx, dispatch))
         })?;
-        Ok(Self { dispatch, engine, startup_bytes: 0, is_attached: false, is_idle: true })
+        Ok(Self {
+            dispatch,
+            engine,
+            startup_bytes: 0,
+            current_instance_id: 0,
+            closed_instance_ids: Vec::new(),
+            woken_instance_ids: Vec::new(),
+            has_other_busy_instances: false,
+            is_in_turn: false,
+        })
     }
 
     /// Runs each CommonJS module that an ES module imports, to learn the names that it exports.
@@ -97,31 +130,77 @@ impl Isolate {
             while host::run_job(ctx.into())? {}
             Ok(classes_json)
         })?;
-        isolate.startup_bytes = isolate.engine.get_heap_bytes();
+        isolate.startup_bytes = isolate.engine.usage.get_byte_count();
+        isolate.engine.usage.end_turn();
+        isolate.engine.usage.update_charge();
         Ok((isolate, classes_json))
     }
 
-    pub fn handle_event(&mut self, event: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError> {
-        let key = (!self.is_attached).then(|| turn.get_key().clone());
-        self.is_attached = true;
-        self.is_idle = false;
-        self.is_idle = self.engine.enter(Activity::Turn(turn), |ctx| {
+    /// Runs the JavaScript of one turn. The caller commits it by sending the answers.
+    pub fn run_turn(
+        &mut self,
+        instance: &mut InstanceState,
+        event: Event<'_>,
+        turn: &mut dyn Turn,
+    ) -> Result<Vec<Answer>, EntityError> {
+        let new_key = (!std::mem::replace(&mut instance.has_session, true)).then(|| turn.get_key().clone());
+        let is_current = std::mem::replace(&mut self.current_instance_id, instance.id) == instance.id;
+        (self.is_in_turn, instance.is_busy) = (true, true);
+        instance.had_busy_neighbors = self.has_other_busy_instances;
+        self.engine.set_interrupts_delayed(self.has_other_busy_instances);
+        let mut woken_instance_ids = Vec::new();
+        let result = self.engine.enter(Activity::Turn(turn), |ctx| {
             let dispatch = self.dispatch.clone().restore(ctx)?;
-            if let Some(key) = key {
-                attach_entity(&dispatch, &key)?;
+            self.closed_instance_ids.iter().try_for_each(|&closed_id| close_session(&dispatch, closed_id))?;
+            // Another instance's turn may have collected this one's garbage, so `heap_bytes` can be too high.
+            let neighbor_bytes = self.get_growth_bytes().saturating_sub(instance.heap_bytes);
+            self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
+            match &new_key {
+                Some(key) => create_session(&dispatch, instance.id, key)?,
+                None if is_current => {}
+                None => enter_session(&dispatch, instance.id)?,
             }
             host::clear_async_context(ctx.into());
-            let is_idle = dispatch_event(&dispatch, event)?;
-            host::send_responses(ctx)?;
-            Ok(is_idle)
-        })?;
-        Ok(())
+            let is_idle = dispatch_event(&dispatch, event);
+            instance.heap_bytes = self.get_growth_bytes().saturating_sub(neighbor_bytes);
+            let output = host::take_turn_output(ctx);
+            instance.has_discarded_code |= output.has_discarded_code;
+            woken_instance_ids = output.woken_instance_ids;
+            Ok((is_idle?, output.answers))
+        });
+        (self.is_in_turn, self.woken_instance_ids) = (false, woken_instance_ids);
+        self.closed_instance_ids.clear();
+        let has_passed_heap_limit = result.is_err() && self.engine.usage.check_limit().is_err();
+        self.engine.usage.end_turn();
+        if has_passed_heap_limit && !(self.has_other_busy_instances && self.try_free_instance(instance.id)) {
+            self.engine.usage.mark_corrupt();
+        }
+        if !self.is_corrupt() {
+            self.engine.usage.update_charge();
+        }
+        let (is_idle, answers) = result?;
+        instance.is_busy = !is_idle;
+        Ok(answers)
     }
 
-    /// Ends the current entity's use of the isolate, and returns whether another entity may have it.
-    pub fn detach(&mut self) -> bool {
-        self.is_attached = false;
-        self.is_idle && self.engine.get_heap_bytes() <= self.startup_bytes + MAX_REUSABLE_GROWTH_BYTES
+    /// Frees an instance's memory at once, without ending the isolate. Returns whether that succeeded.
+    fn try_free_instance(&self, instance_id: u64) -> bool {
+        if self.is_corrupt() {
+            return false;
+        }
+        let result = self.engine.enter(begin_startup(), |ctx| {
+            close_session(&self.dispatch.clone().restore(ctx)?, instance_id).map(|()| ctx.run_gc())
+        });
+        result.is_ok()
+    }
+
+    pub fn get_growth_bytes(&self) -> usize {
+        self.engine.usage.get_byte_count().saturating_sub(self.startup_bytes)
+    }
+
+    /// Whether no more code may run in the isolate.
+    pub fn is_corrupt(&self) -> bool {
+        self.is_in_turn || self.engine.usage.is_corrupt()
     }
 }
 

@@ -12,6 +12,7 @@ mod bundler;
 mod config;
 mod dispatch;
 mod engine;
+mod heap_budget;
 mod host;
 mod isolate;
 mod module_table;
@@ -27,4 +28,5 @@ pub use bundler::{
     BundleError, bundle_application, bundle_application_with_inputs, load_development_secrets,
 };
 pub use config::JavaScriptConfig;
+pub use heap_budget::get_total_heap_bytes;
 pub use templates::{bundle_example, create_application};

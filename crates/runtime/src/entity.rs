@@ -1,6 +1,7 @@
 //! The interface between application code and the runtime.
 
 use std::any::Any;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,30 @@ pub trait Entity: Send {
     /// instance is dropped, and all its unanswered calls fail. To fail a single call, use
     /// [`Turn::roll_back`] and then [`Turn::respond`].
     fn handle_event(&mut self, event: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError>;
+
+    /// Precedes each event, and reserves whatever the instance shares with others. `handler_name` is the event's
+    /// method or handler, and empty for a completion.
+    ///
+    /// After `Pending` the entity's events wait until `waker` is woken, or for about a second. An error resets the
+    /// instance.
+    fn poll_reserve(&mut self, _handler_name: &str, _waker: &Waker) -> Poll<Result<(), EntityError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// Ends a reservation or the wait for one, whether or not an event was delivered.
+    fn release_reservation(&mut self) {}
+
+    /// Follows each wake-up. If it returns true, the instance gets a turn: the completion of a timer that it has not
+    /// started.
+    fn take_turn_request(&mut self) -> bool {
+        false
+    }
+
+    /// Whether the instance may be waiting for such a turn, so that it is not deadlocked if it blocks its events
+    /// without an operation.
+    fn may_request_turn(&self) -> bool {
+        false
+    }
 }
 
 /// Identifies an event that awaits [`Turn::respond`], in this turn or a later one.

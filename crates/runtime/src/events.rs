@@ -23,23 +23,13 @@ use crate::{
 
 /// The time for a handler that no caller waits for, such as an alarm's.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// How long an instance may block its events while it waits for another instance.
+const TURN_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct CallOptions<'a> {
     pub idempotency_key: Option<&'a str>,
     pub call_depth: u32,
     pub is_read_only: bool,
-}
-
-fn create_instance(slot: &Slot, class: &Arc<Class>, deadline: Instant) -> Result<Box<Instance>, CallError> {
-    slot.get_host().metrics.created_instances.increment(1);
-    Ok(Box::new(Instance {
-        entity: catch_entity_panic(|| class.application.create_entity(&slot.key))?,
-        class: class.clone(),
-        activity: Activity::default(),
-        last_deadline: deadline,
-        outdated_since: None,
-        is_recently_used: false,
-    }))
 }
 
 impl EntityState {
@@ -68,12 +58,8 @@ impl EntityState {
         CallOptions { idempotency_key, call_depth, is_read_only }: CallOptions<'_>,
         responder: Responder,
     ) {
-        let checked = self.select_class(slot).and_then(|class| {
-            class.check_method(method)?;
-            Ok((class, parse_arguments(arguments)?))
-        });
-        let (class, arguments) = match checked {
-            Ok(checked) => checked,
+        let arguments = match parse_arguments(arguments) {
+            Ok(arguments) => arguments,
             Err(error) => return self.send_response(slot, responder, Err(error)),
         };
         let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, method, arguments.as_bytes()));
@@ -103,7 +89,7 @@ impl EntityState {
             is_read_only,
             ..Default::default()
         };
-        self.start_call(slot, &class, call, |call_id| Event::Call { call_id, method, arguments });
+        self.start_call(slot, call, |call_id| Event::Call { call_id, method, arguments });
     }
 
     pub fn handle_alarm(&mut self, slot: &Arc<Slot>) {
@@ -115,14 +101,14 @@ impl EntityState {
         if self.instance.as_ref().is_some_and(|instance| instance.activity.running_alarm.is_some()) {
             return;
         }
-        let Ok(class) = slot.check_quarantine(ApplicationCode).and_then(|()| self.select_class(slot)) else {
+        if slot.check_quarantine(ApplicationCode).is_err() {
             return;
-        };
+        }
         let retry_count = alarms.count_attempt(&slot.key);
         host.metrics.alarms.increment(1);
         host.metrics.alarm_retries.increment(u64::from(retry_count > 0));
         let call = PendingCall { kind: CallKind::Alarm, ..Default::default() };
-        self.start_call(slot, &class, call, |call_id| Event::Alarm { call_id, retry_count });
+        self.start_call(slot, call, |call_id| Event::Alarm { call_id, retry_count });
     }
 
     pub fn handle_web_socket_event(&mut self, slot: &Arc<Slot>, job: WebSocketJob) {
@@ -130,17 +116,14 @@ impl EntityState {
         let is_close = matches!(event, WebSocketEvent::Close { .. });
         let kind =
             if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
-        let checked = self.select_class(slot).and_then(|class| {
-            match sender {
-                Some(sender) => self.web_sockets.insert(socket_id, sender, &slot.get_host().config)?,
-                None => self.web_sockets.check_open(socket_id)?,
-            }
-            Ok(class)
-        });
+        let checked = match sender {
+            Some(sender) => self.web_sockets.insert(socket_id, sender, &slot.get_host().config),
+            None => self.web_sockets.check_open(socket_id),
+        };
         match (checked, responder) {
-            (Ok(class), responder) => {
+            (Ok(()), responder) => {
                 let call = PendingCall { kind, responder, ..Default::default() };
-                self.start_call(slot, &class, call, |call_id| Event::WebSocket { call_id, socket_id, event });
+                self.start_call(slot, call, |call_id| Event::WebSocket { call_id, socket_id, event });
             }
             (Err(error), Some(responder)) => self.send_response(slot, responder, Err(error)),
             (Err(_), None) => {}
@@ -153,12 +136,11 @@ impl EntityState {
     fn start_call<'a>(
         &mut self,
         slot: &Arc<Slot>,
-        class: &Arc<Class>,
         call: PendingCall,
         create_event: impl FnOnce(CallId) -> Event<'a>,
     ) {
         let mut undelivered_call = Some(call);
-        let result = self.try_start_call(slot, class, &mut undelivered_call, create_event);
+        let result = self.try_start_call(slot, &mut undelivered_call, create_event);
         let Some(call) = undelivered_call else { return self.finish_turn(slot, result.map(drop)) };
         if let CallKind::WebSocketOpen(socket_id) = call.kind {
             self.web_sockets.remove(socket_id);
@@ -175,7 +157,6 @@ impl EntityState {
     fn try_start_call<'a>(
         &mut self,
         slot: &Arc<Slot>,
-        class: &Arc<Class>,
         call: &mut Option<PendingCall>,
         create_event: impl FnOnce(CallId) -> Event<'a>,
     ) -> Result<Option<CallResult>, CallError> {
@@ -183,15 +164,17 @@ impl EntityState {
         let PendingCall { responder, fingerprint, .. } = call.as_ref().expect("the caller passes a call");
         let claim = || responder.as_ref().map_or(Ok(()), Responder::claim);
         let stored = self.stored.as_mut().expect("a job runs only on an activated entity");
-        migrations::migrate(slot, stored, class)?;
+        let instance =
+            self.instance.as_deref_mut().expect("an event follows the reservation of its instance");
 
         // Stopping a turn drops its instance, so a call can be cancelled only if it has the instance to itself.
-        let is_alone = self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle());
+        let is_only_work = instance.activity.is_idle();
         let deadline = responder
             .as_ref()
             .map_or_else(|| Instant::now() + HANDLER_TIMEOUT, |responder| responder.deadline);
         let cpu_time = Duration::from_millis(host.config.max_turn_cpu_ms);
-        let mut store = Store::open(slot, stored, class, cpu_time, is_alone.then_some(deadline))?;
+        let mut store =
+            Store::open(slot, stored, &instance.class, cpu_time, is_only_work.then_some(deadline))?;
         store.queue_time =
             responder.as_ref().map_or(Duration::ZERO, |responder| responder.arrival_time.elapsed());
         if let Some(fingerprint) = fingerprint
@@ -202,17 +185,10 @@ impl EntityState {
             return Ok(Some(result));
         }
         slot.check_quarantine(ApplicationCode).map_err(|error| store.abort(error))?;
-        if !is_alone {
+        if !is_only_work {
             claim()?;
         }
-        let instance = match &mut self.instance {
-            Some(instance) => {
-                instance.is_recently_used = true;
-                instance.last_deadline = instance.last_deadline.max(deadline);
-                instance
-            }
-            None => self.instance.insert(create_instance(slot, class, deadline)?),
-        };
+        instance.last_deadline = instance.last_deadline.max(deadline);
 
         let activity = &mut instance.activity;
         let call = PendingCall {
@@ -225,7 +201,7 @@ impl EntityState {
             activity.running_alarm = Some(RunningAlarm { is_superseded: false, _drain_token });
         }
         let read_only_call_id = call.is_read_only.then_some(call_id);
-        activity.calls.insert(call_id, call);
+        activity.calls.insert(call_id, Box::new(call));
         let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
         turn.set_read_only_call(read_only_call_id);
         let result = catch_entity_panic(|| instance.entity.handle_event(create_event(call_id), &mut turn));
@@ -262,7 +238,7 @@ impl EntityState {
     }
 
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
-        let Some(Instance { activity, .. }) = self.instance.as_deref() else { return };
+        let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
         let last_operation_id =
             activity.operations.last_key_value().map_or(0, |(operation_id, _)| operation_id.0);
         if let Err(error) = result {
@@ -271,6 +247,10 @@ impl EntityState {
             .blocked_since_id
             .is_some_and(|blocked_since_id| last_operation_id < blocked_since_id)
         {
+            if entity.may_request_turn() {
+                activity.block_deadline.get_or_insert_with(|| Instant::now() + TURN_REQUEST_TIMEOUT);
+                return;
+            }
             let message =
                 "the entity blocked its events while waiting for something that only an event can provide";
             self.reset_instance(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));

@@ -10,10 +10,11 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::application::Class;
 use crate::idempotency::Fingerprint;
 use crate::job::Job;
+use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::unstored_results::UnstoredResults;
-use crate::{CallId, Entity, EntityError, OperationId, WebSocketId};
+use crate::{CallError, CallId, Entity, EntityError, OperationId, WebSocketId};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CallKind {
@@ -75,7 +76,8 @@ pub(crate) struct RunningAlarm {
 /// The runtime's record of an instance's work in progress.
 #[derive(Default)]
 pub(crate) struct Activity {
-    pub calls: BTreeMap<CallId, PendingCall>,
+    /// Boxed, because a node of the map has space for eleven values.
+    pub calls: BTreeMap<CallId, Box<PendingCall>>,
     /// The calls with idempotency keys that outlived their first turn.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
     pub unstored_results: UnstoredResults,
@@ -94,11 +96,13 @@ pub(crate) struct Activity {
     pub connection_state: pindb_storage::ConnectionState,
     /// See [`crate::Turn::report_discarded_code`].
     pub has_discarded_code: bool,
+    /// Whether [`Entity::poll_reserve`] has returned `Pending`, and the instance has not been woken since.
+    pub is_waiting_for_reservation: bool,
 }
 
 impl Activity {
     pub fn is_idle(&self) -> bool {
-        self.calls.is_empty() && self.operations.is_empty()
+        self.calls.is_empty() && self.operations.is_empty() && !self.is_waiting_for_reservation
     }
 }
 
@@ -115,6 +119,18 @@ pub(crate) struct Instance {
 }
 
 impl Instance {
+    pub fn create(slot: &Slot, class: Arc<Class>) -> Result<Box<Self>, CallError> {
+        slot.get_host().metrics.created_instances.increment(1);
+        Ok(Box::new(Self {
+            entity: catch_entity_panic(|| class.application.create_entity(&slot.key))?,
+            class,
+            activity: Activity::default(),
+            last_deadline: Instant::now(),
+            outdated_since: None,
+            is_recently_used: false,
+        }))
+    }
+
     pub fn is_outdated(&self, slot: &Slot) -> bool {
         !slot.get_host().find_class(slot.key.class()).is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
     }
@@ -123,6 +139,7 @@ impl Instance {
     /// the old code receives only what those calls may depend on.
     pub fn accepts(&self, slot: &Slot, job: &Job) -> bool {
         match (job, self.activity.blocked_since_id) {
+            _ if self.activity.is_waiting_for_reservation => false,
             (Job::Completion(operation_id, _), blocked_since_id) => {
                 operation_id.0 > blocked_since_id.unwrap_or(0)
             }

@@ -12,8 +12,8 @@ use crate::slot::Slot;
 
 /// Busy instances cannot be evicted, so one insert examines only this many.
 const MAX_EVICTION_ATTEMPTS: usize = 8;
-/// After a failover or a move, only this many instances a second are kept after a single call. Each one that is kept
-/// can make a later call wait for a new isolate.
+/// After a failover or a move, only this many instances a second are kept after a single call. Until the pool of
+/// isolates has its full size, each one that is kept can make a later call wait for a new isolate.
 const MAX_ADMITTED_FIRST_CALLS: usize = 8;
 
 #[derive(Default)]
@@ -67,11 +67,13 @@ impl InstanceCache {
         }
     }
 
-    /// Asks each instance with unfinished work to check its timeouts.
+    /// Asks each instance with unfinished work to check its timeouts. Drops the idle instances of earlier deployments,
+    /// which would keep their application in memory.
     pub fn check_timeouts(&self) {
         let slots: Vec<_> = self.slots.lock().iter().cloned().collect();
         for slot in slots {
-            let is_busy = slot.state.try_lock().is_none_or(|state| {
+            let is_busy = slot.state.try_lock().is_none_or(|mut state| {
+                state.instance.take_if(|instance| instance.activity.is_idle() && instance.is_outdated(&slot));
                 let is_waited_for = !state.deferred_jobs.is_empty();
                 state.instance.as_ref().is_some_and(|instance| is_waited_for || !instance.activity.is_idle())
             });

@@ -58,6 +58,26 @@ impl Job {
         request.operation.get_call_order()
     }
 
+    pub fn get_method(&self) -> Option<&str> {
+        let Self::Request(request) = self else { return None };
+        match &request.operation {
+            Operation::Call { method, .. }
+            | Operation::OrderedCall { method, .. }
+            | Operation::ReadOnlyCall { method, .. } => Some(method),
+            _ => None,
+        }
+    }
+
+    /// The argument of [`crate::Entity::poll_reserve`], if the job delivers an event to application code.
+    pub fn get_handler_name(&self) -> Option<&str> {
+        match self {
+            Self::Alarm(_) => Some("alarm"),
+            Self::WebSocket(_) => Some("webSocketMessage"),
+            Self::Completion(..) => Some(""),
+            _ => self.get_method(),
+        }
+    }
+
     pub fn is_sql(&self) -> bool {
         let Self::Request(request) = self else { return false };
         matches!(request.operation, Operation::Sql { .. } | Operation::SqlStream(_))

@@ -38,6 +38,7 @@ mod quarantine;
 mod read_only;
 mod request;
 mod request_origin;
+mod reservation;
 mod responder;
 mod running_job;
 mod runtime;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Instant;
 
 use crate::administration::Replacement;
@@ -64,14 +65,20 @@ impl EntityState {
     }
 
     pub fn has_resumable_job(&self, slot: &Slot) -> bool {
-        self.deferred_jobs.front().is_some_and(|job| self.can_run(slot, job))
+        self.find_resumable_job(slot).is_some()
+    }
+
+    /// Returns an index in `deferred_jobs`. While events are blocked, a completion may pass earlier ones.
+    fn find_resumable_job(&self, slot: &Slot) -> Option<usize> {
+        let is_blocked =
+            self.instance.as_ref().is_some_and(|instance| instance.activity.blocked_since_id.is_some());
+        (self.deferred_jobs.iter().enumerate())
+            .take_while(|(index, job)| *index == 0 || (is_blocked && matches!(job, Job::Completion(..))))
+            .position(|(_, job)| self.can_run(slot, job))
     }
 
     pub fn resume_deferred_job(&mut self, slot: &Slot) -> Option<Job> {
-        if !self.has_resumable_job(slot) {
-            return None;
-        }
-        let job = self.deferred_jobs.pop_front();
+        let job = self.deferred_jobs.remove(self.find_resumable_job(slot)?);
         self.is_next_job_resumed = true;
         if self.deferred_jobs.is_empty() {
             self.deferred_jobs = VecDeque::new();
@@ -146,9 +153,19 @@ impl EntityState {
         if !self.can_run(slot, successor.unwrap_or(&job)) {
             return self.defer_job(job, is_resumed);
         }
+        let Poll::Ready(reservation) = self.poll_reserve_instance(slot, &job) else {
+            if let Job::Alarm(permit) = &mut job {
+                *permit = None;
+            }
+            return self.deferred_jobs.push_front(job);
+        };
         if let Some(responder) = job.get_responder() {
             responder.permit.leave_queue();
         }
+        if let Err(error) = reservation {
+            return self.refuse_event(slot, job, error);
+        }
+        let is_event = job.get_handler_name().is_some();
         match job {
             Job::Request(request) => self.handle_request(slot, request),
             Job::WebSocket(job) => self.handle_web_socket_event(slot, *job),
@@ -163,7 +180,11 @@ impl EntityState {
             Job::CheckTimeouts => {
                 self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
                 self.check_instance_timeouts(slot);
+                self.resume_instance(slot);
             }
+        }
+        if is_event {
+            self.release_reservation();
         }
     }
 

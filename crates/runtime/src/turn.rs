@@ -112,7 +112,8 @@ impl<'a> ActiveTurn<'a> {
             self.activity.unstored_results.insert_rows(&mut self.store)?;
         }
         let has_started_calls = self.record_started_calls()?;
-        let new_call = self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
+        let new_call =
+            self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
         if self.has_outputs() {
             claim_call(new_call)?;
         }

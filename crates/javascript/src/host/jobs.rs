@@ -35,6 +35,10 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         }
     })?;
     host.define_native(c"runJob", run_next_job)?;
+    host.define_native(c"takeJob", take_job)?;
+    host.define("requestTurn", |instance_id: u64| {
+        with_scope(|scope| scope.output.woken_instance_ids.push(instance_id));
+    })?;
     host.define_native(c"discardJob", discard_job)?;
     host.define_native(c"resetUnresolvedPromiseCount", reset_unresolved_promise_count)?;
     host.define("getUnresolvedPromiseCount", |ctx: Ctx<'js>| count_unresolved_promises(&ctx))?;
@@ -85,6 +89,11 @@ fn throw_if_failed(context: RawContext<'_>) -> RawResult<()> {
         Some(true) => Err(context.throw_error("the instance has ended")),
         _ => Ok(()),
     }
+}
+
+fn take_job<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    // SAFETY: the function returns an owned reference.
+    unsafe { call.context.take_result(patched::JS_TakePendingJob(call.context.as_ptr())) }
 }
 
 fn discard_job<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

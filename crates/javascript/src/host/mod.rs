@@ -25,7 +25,7 @@ use rquickjs::{Ctx, Function, Object, Result, TypedArray, Value};
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::jobs::{clear_async_context, run_job, track_rejection};
 pub(crate) use self::modules::{declare_importer, import_module};
-pub(crate) use self::responses::send_responses;
+pub(crate) use self::responses::take_turn_output;
 pub(crate) use self::scope::{Activity, defer_panic, run_in_scope, should_stop};
 use crate::isolate::Program;
 use crate::raw::{NativeFunction, RawContext};

@@ -6,11 +6,18 @@ use pindb_runtime::{Answer, CallId, EntityError};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::entity::use_turn;
 use super::jobs::count_unresolved_promises;
 use super::json::format_json;
 use super::scope::{count_outgoing_bytes, with_scope};
 use crate::raw::{Call, Kind, OwnedValue, RawResult};
+
+#[derive(Default)]
+pub(crate) struct TurnOutput {
+    pub answers: Vec<Answer>,
+    /// The other instances of the isolate for which the turn has caused promise jobs.
+    pub woken_instance_ids: Vec<u64>,
+    pub has_discarded_code: bool,
+}
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define_native(c"createQueueResult", create_queue_result)?;
@@ -44,12 +51,13 @@ fn queue_json(call_id: u64, json: Vec<u8>) {
 
 fn queue_answer(answer: Answer) {
     count_outgoing_bytes(answer.get_byte_count());
-    with_scope(|scope| scope.responses.push(answer));
+    with_scope(|scope| scope.output.answers.push(answer));
 }
 
-/// Commits the turn. A call's failure replaces its result.
-pub(crate) fn send_responses(ctx: &Ctx<'_>) -> Result<()> {
-    let mut answers = with_scope(|scope| std::mem::take(&mut scope.responses)).unwrap_or_default();
+/// A call's failure replaces its result.
+pub(crate) fn take_turn_output(ctx: &Ctx<'_>) -> TurnOutput {
+    let mut output = with_scope(|scope| std::mem::take(&mut scope.output)).unwrap_or_default();
+    let answers = &mut output.answers;
     if answers.len() > 1 {
         let failed_ids: BTreeSet<_> =
             answers.iter().filter(|answer| answer.result.is_err()).map(|answer| answer.call_id).collect();
@@ -58,5 +66,5 @@ pub(crate) fn send_responses(ctx: &Ctx<'_>) -> Result<()> {
     if count_unresolved_promises(ctx) > 0 {
         answers.iter_mut().for_each(|answer| answer.has_queued_work |= answer.result.is_ok());
     }
-    use_turn(ctx, |turn| turn.respond_to_all(&mut answers))
+    output
 }

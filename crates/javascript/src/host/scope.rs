@@ -5,10 +5,11 @@ use std::cell::Cell;
 use std::ptr::NonNull;
 use std::time::Instant;
 
-use pindb_runtime::{Answer, EntityError, ErrorCode, Turn};
+use pindb_runtime::{EntityError, ErrorCode, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::jobs::UnhandledRejections;
+use super::responses::TurnOutput;
 use super::writes::count_writes;
 use crate::allocator::HeapUsage;
 use crate::raw::{RawContext, RawResult, Thrown};
@@ -29,7 +30,7 @@ pub(super) struct Scope<'a> {
     outgoing_bytes: usize,
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,
-    pub responses: Vec<Answer>,
+    pub output: TurnOutput,
     pub write_count: usize,
     pub rejections: UnhandledRejections,
     panic_payload: Option<Box<dyn Any + Send>>,
@@ -76,7 +77,7 @@ pub(crate) fn run_in_scope<'a, T>(
         heap_usage,
         outgoing_bytes: 0,
         failure: None,
-        responses: Vec::new(),
+        output: TurnOutput::default(),
         write_count: 0,
         rejections: UnhandledRejections::default(),
         panic_payload: None,
@@ -99,8 +100,14 @@ pub(super) fn with_scope<T>(body: impl FnOnce(&mut Scope<'_>) -> T) -> Option<T>
     Some(body(unsafe { pointer.as_mut() }))
 }
 
-/// Ends the instance with `message`, unless it has already failed.
+/// Ends the instance and its isolate.
 pub(super) fn fail_scope(message: String) {
+    with_scope(|scope| scope.heap_usage.mark_corrupt());
+    abort_instance(message);
+}
+
+/// Ends the instance with `message`, unless it has already failed.
+pub(super) fn abort_instance(message: String) {
     with_scope(|scope| {
         scope.failure.get_or_insert(EntityError::new(message));
     });

@@ -6,7 +6,7 @@ use rquickjs::{Ctx, Result};
 
 use super::HostObject;
 use super::entity::use_turn;
-use super::scope::{fail_scope, with_turn};
+use super::scope::{abort_instance, with_scope, with_turn};
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
@@ -26,7 +26,10 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("restartEventBlock", |ctx: Ctx<'js>, timeout_ms: u64| {
         use_turn(&ctx, |turn| turn.restart_event_block(Duration::from_millis(timeout_ms)))
     })?;
-    host.define("reportDiscardedCode", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.report_discarded_code()))?;
+    host.define("reportDiscardedCode", |ctx: Ctx<'js>| {
+        with_scope(|scope| scope.output.has_discarded_code = true);
+        use_turn(&ctx, |turn| turn.report_discarded_code())
+    })?;
     host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
-    host.define("abort", fail_scope)
+    host.define("abort", abort_instance)
 }

@@ -112,35 +112,6 @@ async fn first_use_of_a_web_api_on_a_full_stack_does_not_break_later_calls() {
     assert_eq!(call_method(&host, "a", "parseUrl").await.unwrap(), "/b");
 }
 
-#[tokio::test]
-async fn instance_limit_refuses_new_entities() {
-    let host = TestHost::start(load_class(
-        "run() { setTimeout(() => {}, 1e6); }",
-        &JavaScriptConfig { max_instances: 1, ..Default::default() },
-    ));
-    call_method(&host, "a", "run").await.unwrap();
-    assert_eq!(call_method(&host, "b", "run").await.unwrap_err().code, ErrorCode::Overloaded);
-    call_method(&host, "a", "run").await.unwrap();
-}
-
-#[tokio::test]
-async fn host_accepts_new_entities_after_a_burst_that_reached_the_instance_limit() {
-    let config = JavaScriptConfig { max_instances: 8, ..Default::default() };
-    let application = load_class("run() { return scheduler.wait(200); }", &config);
-    let host = TestHost::start_with_config(
-        application,
-        HostConfig { max_cached_instances: 2, ..Default::default() },
-    );
-    futures::future::join_all((0..10).map(async |index| call_method(&host, &index.to_string(), "run").await))
-        .await;
-    let retry = async {
-        while call_method(&host, "a", "readLog").await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(std::time::Duration::from_secs(60), retry).await.unwrap();
-}
-
 /// QuickJS collects cycles only once the heap has grown by half, which this instance's limit does not allow.
 #[tokio::test]
 async fn results_of_async_calls_are_freed_without_a_cycle_collection() {

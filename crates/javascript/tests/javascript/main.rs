@@ -9,6 +9,7 @@ mod modules;
 mod nesting;
 mod random_programs;
 mod read_only;
+mod shared_isolates;
 mod support;
 mod transactions;
 mod uncaught_exceptions;

@@ -1,0 +1,283 @@
+//! One entity's instance: its place in an isolate, and its reservation of that isolate for a turn.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
+use pindb_protocol::EntityKey;
+use pindb_runtime::{Entity, EntityError, Event, Turn};
+
+use super::table::{InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
+use super::{DeferredActions, IsolatePool, create_neighbor_error, remove_entry};
+use crate::heap_budget::HeapUse;
+use crate::isolate::{InstanceState, Isolate};
+
+/// An idle instance blocks its thread for another instance's turn until that has lasted this long. It then starts again
+/// in another isolate, and loses only its fields.
+const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
+/// A busy instance cannot leave its isolate. Its work fails once another instance's turn has lasted this long.
+const BUSY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_INTERRUPTED_ENTITIES: usize = 16_384;
+
+pub(crate) struct Instance {
+    pool: Arc<IsolatePool>,
+    key: EntityKey,
+    state: InstanceState,
+    isolate_id: Option<u64>,
+    reserved_isolate: Option<Box<Isolate>>,
+    /// The values of `state` that the isolate's entry counts.
+    counted_heap_bytes: usize,
+    is_counted_as_busy: bool,
+    /// Set if the reservation is for an event that found the instance idle.
+    handler_hash: Option<u64>,
+    /// Whether the latest `poll_reserve` returned `Pending`.
+    is_waiting: bool,
+}
+
+impl Instance {
+    pub fn new(pool: &Arc<IsolatePool>, key: &EntityKey) -> Self {
+        pool.instance_gauge.increment(1);
+        Self {
+            pool: pool.clone(),
+            key: key.clone(),
+            state: InstanceState::new(pool.last_instance_id.fetch_add(1, Relaxed) + 1),
+            isolate_id: None,
+            reserved_isolate: None,
+            counted_heap_bytes: 0,
+            is_counted_as_busy: false,
+            handler_hash: None,
+            is_waiting: false,
+        }
+    }
+
+    fn find_entry<'a>(&self, table: &'a mut IsolateTable) -> Option<&'a mut IsolateEntry> {
+        table.entries.get_mut(&self.isolate_id?)
+    }
+
+    fn take_isolate(&mut self, entry: &mut IsolateEntry, now: Instant) -> bool {
+        let Some(mut isolate) = entry.isolate.take() else { return false };
+        entry.reservation_time = now;
+        isolate.closed_instance_ids.append(&mut entry.closed_instance_ids);
+        isolate.has_other_busy_instances = entry.busy_count > usize::from(self.is_counted_as_busy);
+        self.reserved_isolate = Some(isolate);
+        true
+    }
+
+    fn poll_while_busy(
+        &mut self,
+        table: &mut IsolateTable,
+        waker: &Waker,
+        now: Instant,
+    ) -> Poll<Result<(), EntityError>> {
+        let entry = self.find_entry(table).ok_or_else(|| create_neighbor_error("had to be interrupted"))?;
+        if self.take_isolate(entry, now) {
+            return Poll::Ready(Ok(()));
+        }
+        if now - entry.reservation_time > BUSY_WAIT_TIMEOUT {
+            return Poll::Ready(Err(create_neighbor_error(&format!(
+                "has run for over {BUSY_WAIT_TIMEOUT:?}"
+            ))));
+        }
+        entry.waiters.insert(self.state.id, waker, Priority::Normal, self.is_waiting);
+        Poll::Pending
+    }
+
+    fn poll_while_idle(
+        &mut self,
+        table: &mut MutexGuard<'_, IsolateTable>,
+        waker: &Waker,
+        now: Instant,
+        actions: &mut DeferredActions,
+    ) -> Poll<Result<(), EntityError>> {
+        // Code that is more likely than other code to run away is kept apart from work in progress.
+        let was_interrupted = !table.interrupted_entities.is_empty()
+            && table.interrupted_entities.contains(&self.pool.hasher.hash_one(&self.key));
+        let has_awaited = match self.handler_hash {
+            Some(_) if was_interrupted => None,
+            Some(handler_hash) => table.has_awaited_by_handler.get(&handler_hash).copied(),
+            None => Some(true),
+        };
+        while let Some(entry) = self.find_entry(table)
+            && !entry.is_retired
+            && (entry.busy_count == 0 || has_awaited.is_some())
+        {
+            if self.take_isolate(entry, now) {
+                entry.reuse_time = Some(now);
+                return Poll::Ready(Ok(()));
+            }
+            let deadline = entry.reservation_time.min(now) + IDLE_WAIT_TIMEOUT;
+            if self.pool.isolate_released.wait_until(table, deadline).timed_out() {
+                break;
+            }
+        }
+        self.leave_isolate(table, actions);
+        self.poll_placement(table, has_awaited, waker, now)
+    }
+
+    fn poll_placement(
+        &mut self,
+        table: &mut IsolateTable,
+        has_awaited: Option<bool>,
+        waker: &Waker,
+        now: Instant,
+    ) -> Poll<Result<(), EntityError>> {
+        let (pool, open_count) = (&self.pool, table.count_open_isolates(0));
+        let can_grow = pool.can_grow(open_count);
+        if !pool.budget.has_space(HeapUse::NewInstance, 0) || (open_count == 0 && !can_grow) {
+            return Poll::Ready(Err(pool.budget.create_error()));
+        }
+        let sharing =
+            if !can_grow || (has_awaited == Some(true) && table.count_open_isolates(1) >= pool.target_size) {
+                Sharing::WithBusyInstances
+            } else if open_count >= pool.target_size {
+                Sharing::WithIdleInstances
+            } else {
+                Sharing::None
+            };
+        let thread_id = std::thread::current().id();
+        self.isolate_id = table.choose_isolate(sharing, thread_id, now);
+        if let Some(entry) = self.find_entry(table) {
+            entry.instances.insert(self.state.id, InstanceEntry { waker: waker.clone(), needs_turn: false });
+            entry.thread_id = Some(thread_id);
+            self.take_isolate(entry, now);
+            return Poll::Ready(Ok(()));
+        }
+        table.creation_error.take().map_or(Ok(()), Err)?;
+        if can_grow {
+            self.pool.start_creation(table);
+        }
+        let priority = if has_awaited.is_some() { Priority::Normal } else { Priority::Low };
+        table.waiters.insert(self.state.id, waker, priority, self.is_waiting);
+        Poll::Pending
+    }
+
+    /// Leaves the wait queues, and passes on a wake-up that this instance may have received.
+    fn stop_waiting(&mut self, table: &mut IsolateTable, actions: &mut DeferredActions) {
+        if !std::mem::take(&mut self.is_waiting) {
+            return;
+        }
+        table.waiters.remove(self.state.id);
+        actions.wakers.extend(table.waiters.pop_waker());
+        if let Some(entry) = self.find_entry(table) {
+            entry.waiters.remove(self.state.id);
+            if entry.isolate.is_some() {
+                actions.wakers.extend(entry.waiters.pop_waker());
+            }
+        }
+    }
+
+    fn leave_isolate(&mut self, table: &mut IsolateTable, actions: &mut DeferredActions) {
+        let Some(isolate_id) = self.isolate_id.take() else { return };
+        if let Some(entry) = table.entries.get_mut(&isolate_id) {
+            entry.instances.remove(&self.state.id);
+            entry.closed_instance_ids.extend(self.state.has_session.then_some(self.state.id));
+            entry.instance_bytes -= self.counted_heap_bytes;
+            if self.is_counted_as_busy {
+                entry.busy_count -= 1;
+                entry.has_discarded_code = true;
+                // Any turn rejects the promises of this instance that other instances wait for.
+                let neighbor_id =
+                    entry.instances.keys().next_back().filter(|_| entry.busy_count > 0).copied();
+                actions.wakers.extend(neighbor_id.and_then(|instance_id| entry.request_turn(instance_id)));
+            }
+            self.pool.update_entry(table, isolate_id, actions);
+        }
+        (self.counted_heap_bytes, self.is_counted_as_busy) = (0, false);
+        self.state = InstanceState::new(self.state.id);
+    }
+
+    /// Ends the reservation, and wakes the instances for which the turn has left promise jobs.
+    fn return_isolate(&mut self) {
+        let (Some(mut isolate), Some(isolate_id)) = (self.reserved_isolate.take(), self.isolate_id) else {
+            return;
+        };
+        let (mut actions, mut table) = (DeferredActions::default(), self.pool.table.lock());
+        if let Some(handler_hash) = self.handler_hash.take() {
+            *table.has_awaited_by_handler.entry(handler_hash).or_default() |= self.state.is_busy;
+        }
+        let entry = table.entries.get_mut(&isolate_id).expect("a reserved isolate is not removed");
+        entry.busy_count =
+            entry.busy_count + usize::from(self.state.is_busy) - usize::from(self.is_counted_as_busy);
+        entry.instance_bytes = entry.instance_bytes + self.state.heap_bytes - self.counted_heap_bytes;
+        (self.counted_heap_bytes, self.is_counted_as_busy) = (self.state.heap_bytes, self.state.is_busy);
+        entry.growth_bytes = isolate.get_growth_bytes();
+        entry.has_discarded_code |= self.state.has_discarded_code;
+        actions.wakers.extend(
+            isolate.woken_instance_ids.drain(..).filter_map(|instance_id| entry.request_turn(instance_id)),
+        );
+        let is_corrupt = isolate.is_corrupt();
+        entry.isolate = Some(isolate);
+        if is_corrupt {
+            if table.interrupted_entities.len() == MAX_INTERRUPTED_ENTITIES {
+                table.interrupted_entities.clear();
+            }
+            table.interrupted_entities.insert(self.pool.hasher.hash_one(&self.key));
+            remove_entry(&mut table, isolate_id, &mut actions);
+        }
+        self.pool.update_entry(&mut table, isolate_id, &mut actions);
+        drop(table);
+        self.pool.isolate_released.notify_all();
+    }
+}
+
+impl Entity for Instance {
+    fn poll_reserve(&mut self, handler_name: &str, waker: &Waker) -> Poll<Result<(), EntityError>> {
+        let pool = self.pool.clone();
+        self.handler_hash = (!self.state.is_busy && !handler_name.is_empty())
+            .then(|| pool.hasher.hash_one((self.key.class(), handler_name)));
+        let (now, mut actions, mut table) = (Instant::now(), DeferredActions::default(), pool.table.lock());
+        pool.sweep_entries(&mut table, now, &mut actions);
+        let result = match self.state.is_busy {
+            true => self.poll_while_busy(&mut table, waker, now),
+            false => self.poll_while_idle(&mut table, waker, now, &mut actions),
+        };
+        match result {
+            Poll::Pending => self.is_waiting = true,
+            Poll::Ready(_) => self.stop_waiting(&mut table, &mut actions),
+        }
+        result
+    }
+
+    fn handle_event(&mut self, event: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError> {
+        let isolate =
+            self.reserved_isolate.as_mut().expect("the runtime reserves an instance before each event");
+        let result = isolate.run_turn(&mut self.state, event, turn);
+        self.handler_hash.take_if(|_| result.is_err());
+        // Other instances need not wait for the commit.
+        self.return_isolate();
+        turn.respond_to_all(&mut result?);
+        Ok(())
+    }
+
+    fn release_reservation(&mut self) {
+        self.handler_hash = None;
+        self.return_isolate();
+        if self.is_waiting {
+            let (pool, mut actions) = (self.pool.clone(), DeferredActions::default());
+            self.stop_waiting(&mut pool.table.lock(), &mut actions);
+        }
+    }
+
+    fn take_turn_request(&mut self) -> bool {
+        let mut table = self.pool.table.lock();
+        let instance = self.find_entry(&mut table).and_then(|entry| entry.instances.get_mut(&self.state.id));
+        // A busy instance whose isolate is gone fails when it tries to reserve it.
+        instance.map_or(self.state.is_busy, |instance| std::mem::take(&mut instance.needs_turn))
+    }
+
+    fn may_request_turn(&self) -> bool {
+        self.state.had_busy_neighbors
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        self.release_reservation();
+        let (pool, mut actions) = (self.pool.clone(), DeferredActions::default());
+        self.leave_isolate(&mut pool.table.lock(), &mut actions);
+        pool.instance_gauge.decrement(1);
+    }
+}

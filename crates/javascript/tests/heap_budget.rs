@@ -1,0 +1,50 @@
+//! The bound on all JavaScript heaps. It applies to a process, so this test has its own.
+
+use futures::future::join_all;
+use pindb_javascript::{JavaScriptConfig, get_total_heap_bytes, load_application};
+use pindb_runtime::ErrorCode;
+use pindb_runtime::testing::TestHost;
+use serde_json::json;
+
+const SOURCE: &str = r#"import { Entity } from "pindb:runtime";
+    export class Test extends Entity {
+      async allocate(byteCount) {
+        this.buffer = new ArrayBuffer(byteCount);
+        await new Promise((resolve) => this.resolve = resolve);
+      }
+      release() { this.resolve?.(); }
+      ping() {}
+    }"#;
+
+#[tokio::test]
+async fn full_budget_refuses_calls_only_until_the_burst_has_ended() {
+    let bundle =
+        json!({ "format_version": 1, "main": "index.js", "modules": { "index.js": { "source": SOURCE } } });
+    let config = JavaScriptConfig { max_heap_mib: 32, max_total_heap_mib: 100, ..Default::default() };
+    let host = TestHost::start(load_application(&serde_json::from_value(bundle).unwrap(), &config).unwrap());
+    let call_all_entities = async |method, arguments: serde_json::Value| {
+        let calls = (0..60).map(async |index: u32| {
+            host.call_method("Test", &index.to_string(), method, arguments.clone()).await
+        });
+        tokio::task::unconstrained(join_all(calls)).await
+    };
+    for byte_count in [10 << 20, 2 << 20] {
+        let (results, ()) = tokio::join!(biased; call_all_entities("allocate", json!([byte_count])), async {
+            let pings = call_all_entities("ping", json!([])).await;
+            assert!(byte_count < 10 << 20 || pings.iter().all(Result::is_ok), "large instances have displaced small ones");
+            assert!(get_total_heap_bytes() <= 100 << 20);
+            call_all_entities("release", json!([])).await;
+        });
+        let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+        assert!((1..results.len()).contains(&errors.len()), "{results:?}");
+        assert!(errors.iter().all(|error| error.code == ErrorCode::Overloaded), "{errors:?}");
+
+        let retry_allocation = async {
+            let call = |method| host.call_method("Test", "a", method, json!([20 << 20]));
+            while tokio::join!(biased; call("allocate"), call("release")).0.is_err() {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(60), retry_allocation).await.unwrap();
+    }
+}

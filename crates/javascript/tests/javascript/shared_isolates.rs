@@ -1,0 +1,143 @@
+//! Entities that share an isolate stay separate.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, ErrorCode, HostConfig, Outcome};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const ENTITY_COUNT: usize = 200;
+
+/// The buffer lowers the pool's target size to two isolates.
+const PRELUDE: &str = "export const buffer = new ArrayBuffer(8 << 20); const isolateId = Math.random();
+    let sharedPromise, isConsistent = true;";
+
+/// `wait` returns once `release` has been called.
+const WAITER: &str = "gate = Promise.withResolvers();
+    async wait(code) { if (code) eval(code); await this.gate.promise; this.append(1); return [isolateId, isConsistent]; }
+    release() { this.gate.resolve(); }";
+
+fn start_host(members: &str, max_turn_cpu_ms: u64) -> TestHost {
+    let source = format_main_module(PRELUDE, &format!("{WAITER} {members}"));
+    let config = JavaScriptConfig { max_heap_mib: 32, ..Default::default() };
+    let host_config = HostConfig { worker_threads: 2, max_turn_cpu_ms, ..Default::default() };
+    TestHost::start_with_config(load_files(&[("index.js", &source)], &config).unwrap(), host_config)
+}
+
+async fn call_all_entities(host: &TestHost, method: &str) -> Vec<Result<Value, CallError>> {
+    join_all((0..ENTITY_COUNT).map(async |index| call_method(host, &index.to_string(), method).await)).await
+}
+
+/// Runs `action` while every entity is in an await, and returns the results of those calls.
+async fn run_beside_waiters(
+    host: &TestHost,
+    action: impl Future<Output = ()>,
+) -> Vec<Result<Value, CallError>> {
+    let waiters = tokio::task::unconstrained(call_all_entities(host, "wait"));
+    let release_waiters = async {
+        call_all_entities(host, "readLog").await;
+        action.await;
+        call_all_entities(host, "release").await;
+    };
+    tokio::join!(biased; waiters, release_waiters).0
+}
+
+#[tokio::test]
+async fn awaiting_entities_share_a_few_isolates_and_keep_their_own_databases() {
+    let host = start_host("", 10_000);
+    let results = run_beside_waiters(&host, async {}).await;
+    let isolate_ids: BTreeSet<_> = results.into_iter().map(|result| result.unwrap()[0].to_string()).collect();
+    assert!(isolate_ids.len() <= ENTITY_COUNT / 4, "{} isolates", isolate_ids.len());
+    assert_eq!(call_all_entities(&host, "readLog").await, vec![Ok(json!([1])); ENTITY_COUNT]);
+}
+
+#[tokio::test]
+async fn promise_in_a_module_variable_resumes_each_entity_in_its_own_turn() {
+    for expression in ["load()", "this.ctx.blockConcurrencyWhile(load)"] {
+        let members = format!(
+            "async run() {{
+               const load = () => sharedPromise ??= scheduler.wait(50).then(() => 'loaded');
+               this.append(await {expression});
+             }}"
+        );
+        let host = start_host(&members, 10_000);
+        assert_eq!(call_all_entities(&host, "run").await, vec![Ok(Value::Null); ENTITY_COUNT]);
+        assert_eq!(call_all_entities(&host, "readLog").await, vec![Ok(json!(["loaded"])); ENTITY_COUNT]);
+    }
+}
+
+#[tokio::test]
+async fn promise_of_an_aborted_instance_is_rejected_for_other_entities() {
+    let host = start_host(
+        "async run() { await (sharedPromise ??= (setTimeout(() => this.ctx.abort('cancelled'), 50), scheduler.wait(1e6))); }",
+        10_000,
+    );
+    for result in call_all_entities(&host, "run").await {
+        assert_contains(&result.unwrap_err().message, "cancelled");
+    }
+}
+
+#[tokio::test]
+async fn runaway_synchronous_method_and_abort_fail_no_other_entity() {
+    let host = start_host("run(code) { eval(code); }", 200);
+    let action = async {
+        for (method, code) in [
+            ("run", "for (;;);"),
+            ("run", "for (const list = [];;) list.push(new ArrayBuffer(1e6));"),
+            ("wait", "this.ctx.abort();"),
+        ] {
+            host.call_method("Test", code, method, json!([code])).await.unwrap_err();
+        }
+    };
+    assert!(run_beside_waiters(&host, action).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn no_entity_sees_the_module_state_of_interrupted_code() {
+    let host = start_host("", 200);
+    let action = async {
+        let result = host.call_method("Test", "a", "wait", json!(["isConsistent = false; for (;;);"])).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::LimitExceeded);
+    };
+    let results = run_beside_waiters(&host, action).await;
+    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err));
+    for (result, log) in results.into_iter().zip(call_all_entities(&host, "readLog").await) {
+        match result {
+            Ok(value) => assert_eq!((&value[1], log.unwrap()), (&json!(true), json!([1]))),
+            Err(error) => {
+                assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::NotApplied));
+                assert_eq!(log.unwrap(), json!([]));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn entities_are_served_while_a_loop_holds_their_isolate() {
+    let host = start_host("", 600_000);
+    let mut looping_call =
+        Box::pin(host.call_method("Test", "a", "wait", json!(["setTimeout(() => { for (;;); });"])));
+    let action = async {
+        tokio::time::timeout(Duration::from_millis(200), &mut looping_call).await.unwrap_err();
+    };
+    run_beside_waiters(&host, action).await;
+    assert!(call_all_entities(&host, "readLog").await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn memory_of_other_instances_does_not_count_toward_the_heap_limit() {
+    let host = start_host(
+        "async run() { const list = new ArrayBuffer(1 << 20); await this.gate.promise; return list.byteLength; }",
+        10_000,
+    );
+    let (results, _) = tokio::join!(biased; tokio::task::unconstrained(call_all_entities(&host, "run")), async {
+        call_all_entities(&host, "readLog").await;
+        call_all_entities(&host, "release").await
+    });
+    assert_eq!(results, vec![Ok(json!(1 << 20)); ENTITY_COUNT]);
+}

@@ -1,0 +1,99 @@
+//! Reserves what an instance shares with others, such as a JavaScript isolate, before a job delivers an event.
+//!
+//! A job that cannot have it yet is deferred, so no thread waits.
+
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker, ready};
+
+use futures::future::AbortHandle;
+
+use crate::instance::{Instance, OperationKind, PendingOperation};
+use crate::job::Job;
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::{CallError, OperationId, OperationOutput, migrations};
+
+impl Wake for Slot {
+    fn wake(self: Arc<Self>) {
+        self.enqueue(Job::CheckTimeouts);
+    }
+}
+
+impl EntityState {
+    /// Creates and reserves the instance, if `job` is for application code.
+    pub fn poll_reserve_instance(&mut self, slot: &Arc<Slot>, job: &Job) -> Poll<Result<(), CallError>> {
+        let Some(handler_name) = job.get_handler_name() else { return Poll::Ready(Ok(())) };
+        loop {
+            if !matches!(job, Job::Completion(..)) {
+                self.prepare_instance(slot, job.get_method())?;
+            }
+            let Some(instance) = &mut self.instance else { return Poll::Ready(Ok(())) };
+            let is_idle = instance.activity.is_idle();
+            let result = instance.entity.poll_reserve(handler_name, &Waker::from(slot.clone()));
+            instance.activity.is_waiting_for_reservation = result.is_pending();
+            let Err(error) = ready!(result).map_err(CallError::from) else { return Poll::Ready(Ok(())) };
+            self.reset_instance(slot, &error);
+            if is_idle {
+                return Poll::Ready(Err(error));
+            }
+        }
+    }
+
+    /// Migrations run first, because they can take minutes.
+    fn prepare_instance(&mut self, slot: &Arc<Slot>, method: Option<&str>) -> Result<(), CallError> {
+        let class = self.select_class(slot)?;
+        method.map_or(Ok(()), |method| class.check_method(method))?;
+        migrations::migrate(slot, self.get_stored(), &class)?;
+        match &mut self.instance {
+            Some(instance) => instance.is_recently_used = true,
+            None => self.instance = Some(Instance::create(slot, class)?),
+        }
+        Ok(())
+    }
+
+    pub fn release_reservation(&mut self) {
+        if let Some(instance) = &mut self.instance {
+            instance.entity.release_reservation();
+        }
+    }
+
+    /// Fails a job for which `poll_reserve_instance` has returned `error`. An alarm is retried later.
+    pub fn refuse_event(&mut self, slot: &Arc<Slot>, job: Job, error: CallError) {
+        let responder = match job {
+            Job::Request(request) => Some(request.responder),
+            Job::WebSocket(job) => job.responder.or_else(|| {
+                self.web_sockets.remove(job.socket_id);
+                None
+            }),
+            _ => None,
+        };
+        match responder {
+            Some(responder) => self.send_response(slot, responder, Err(error)),
+            None => tracing::warn!(entity = %slot.key, %error, "cannot deliver an event"),
+        }
+    }
+
+    /// Follows a wake-up, and runs once a second for a busy instance. The deferred jobs then try again.
+    pub fn resume_instance(&mut self, slot: &Arc<Slot>) {
+        let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
+        if std::mem::take(&mut activity.is_waiting_for_reservation) {
+            let is_abandoned =
+                |job: &mut Job| job.get_responder().is_some_and(|responder| responder.is_abandoned());
+            while self.deferred_jobs.pop_front_if(is_abandoned).is_some() {}
+            if self.deferred_jobs.is_empty() {
+                entity.release_reservation();
+            }
+        }
+        if entity.take_turn_request() {
+            let operation_id = OperationId(slot.get_host().allocate_id());
+            let operation = PendingOperation {
+                call_depth: activity.calls.values().map(|call| call.call_depth).max().unwrap_or(0),
+                read_only_call_id: None,
+                abort_handle: AbortHandle::new_pair().0,
+                kind: OperationKind::Timer,
+            };
+            activity.operations.insert(operation_id, operation);
+            slot.enqueue(Job::Completion(operation_id, OperationOutput::Timer));
+        }
+    }
+}
