@@ -312,6 +312,7 @@ paths:
     get:
       operationId: openWebSocket
       summary: Open a WebSocket to the entity's fetch handler
+      description: The handler's response headers reach the client. If it refuses the connection, so do its status and body.
       security: [{ token: [call] }]
       responses:
         "101":
@@ -979,6 +980,7 @@ components:
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         retry_after_ms: { type: integer }
+        exception: { type: object, additionalProperties: true, description: "The name, message, own fields and cause of a JavaScript exception, with application_error." }
         owner: { type: string, description: "The owner's node id, with not_owner." }
         url: { type: string, description: "The owner's URL, with not_owner." }
     NodeFailures:

@@ -38,6 +38,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
 | | [javascript-transactions](javascript-transactions.md) | What an exception in an async method rolls back |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
+| | [workerd-compatibility](workerd-compatibility.md) | Comparing the API with workerd by reflection, locale data, and how exceptions travel |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
 | | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |

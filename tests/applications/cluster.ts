@@ -5,6 +5,7 @@ import { type ChildProcess, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { on, once } from "node:events";
 import { existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -48,7 +49,14 @@ export async function stopProcess(child: ChildProcess, signal: NodeJS.Signals): 
   if (child.exitCode === null && child.signalCode === null && child.kill(signal)) await once(child, "exit");
 }
 
+export interface SocketOptions {
+  protocols?: string[];
+  headers?: Record<string, string>;
+}
+
 export interface SocketClient {
+  /** Those of the handshake response. */
+  headers: IncomingMessage["headers"];
   socket: WebSocket;
   /** Returns the next message, with a binary one as an array of bytes. */
   receiveMessage(): Promise<string | number[]>;
@@ -57,21 +65,21 @@ export interface SocketClient {
 
 export async function connectWebSocket(
   url: string,
-  headers: Record<string, string> = {},
+  { protocols, headers }: SocketOptions = {},
 ): Promise<SocketClient> {
-  const socket = new WebSocket(url, { headers });
+  const socket = new WebSocket(url, protocols, { headers });
   const messages = on(socket, "message", { close: ["close"] });
   const closure: SocketClient["closure"] = new Promise((resolve) =>
     socket.on("close", (code, reason) => resolve([code, String(reason)])),
   );
-  await once(socket, "open");
+  const [[response]] = await Promise.all([once(socket, "upgrade"), once(socket, "open")]);
   const receiveMessage = async (): Promise<string | number[]> => {
     const { done, value } = await messages.next();
     assert.ok(!done, "the socket closed");
     const [data, isBinary] = value as [Buffer, boolean];
     return isBinary ? [...data] : String(data);
   };
-  return { socket, receiveMessage, closure };
+  return { socket, receiveMessage, closure, headers: (response as IncomingMessage).headers };
 }
 
 export class Cluster {
@@ -136,8 +144,8 @@ export class Cluster {
   }
 
   /** Returns the body of a success, and throws the `error` object of a final failure. */
-  async sendRequest(path: string, body?: string): Promise<string> {
-    const headers = { ...this.#createHeaders(), "Idempotency-Key": randomUUID() };
+  async sendRequest(path: string, body?: string, idempotencyKey: string = randomUUID()): Promise<string> {
+    const headers = { ...this.#createHeaders(), "Idempotency-Key": idempotencyKey };
     const [status, text] = await waitUntil(`${path} is answered`, async () => {
       try {
         const response = await fetch(this.#formatUrl(path), { method: body ? "POST" : "GET", headers, body });
@@ -152,8 +160,11 @@ export class Cluster {
     return text;
   }
 
-  openWebSocket(entity: string, query = ""): Promise<SocketClient> {
-    return connectWebSocket(this.#formatUrl(`${entity}/websocket${query}`), this.#createHeaders());
+  openWebSocket(entity: string, query = "", options: SocketOptions = {}): Promise<SocketClient> {
+    return connectWebSocket(this.#formatUrl(`${entity}/websocket${query}`), {
+      ...options,
+      headers: { ...this.#createHeaders(), ...options.headers },
+    });
   }
 
   async locateEntity(entity: string): Promise<{ owner: NodeProcess; relays: NodeProcess[] }> {

@@ -9,7 +9,7 @@ import { type Platform, startWorkerd } from "./workerd.ts";
 
 const PROGRAM_DIRECTORY = join(import.meta.dirname, "programs/compatibility");
 
-const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Scenario", "Peer", "Room"]);
+const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Scenario", "Peer", "Plain", "Room", "Tracer"]);
 const pindb = await Cluster.start(PROGRAM_DIRECTORY);
 const scenarioNames = await workerd.callMethod<string[]>("Scenario/list", "listScenarios");
 after(() => Promise.all([workerd.stop(), pindb.stop()]));
@@ -52,3 +52,31 @@ for (const mode of ["hibernation", "listeners"]) {
     return observations;
   });
 }
+
+for (const mode of ["hibernation", "listeners"]) {
+  for (const ending of ["close", "no code", "client", "disconnect"]) {
+    compareOnBothPlatforms(`order of WebSocket events with ${mode}, ended by ${ending}`, async (platform) => {
+      const entity = `Tracer/${mode}-${ending.replace(" ", "-")}`;
+      const options = { protocols: ["v1", "v2"], headers: { Host: "seats.test", Cookie: "user=ada" } };
+      const other = await platform.openWebSocket(entity, "?mode=hibernation&tag=other", options);
+      const client = await platform.openWebSocket(entity, `?mode=${mode}&tag=b&tag=a&tag=b`, options);
+      for (const messages of [["ping"], ["slow", "fast"], ["throw", "x".repeat(1_100_000)]]) {
+        for (const message of messages) client.socket.send(message);
+        for (const message of messages) if (message !== "throw") await client.receiveMessage();
+      }
+      if (ending === "client") client.socket.close(4001, "by the client");
+      else if (ending === "disconnect") client.socket.terminate();
+      else client.socket.send(ending);
+      const events = await waitUntil("the close handler has run", async () => {
+        const events = await platform.callMethod<string[]>(entity, "listEvents");
+        return events.at(-1)?.startsWith('["closed"') && events;
+      });
+      other.socket.terminate();
+      return [...events, client.socket.protocol, client.headers["set-cookie"], await client.closure];
+    });
+  }
+}
+
+compareOnBothPlatforms("a refused WebSocket gets the handler's status", async (platform) => [
+  await platform.openWebSocket("Tracer/refusal", "?refuse").catch(String),
+]);

@@ -132,3 +132,41 @@ test("a WebSocket whose listeners were lost with their instance is told to recon
   client.socket.send("hello");
   assert.equal((await client.closure)[0], 1012);
 });
+
+test("an exception's fields reach a client, also in the stored result of a retry", async () => {
+  const expected = {
+    code: "application_error",
+    message: /^RangeError: no seats(\n {4}at .*)+$/,
+    outcome: "unknown",
+    exception: {
+      name: "RangeError",
+      message: "no seats",
+      cause: { name: "Error", message: "full", code: 7 },
+      code: "SOLD_OUT",
+      outcome: "not_applied",
+      seats: [1],
+    },
+  };
+  for (let attempt = 0; attempt < 2; attempt++)
+    await assert.rejects(cluster.sendRequest("Account/fields/call/throwAfterCommit", "[]", "key"), expected);
+});
+
+test("a calling Entity gets the exception's code, but pindb's outcome", async () => {
+  const inspectFailure = (method: string): Promise<unknown> =>
+    cluster.callMethod("Account/caller", "inspectFailure", method);
+  assert.deepEqual(await inspectFailure("throwAfterCommit"), ["SOLD_OUT", "unknown", false, 7]);
+  assert.deepEqual(await inspectFailure("discardInstance"), [
+    "application_error",
+    "not_applied",
+    false,
+    null,
+  ]);
+});
+
+test("a token among the subprotocols does not reach the entity", async () => {
+  const client = await cluster.openWebSocket("Account/protocols", "", {
+    protocols: ["pindb", "bearer.secret", "v1"],
+  });
+  client.socket.close();
+  assert.deepEqual([client.socket.protocol, client.headers["x-offered"]], ["pindb", "v1"]);
+});

@@ -10,11 +10,11 @@ import type { Readable } from "node:stream";
 
 import { buildSync } from "esbuild";
 
-import { connectWebSocket, type SocketClient, stopProcess } from "./cluster.ts";
+import { connectWebSocket, type SocketClient, type SocketOptions, stopProcess } from "./cluster.ts";
 
 export interface Platform {
   callMethod<T = unknown>(entity: string, method: string, ...parameters: unknown[]): Promise<T>;
-  openWebSocket(entity: string, query?: string): Promise<SocketClient>;
+  openWebSocket(entity: string, query?: string, options?: SocketOptions): Promise<SocketClient>;
   stop(): Promise<void>;
 }
 
@@ -42,8 +42,11 @@ function formatConfig(classNames: string[]): string {
       sockets = [(name = "http", address = "127.0.0.1:0", http = (), service = "main")],
       services = [
         (name = "disk", disk = (path = ".", writable = true)),
+        (name = "offline", network = (allow = [])),
         (name = "main", worker = (
           compatibilityDate = "2026-12-01",
+          compatibilityFlags = ["no_websocket_standard_binary_type"],
+          globalOutbound = "offline",
           modules = [(name = "main.js", esModule = embed "main.js")],
           bindings = ${formatList((name) => `(name = "${name.toUpperCase()}", durableObjectNamespace = "${name}")`)},
           durableObjectNamespaces = ${formatList((name) => `(className = "${name}", uniqueKey = "${name}", enableSql = true)`)},
@@ -67,6 +70,8 @@ export async function startWorkerd(programDirectory: string, classNames: string[
   const binaryPath = (createRequire(import.meta.url)("workerd") as { default: string }).default;
   const child = spawn(binaryPath, ["serve", "config.capnp", "--control-fd=3"], {
     cwd: directory,
+    // As on Cloudflare.
+    env: { TZ: "UTC" },
     stdio: ["ignore", "ignore", "inherit", "pipe"],
   });
   process.on("exit", () => child.kill("SIGKILL"));
@@ -82,7 +87,8 @@ export async function startWorkerd(programDirectory: string, classNames: string[
       if (!response.ok) throw new Error(`workerd: ${await response.text()}`);
       return (await response.json()) as T;
     },
-    openWebSocket: (entity, query = "") => connectWebSocket(`${url}/${entity}/websocket${query}`),
+    openWebSocket: (entity, query = "", options) =>
+      connectWebSocket(`${url}/${entity}/websocket${query}`, options),
     async stop(): Promise<void> {
       await stopProcess(child, "SIGKILL");
       rmSync(directory, { recursive: true });

@@ -23,6 +23,8 @@ use rustls_platform_verifier::Verifier;
 
 use crate::SecurityConfig;
 
+/// The `Host` header that the client sent to the forwarding node.
+pub(crate) const ORIGINAL_HOST_HEADER: &str = "pindb-original-host";
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
@@ -69,7 +71,10 @@ impl OwnerProxy {
     ) -> Result<Response, CallError> {
         let client_upgrade = hyper::upgrade::on(&mut request);
         let (mut parts, body) = request.into_parts();
-        for name in [header::HOST, header::EXPECT, header::TRANSFER_ENCODING] {
+        if let Some(host) = parts.headers.remove(header::HOST) {
+            parts.headers.insert(ORIGINAL_HOST_HEADER, host);
+        }
+        for name in [header::EXPECT, header::TRANSFER_ENCODING] {
             parts.headers.remove(name);
         }
         parts.headers.insert("pindb-forward", HeaderValue::from_static("false"));

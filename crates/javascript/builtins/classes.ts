@@ -16,6 +16,12 @@ const LIFECYCLE_METHODS = [
 
 export const env: Record<string, unknown> = {};
 
+/** `process.env`: the variables and secrets as text. */
+export const processEnv: Record<string, string> = { NODE_ENV: "production" };
+
+/** `ctx.exports`: the namespace of each class, by its exported name. */
+export const namespaces: Record<string, EntityNamespace> = {};
+
 const classes = new Map<string, EntityClass>();
 
 export class Entity {
@@ -53,19 +59,28 @@ function listMethods(prototype: object, includesInherited: boolean): string[] {
 /** Registers the entity classes among `exports`, fills `env`, and returns the classes' definitions as JSON. */
 export function registerClasses(exports: Record<string, unknown>, bindings: Record<string, string>): string {
   const definitions = [];
+  const boundClassNames = Object.values(bindings);
   for (const [name, value] of Object.entries(exports)) {
-    if (typeof value !== "function" || !(value.prototype instanceof Entity)) continue;
-    if (name === "default") throw new TypeError(`the entity class ${value.name} must be a named export`);
+    if (typeof value !== "function" || value.prototype === undefined) continue;
     const prototype: object = value.prototype;
-    const migrations: unknown = Reflect.get(value, "migrations") ?? [];
+    // A class without a base class is a Durable Object if it has a binding. As on workerd, it exposes only `fetch`.
+    const hasBaseClass = prototype instanceof Entity;
+    if (!hasBaseClass && !boundClassNames.includes(name)) continue;
+    if (name === "default") {
+      if (Object.values(exports).filter((other) => other === value).length > 1) continue;
+      throw new TypeError(`the entity class ${value.name} must be a named export`);
+    }
+    const migrations: unknown = (hasBaseClass ? Reflect.get(value, "migrations") : undefined) ?? [];
     if (!Array.isArray(migrations) || [...migrations].some((migration) => typeof migration !== "string")) {
       throw new TypeError(`${name}.migrations must be an array of SQL strings`);
     }
-    const isDurableObject = prototype instanceof DurableObject;
-    const methods = listMethods(prototype, isDurableObject);
-    if ("fetch" in prototype) methods.push(FETCH_METHOD);
+    const isDurableObject = !hasBaseClass || prototype instanceof DurableObject;
+    const methods = hasBaseClass ? listMethods(prototype, isDurableObject) : [];
+    // On workerd, `fetch` can also be a field.
+    if (isDurableObject || "fetch" in prototype) methods.push(FETCH_METHOD);
     classes.set(name, { name, construct: value as EntityClass["construct"], isDurableObject });
     definitions.push([name, methods, migrations]);
+    namespaces[name] = new EntityNamespace(name);
     bindings[name] ??= name;
   }
   if (definitions.length === 0)
@@ -73,11 +88,13 @@ export function registerClasses(exports: Record<string, unknown>, bindings: Reco
   for (const [binding, className] of Object.entries(bindings)) {
     if (Object.hasOwn(env, binding))
       throw new TypeError(`env.${binding} is both a variable and an entity class`);
-    env[binding] = new EntityNamespace(getClass(className).name);
+    env[binding] = namespaces[getClass(className).name];
   }
   return JSON.stringify(definitions);
 }
 
 export function setVariables(json: string): void {
   Object.assign(env, parseExactJson(json));
+  for (const [name, value] of Object.entries(JSON.parse(json) as object))
+    processEnv[name] = typeof value === "string" ? value : JSON.stringify(value);
 }

@@ -1,3 +1,54 @@
-// The module "cloudflare:workers".
+// The module "cloudflare:workers". Only Durable Objects run. The other classes exist so that a module that
+// declares subclasses of them loads.
 
-export { DurableObject, env } from "./classes.ts";
+import { rejectFeature, defineTag } from "./web-idl.ts";
+
+export { DurableObject, env, namespaces as exports } from "./classes.ts";
+
+export class WorkerEntrypoint {
+  ctx: unknown;
+  env: unknown;
+
+  constructor(ctx: unknown, env: unknown) {
+    this.ctx = ctx;
+    this.env = env;
+  }
+}
+
+export class WorkflowEntrypoint extends WorkerEntrypoint {}
+
+// eslint-disable-next-line @typescript-eslint/no-extraneous-class -- Applications add the members.
+export class RpcTarget {}
+
+// An instance works within its entity. The tag makes a call that passes one throw.
+defineTag(RpcTarget);
+
+function createUnsupportedFunction(name: string): () => never {
+  return function () {
+    return rejectFeature(name);
+  };
+}
+
+function createUnsupportedObject(name: string): object {
+  return new Proxy({}, { get: createUnsupportedFunction(name) });
+}
+
+export const [RpcPromise, RpcProperty, RpcStub, ServiceStub] = [
+  "RpcPromise",
+  "RpcProperty",
+  "RpcStub",
+  "ServiceStub",
+].map(createUnsupportedFunction);
+export const [abortIsolate, withEnv, withEnvAndExports, withExports] = [
+  "abortIsolate",
+  "withEnv",
+  "withEnvAndExports",
+  "withExports",
+].map(createUnsupportedFunction);
+export const [cache, tracing] = ["cache", "tracing"].map(createUnsupportedObject);
+
+export const restore = Symbol("cloudflare:workers:restore");
+
+export function waitUntil(): void {
+  // An instance stays in memory for as long as it has an unfinished operation.
+}

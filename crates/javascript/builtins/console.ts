@@ -40,7 +40,12 @@ function createLogger(level: Parameters<typeof host.log>[0]): (...values: unknow
   return (...values) => host.log(level, formatValues(values).toWellFormed());
 }
 
+/** On workerd, these only inform an attached debugger. */
+const DEBUGGER_METHODS =
+  "clear count countReset dirxml group groupCollapsed groupEnd profile profileEnd time timeEnd timeLog timeStamp";
+
 export const console = {
+  ...Object.fromEntries(DEBUGGER_METHODS.split(" ").map((name) => [name, (): void => undefined])),
   debug: createLogger("debug"),
   log: createLogger("info"),
   info: createLogger("info"),

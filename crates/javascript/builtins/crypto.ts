@@ -1,8 +1,9 @@
 // `crypto`: random values, digests and HMAC, on the `aws-lc-rs` crate.
 
 import { host, viewBytes } from "./host.ts";
+import { getSession } from "./session.ts";
 
-type Algorithm = string | { name: string; hash?: Algorithm };
+type Algorithm = string | { name: string; hash?: Algorithm; length?: number };
 
 interface CryptoKey {
   type: "secret";
@@ -13,6 +14,7 @@ interface CryptoKey {
 
 const MAX_RANDOM_BYTES = 65_536;
 const HASHES = ["SHA-1", "SHA-256", "SHA-384", "SHA-512"];
+const USAGES = ["sign", "verify"];
 
 const keyBytes = new WeakMap<CryptoKey, Uint8Array>();
 
@@ -58,14 +60,18 @@ const subtle = {
     const hash = { name: selectName(algorithm.hash, HASHES) };
     const bytes = viewBytes(data).slice();
     if (bytes.length === 0) throw new DOMException("an HMAC key must not be empty", "DataError");
+    if (algorithm.length !== undefined && Number(algorithm.length) !== bytes.length * 8)
+      throw new DOMException(`the key has ${bytes.length * 8} bits, not ${algorithm.length}`, "DataError");
+    if (usages.length === 0 || usages.some((usage) => !USAGES.includes(usage)))
+      throw new DOMException("an HMAC key requires the usages sign, verify or both", "SyntaxError");
     const key: CryptoKey = {
       type: "secret",
       algorithm: { name, hash, length: bytes.length * 8 },
-      extractable,
-      usages: [...usages],
+      extractable: Boolean(extractable),
+      usages: USAGES.filter((usage) => usages.includes(usage)),
     };
     keyBytes.set(key, bytes);
-    return Object.freeze(key);
+    return Object.freeze(Object.defineProperty(key, Symbol.toStringTag, { value: "CryptoKey" }));
   },
 
   async exportKey(format: string, key: CryptoKey): Promise<ArrayBuffer> {
@@ -78,10 +84,15 @@ const subtle = {
   },
 
   async verify(algorithm: Algorithm, key: CryptoKey, signature: unknown, data: unknown): Promise<boolean> {
-    return subtle.timingSafeEqual(computeSignature(algorithm, key, data, "verify"), signature);
+    return host.compareInConstantTime(
+      viewBytes(computeSignature(algorithm, key, data, "verify")),
+      viewBytes(signature),
+    );
   },
 
   timingSafeEqual(left: unknown, right: unknown): boolean {
+    if (viewBytes(left).length !== viewBytes(right).length && getSession().entityClass.isDurableObject)
+      throw new TypeError("timingSafeEqual() takes buffers of equal length");
     return host.compareInConstantTime(viewBytes(left), viewBytes(right));
   },
 };
@@ -92,6 +103,9 @@ export const crypto = {
   randomUUID: (): string => host.generateUuid(),
 
   getRandomValues<T extends ArrayBufferView>(array: T): T {
+    if (!ArrayBuffer.isView(array)) throw new TypeError("getRandomValues() takes a typed array");
+    if (!/int/i.test(Reflect.get(array, Symbol.toStringTag) as string))
+      throw new DOMException("getRandomValues() takes an array of integers", "TypeMismatchError");
     if (array.byteLength > MAX_RANDOM_BYTES) {
       throw new DOMException(
         `getRandomValues() fills at most ${MAX_RANDOM_BYTES} bytes`,

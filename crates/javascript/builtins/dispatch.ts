@@ -5,12 +5,12 @@ import "./globals.ts";
 
 import { env, getClass } from "./classes.ts";
 import { createContext, setContext } from "./context.ts";
-import { parseError } from "./errors.ts";
+import { abortInstance } from "./errors.ts";
 import { type Responder, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
 import { parseExactJson, queueResult } from "./json.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
-import { completeOperation, getSession, type Instance, startSession } from "./session.ts";
+import { completeOperation, getSession, type Instance, type Session, startSession } from "./session.ts";
 import { EntityState } from "./state.ts";
 import { beginTurn, finishTurn } from "./turn.ts";
 
@@ -19,6 +19,15 @@ export { registerClasses, setVariables } from "./classes.ts";
 
 export function createSession(sessionId: number, className: string, name: string): void {
   startSession(sessionId, getClass(className), name);
+}
+
+function createInstance(session: Session): Instance {
+  try {
+    return new session.entityClass.construct(new EntityState(session), env);
+  } catch (error) {
+    abortInstance(error);
+    throw error;
+  }
 }
 
 function runEvent(
@@ -31,7 +40,7 @@ function runEvent(
   const session = beginTurn();
   const runsConstructor = session.instance === undefined;
   if (runsConstructor) setContext(createContext(session));
-  const instance = (session.instance ??= new session.entityClass.construct(new EntityState(session), env));
+  const instance = (session.instance ??= createInstance(session));
   session.unansweredCallCount++;
   setContext(createContext(session, callId));
   if (session.gate === undefined) runHandler(invoke, respond, instance, method, parameters);
@@ -96,7 +105,7 @@ export function handleOperationFailure(
   completeOperation(
     operationId,
     undefined,
-    Object.assign(parseError(description), JSON.parse(propertiesJson) as object),
+    loadModule("remote-errors").createOperationError(description, propertiesJson),
   );
   return finishTurn(session, false);
 }
@@ -111,10 +120,7 @@ export function handleWebSocketOpen(
   return runEvent(
     callId,
     (instance) => invokeMethod(instance, "fetch", [createUpgradeRequest(url, headers)]),
-    (_, response) => {
-      bindWebSocket(response, socketId);
-      queueResult(callId, null);
-    },
+    (_, response) => queueResult(callId, bindWebSocket(response, socketId)),
   );
 }
 

@@ -1,16 +1,20 @@
 // `TextEncoder` and `TextDecoder`, on the `encoding_rs` crate.
 
 import { host, viewBytes } from "./host.ts";
+import { convertToOptions, convertToText, defineTag } from "./web-idl.ts";
 
 export class TextEncoder {
-  readonly encoding = "utf-8";
+  get encoding(): string {
+    return "utf-8";
+  }
 
   encode(text = ""): Uint8Array {
-    return new Uint8Array(host.encodeText(String(text).toWellFormed()));
+    return new Uint8Array(host.encodeText(convertToText(text)));
   }
 
   encodeInto(text: string, destination: Uint8Array): { read: number; written: number } {
-    const bytes = this.encode(text);
+    if (!(destination instanceof Uint8Array)) throw new TypeError("encodeInto() takes a Uint8Array");
+    const bytes = this.encode(`${text}`);
     let written = Math.min(bytes.length, destination.length);
     // Stop before a character's first byte, not before one of its continuation bytes.
     while (written < bytes.length && (bytes[written] & 0xc0) === 0x80) written--;
@@ -26,7 +30,8 @@ export class TextDecoder {
   readonly ignoreBOM: boolean;
   #decodeChunk: ReturnType<typeof host.createDecoder> | undefined;
 
-  constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
+  constructor(label = "utf-8", options?: TextDecoderOptions) {
+    const { fatal, ignoreBOM } = convertToOptions(options);
     const encoding = host.getEncodingName(String(label));
     if (encoding === undefined) throw new RangeError(`"${label}" is not a known encoding`);
     this.encoding = encoding;
@@ -34,9 +39,13 @@ export class TextDecoder {
     this.ignoreBOM = Boolean(ignoreBOM);
   }
 
-  decode(input: ArrayBuffer | ArrayBufferView = new Uint8Array(), { stream = false } = {}): string {
+  decode(input: ArrayBuffer | ArrayBufferView = new Uint8Array(), options?: TextDecodeOptions): string {
+    const { stream } = convertToOptions(options);
     const decodeChunk = this.#decodeChunk ?? host.createDecoder(this.encoding, this.fatal, this.ignoreBOM);
     this.#decodeChunk = stream ? decodeChunk : undefined;
     return decodeChunk(viewBytes(input), !stream);
   }
 }
+
+defineTag(TextEncoder);
+defineTag(TextDecoder);

@@ -37,10 +37,26 @@ export function describeError(error: unknown): string {
   return description.toWellFormed();
 }
 
+/** Ends the instance, and fails its unanswered calls with `error`. */
+export function abortInstance(error: unknown): void {
+  host.abort(describeError(error), loadModule("remote-errors").formatException(error));
+}
+
 export function createError(name: string, message: string): Error {
+  if (name === "AggregateError") return new AggregateError([], message);
   const error = new (ERROR_CLASSES.find((errorClass) => errorClass.name === name) ?? Error)(message);
   if (error.name !== name) error.name = name;
   return error;
+}
+
+/** Lists the properties that a copy of `error` has besides its name, message and stack. */
+export function listErrorFields(error: Error): [string, unknown][] {
+  const keys = new Set([
+    ...["cause", "errors"].filter((key) => Object.hasOwn(error, key)),
+    ...Object.keys(error),
+  ]);
+  for (const key of ["name", "message", "stack"]) keys.delete(key);
+  return [...keys].map((key) => [key, Reflect.get(error, key)]);
 }
 
 /** The inverse of `describeError`. */

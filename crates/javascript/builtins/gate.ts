@@ -1,7 +1,7 @@
 // `blockConcurrencyWhile`. The runtime holds back later events; this module runs the callbacks one at a time.
 
 import { getContext, type Handler, setContext } from "./context.ts";
-import { describeError } from "./errors.ts";
+import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
 import { getSession } from "./session.ts";
 
@@ -47,7 +47,7 @@ export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T>
       host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);
     return await callback();
   } catch (error) {
-    host.abort(describeError(error));
+    abortInstance(error);
     throw error;
   } finally {
     finished.resolve(section.tail);

@@ -1,8 +1,10 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
+import "./locale-methods.ts";
 import "./sparse-arrays.ts";
 import "./date.ts";
 
+import { processEnv } from "./classes.ts";
 import { formatStackTrace } from "./errors.ts";
 import { type LazyModules, loadModule } from "./host.ts";
 
@@ -28,9 +30,21 @@ defineLazyGlobals("clone", ["structuredClone"]);
 defineLazyGlobals("console", ["console"]);
 defineLazyGlobals("crypto", ["crypto"]);
 defineLazyGlobals("encoding", ["TextDecoder", "TextEncoder"]);
-defineLazyGlobals("events", ["AbortController", "AbortSignal", "Event", "EventTarget"]);
+defineLazyGlobals("events", [
+  "AbortController",
+  "AbortSignal",
+  "CloseEvent",
+  "CustomEvent",
+  "ErrorEvent",
+  "Event",
+  "EventTarget",
+  "MessageEvent",
+  "reportError",
+]);
 defineLazyGlobals("fetch", ["fetch"]);
-defineLazyGlobals("http", ["Headers", "Request", "Response"]);
+defineLazyGlobals("headers", ["Headers"]);
+defineLazyGlobals("http", ["Request", "Response"]);
+defineLazyGlobals("intl", ["Intl"]);
 defineLazyGlobals("timers", ["clearInterval", "clearTimeout", "scheduler", "setInterval", "setTimeout"]);
 defineLazyGlobals("url", ["URL", "URLSearchParams"]);
 defineLazyGlobals("web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequestResponsePair"]);
@@ -38,6 +52,26 @@ defineLazyGlobals("web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequest
 // npm packages that are written for bundlers read these.
 defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
-defineGlobal("process", { env: { NODE_ENV: "production" } });
+defineGlobal("process", { env: processEnv });
 
 Object.assign(Error, { stackTraceLimit: 16, prepareStackTrace: formatStackTrace });
+
+// QuickJS counts `performance.timeOrigin` from the machine's start.
+const { now } = performance;
+defineGlobal("performance", {
+  now,
+  get timeOrigin(): number {
+    return Date.now() - now();
+  },
+});
+
+// QuickJS does not record the last match, so these would read as `undefined`.
+function rejectLegacyProperty(): never {
+  throw new TypeError(
+    "RegExp.$1 and the other static match properties are not supported; use the result of exec()",
+  );
+}
+for (const name of "input lastMatch lastParen leftContext rightContext $_ $& $+ $` $' $1 $2 $3 $4 $5 $6 $7 $8 $9".split(
+  " ",
+))
+  Object.defineProperty(RegExp, name, { get: rejectLegacyProperty, configurable: true });

@@ -11,7 +11,7 @@ import {
   turnHandlers,
 } from "./context.ts";
 import { describeError } from "./errors.ts";
-import { host } from "./host.ts";
+import { host, loadModule } from "./host.ts";
 import type { Session } from "./session.ts";
 
 /** Queues the response for a handler's result. */
@@ -21,7 +21,7 @@ interface TurnFailures {
   /** The description of the first failure of each handler that failed or left a rejection unhandled. */
   causes: Map<Handler, string>;
   /** The error responses. Each replaces a result that was queued for the same call. */
-  responses: Map<Handler, string>;
+  responses: Map<Handler, { description: string; exceptionJson: string | undefined }>;
   /** Whether a client or another entity receives the outcome of one of `responses`. */
   hasCaller: boolean;
 }
@@ -91,7 +91,7 @@ function markAnswered(handler: Handler): void {
 }
 
 function recordCallError(handler: Handler, error: unknown, respond?: Responder): void {
-  failHandler(handler, describeError(error));
+  failHandler(handler, describeError(error), respond && loadModule("remote-errors").formatException(error));
   getTurnFailures().hasCaller ||= respond !== undefined;
 }
 
@@ -102,14 +102,14 @@ function recordCause(handler: Handler, description: string): void {
 }
 
 /** Also fails the call of `handler`, unless an earlier turn has answered it. */
-function failHandler(handler: Handler, description: string): void {
+function failHandler(handler: Handler, description: string, exceptionJson?: string): void {
   recordCause(handler, description);
   const { responses } = getTurnFailures();
   const canRespond =
     handler.callId !== undefined && (handler.responseTurnId ?? currentTurnId) === currentTurnId;
   if (!canRespond || responses.has(handler)) return;
   markAnswered(handler);
-  responses.set(handler, description);
+  responses.set(handler, { description, exceptionJson });
 }
 
 /** Records an unhandled rejection, or the exception of a timer or microtask. It fails a call only by a rollback. */
@@ -167,6 +167,11 @@ export function needsInstanceEnd(failures: TurnFailures): boolean {
 }
 
 export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean): void {
-  for (const [handler, description] of failures.responses)
-    host.queueFailure(handler.callId as number, description, !hasInstanceEnded && mayHaveQueuedWork(handler));
+  for (const [handler, { description, exceptionJson }] of failures.responses)
+    host.queueFailure(
+      handler.callId as number,
+      description,
+      !hasInstanceEnded && mayHaveQueuedWork(handler),
+      exceptionJson,
+    );
 }

@@ -42,7 +42,7 @@ export interface Host {
   restartEventBlock(timeoutMs: number): void;
   reportDiscardedCode(): void;
   endInstance(): void;
-  abort(message: string): void;
+  abort(message: string, exceptionJson?: string): void;
 
   // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.
   createExec<Storage, Cursor>(
@@ -68,7 +68,12 @@ export interface Host {
     generalEncoder: (value: unknown) => string | undefined,
   ): (callId: number, result: unknown) => void;
   queueJson(callId: number, json: string): void;
-  queueFailure(callId: number, message: string, hasQueuedWork: boolean): void;
+  queueFailure(
+    callId: number,
+    message: string,
+    hasQueuedWork: boolean,
+    exceptionJson: string | undefined,
+  ): void;
 
   // emit.rs
   createEmitEvent(
@@ -96,12 +101,13 @@ export interface Host {
   // web_socket.rs
   hasWebSockets(): boolean;
   listWebSockets(tag: string | undefined): number[];
-  getWebSocketState(socketId: number): [tags: string[], attachment: string] | undefined;
+  getWebSocketState(socketId: number): [tags: string[], attachment: string, isClosing: boolean] | undefined;
   setWebSocketState(socketId: number, tags: string[], attachment: string): void;
   sendWebSocketMessage(socketId: number, message: string | Uint8Array): void;
   closeWebSocket(socketId: number, code: number, reason: string): void;
 
   // fetch.rs
+  getStatusText(status: number): string;
   startFetch(
     method: string,
     url: string,
@@ -110,12 +116,15 @@ export interface Host {
     followsRedirects: boolean,
   ): number;
 
+  // locale.rs
+  createLocaleHost(): import("./intl-locale.ts").LocaleHost;
+
   // url.rs
   parseUrl(input: string, base: string | undefined): string | undefined;
   getUrlComponent(href: string, component: string): string;
   setUrlComponent(href: string, component: string, value: string): string;
   parseQuery(query: string): [string, string][];
-  formatQuery(pairs: string[][]): string;
+  encodeQueryComponent(text: string): string;
 
   // encoding.rs
   encodeText(text: string): ArrayBuffer;
@@ -145,8 +154,15 @@ export interface LazyModules {
   encoding: typeof import("./encoding.ts");
   events: typeof import("./events.ts");
   fetch: typeof import("./fetch.ts");
+  headers: typeof import("./headers.ts");
   http: typeof import("./http.ts");
+  intl: typeof import("./intl.ts");
+  "intl-collator": typeof import("./intl-collator.ts");
+  "intl-date": typeof import("./intl-date.ts");
+  "intl-number": typeof import("./intl-number.ts");
   "key-value": typeof import("./key-value.ts");
+  "remote-errors": typeof import("./remote-errors.ts");
+  stub: typeof import("./stub.ts");
   timers: typeof import("./timers.ts");
   url: typeof import("./url.ts");
   "web-socket": typeof import("./web-socket.ts");

@@ -21,7 +21,10 @@ function reviveValue(_key: string, value: unknown, context?: { source: string })
   return value;
 }
 
-function replaceValue(_key: string, value: unknown): unknown {
+export function replaceValue(_key: string, value: unknown): unknown {
+  // Without an exponent, clients would read such a double as an exact integer, and its last digits are not exact.
+  if (Number.isInteger(value) && !Number.isSafeInteger(value))
+    return createRawJson((value as number).toExponential());
   if (typeof value !== "object") return typeof value === "bigint" ? createRawJson(String(value)) : value;
   if (value === null || value.constructor === Object) return value;
   if (value instanceof ArrayBuffer || ArrayBuffer.isView(value))

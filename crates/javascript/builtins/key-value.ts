@@ -2,6 +2,7 @@
 
 import { deserializeValue, serializeValue } from "./clone.ts";
 import type { SqlStorage } from "./sql.ts";
+import { convertToOptions } from "./web-idl.ts";
 
 export interface ListOptions {
   start?: string;
@@ -22,12 +23,13 @@ export class KeyValueStorage {
   }
 
   get(key: string): unknown {
-    return this.#selectEntries("key = ?", [String(key)])[0]?.[1];
+    if (arguments.length === 0) throw new TypeError("get() requires a key");
+    return this.#selectEntries("key = ?", [`${key}`])[0]?.[1];
   }
 
   getEntries(keys: string[]): Entry[] {
     return this.#selectEntries("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [
-      JSON.stringify(keys.map(String)),
+      JSON.stringify(keys.map((key) => `${key}`)),
     ]);
   }
 
@@ -35,29 +37,38 @@ export class KeyValueStorage {
     if (value === undefined) throw new TypeError(`put() cannot store undefined under the key "${key}"`);
     const json = serializeValue(value);
     const insertEntry = (): unknown =>
-      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", String(key), json);
+      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", `${key}`, json);
     if (runIfTableExists(insertEntry) !== undefined) return;
     this.#sql.exec("CREATE TABLE __kv (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID");
     insertEntry();
   }
 
   delete(key: string): boolean {
+    if (arguments.length === 0) throw new TypeError("delete() requires a key");
     return (
-      runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", String(key)).rowsWritten > 0) ??
+      runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", `${key}`).rowsWritten > 0) ??
       false
     );
   }
 
-  list({ start, startAfter, end, prefix, reverse, limit }: ListOptions = {}): Iterable<Entry> {
+  list(listOptions?: ListOptions): Iterable<Entry> {
+    const options = convertToOptions(listOptions);
+    const [start, startAfter, end, prefix] = [
+      options.start,
+      options.startAfter,
+      options.end,
+      options.prefix,
+    ].map((key) => (key === undefined ? undefined : `${key}`));
+    const limit = options.limit === undefined ? undefined : Math.trunc(options.limit);
     if (start !== undefined && startAfter !== undefined)
       throw new TypeError("list() takes start or startAfter, not both");
-    if (limit !== undefined && !(limit > 0))
-      throw new TypeError(`list() takes a positive limit, not ${limit}`);
+    if (limit !== undefined && !(limit > 0 && limit < 2 ** 31))
+      throw new TypeError(`list() takes a limit from 1 to 2^31 - 1, not ${limit}`);
     // SQLite uses one bound on each side for an index range. No UTF-8 text has the byte 0xFF.
     const range = `key >= max(?1, ?2, ifnull(?3, '')) AND key IS NOT ?3 AND key < min(?1 || x'ff', ifnull(?4, x'ff'))`;
     const bindings = [prefix ?? "", start ?? "", startAfter, end, limit ?? -1];
     return this.#selectEntries(
-      `${range} ORDER BY key ${reverse ? "DESC" : "ASC"} LIMIT ?5`,
+      `${range} ORDER BY key ${options.reverse ? "DESC" : "ASC"} LIMIT ?5`,
       bindings,
     ).values();
   }

@@ -3,6 +3,7 @@
 import { type Context, createContext, enqueueJob, getContext, type Handler } from "./context.ts";
 import type { Gate } from "./gate.ts";
 import { host } from "./host.ts";
+import type { Timers } from "./timers.ts";
 import type { WebSocketRegistry } from "./web-socket.ts";
 
 export type Instance = Record<string, ((...parameters: unknown[]) => unknown) | undefined>;
@@ -23,8 +24,7 @@ export interface Session {
   unansweredCallCount: number;
   /** The unfinished entity calls, timers and tasks, by operation id. */
   operations?: Map<number, Operation>;
-  /** The operation id of each pending timer, by timer id. */
-  timers?: Map<number, number>;
+  timers?: Timers;
   webSockets?: WebSocketRegistry;
   /** The jobs that the turns of other sessions have caused, through a promise in a module-level variable. */
   postponedJobs?: [context: Context, job: () => void][];
@@ -86,8 +86,12 @@ export function getSession(): Session {
   return currentSession;
 }
 
-export function watchOperation(operationId: number, onCompleted: CompletionCallback): void {
-  (getSession().operations ??= new Map()).set(operationId, { handler: getContext().handler, onCompleted });
+export function watchOperation(
+  operationId: number,
+  onCompleted: CompletionCallback,
+  handler = getContext().handler,
+): void {
+  (getSession().operations ??= new Map()).set(operationId, { handler, onCompleted });
 }
 
 export function waitForOperation<T>(operationId: number): Promise<T> {

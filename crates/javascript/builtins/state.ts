@@ -1,5 +1,6 @@
 // `ctx`.
 
+import { namespaces } from "./classes.ts";
 import { blockEvents } from "./gate.ts";
 import { host, loadModule } from "./host.ts";
 import { emitEvent } from "./json.ts";
@@ -19,8 +20,20 @@ export class EntityState {
 
   constructor(session: Session) {
     this.#session = session;
-    this.id = new EntityId(session.name);
+    this.id = new EntityId(session.entityClass.name, session.name);
     this.storage = new EntityStorage(session);
+  }
+
+  get exports(): object {
+    return namespaces;
+  }
+
+  get props(): object {
+    return {};
+  }
+
+  get facets(): never {
+    throw new TypeError("ctx.facets is not supported");
   }
 
   blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T> {
@@ -65,11 +78,23 @@ export class EntityState {
   }
 
   setWebSocketAutoResponse(pair?: WebSocketRequestResponsePair): void {
-    this.#getWebSocketRegistry().autoResponse = pair;
+    this.#getWebSocketRegistry().setAutoResponse(pair);
   }
 
   getWebSocketAutoResponse(): WebSocketRequestResponsePair | null {
-    return this.#getWebSocketRegistry().autoResponse ?? null;
+    return this.#getWebSocketRegistry().getAutoResponse();
+  }
+
+  getWebSocketAutoResponseTimestamp(socket: WebSocket): Date | null {
+    return this.#getWebSocketRegistry().getAutoResponseTime(socket);
+  }
+
+  setHibernatableWebSocketEventTimeout(timeoutMs?: number): void {
+    this.#getWebSocketRegistry().setEventTimeout(timeoutMs);
+  }
+
+  getHibernatableWebSocketEventTimeout(): number | null {
+    return this.#getWebSocketRegistry().settings.eventTimeoutMs ?? null;
   }
 
   #getWebSocketRegistry(): WebSocketRegistry {

@@ -13,6 +13,12 @@ import {
   waitForEmptyJobQueue,
 } from "./transaction.ts";
 
+/** Refuses `get("a", "b")`, for example, which would otherwise ignore the second key. */
+function checkArguments(argumentCount: number, options: unknown): void {
+  if (argumentCount === 0 || (Object(options) !== options && options !== undefined && options !== null))
+    throw new TypeError("expected a key or an array of keys, and optionally an object of options");
+}
+
 export class EntityStorage {
   readonly #session: Session;
   #keyValueStorage: KeyValueStorage | undefined;
@@ -69,22 +75,30 @@ export class EntityStorage {
     }
   }
 
-  async get(keys: string | string[]): Promise<unknown> {
-    return Array.isArray(keys) ? new Map(this.kv.getEntries(keys)) : this.kv.get(keys);
+  // Most of these methods are not `async`, so that a caller that does not await one still sees an invalid argument.
+
+  get(keys: string | string[], options?: object): Promise<unknown> {
+    checkArguments(arguments.length, options);
+    return Promise.resolve(Array.isArray(keys) ? new Map(this.kv.getEntries(keys)) : this.kv.get(keys));
   }
 
-  async put(keyOrEntries: string | Record<string, unknown>, value?: unknown): Promise<void> {
-    if (typeof keyOrEntries !== "object") return this.kv.put(keyOrEntries, value);
+  put(keyOrEntries: string | Record<string, unknown>, value?: unknown): Promise<void> {
+    if (Object(keyOrEntries) !== keyOrEntries || Array.isArray(keyOrEntries))
+      return Promise.resolve(this.kv.put(keyOrEntries as string, value));
+    checkArguments(arguments.length, value);
     const entries = Object.entries(keyOrEntries).filter((entry) => entry[1] !== undefined);
-    this.transactionSync(() => entries.forEach((entry) => this.kv.put(...entry)));
+    return Promise.resolve(this.transactionSync(() => entries.forEach((entry) => this.kv.put(...entry))));
   }
 
-  async delete(keys: string | string[]): Promise<boolean | number> {
-    return Array.isArray(keys) ? keys.filter((key) => this.kv.delete(key)).length : this.kv.delete(keys);
+  delete(keys: string | string[], options?: object): Promise<boolean | number> {
+    checkArguments(arguments.length, options);
+    return Promise.resolve(
+      Array.isArray(keys) ? keys.filter((key) => this.kv.delete(key)).length : this.kv.delete(keys),
+    );
   }
 
-  async list(options?: ListOptions): Promise<Map<string, unknown>> {
-    return new Map(this.kv.list(options));
+  list(options?: ListOptions): Promise<Map<string, unknown>> {
+    return Promise.resolve(new Map(this.kv.list(options)));
   }
 
   async deleteAll(): Promise<void> {
@@ -103,9 +117,8 @@ export class EntityStorage {
     return this.getAlarmSync();
   }
 
-  /** Not `async`, so that a caller that does not await the result still sees an invalid argument. */
   setAlarm(time: number | Date): Promise<void> {
-    const timeMs = Number(time);
+    const timeMs = +time;
     if (!(timeMs > 0 && timeMs <= Number.MAX_SAFE_INTEGER)) {
       throw new TypeError(
         `setAlarm() takes a Date or a positive Unix time in milliseconds, not ${String(time)}`,

@@ -1,6 +1,7 @@
 // `URL` and `URLSearchParams`, on the `url` crate.
 
 import { host } from "./host.ts";
+import { convertToText, defineTag, requireArguments } from "./web-idl.ts";
 
 type Pair = [name: string, value: string];
 
@@ -18,10 +19,6 @@ const COMPONENTS = [
   "hash",
 ];
 
-function convertToText(value: unknown): string {
-  return String(value).toWellFormed();
-}
-
 /** The iteration methods that `URLSearchParams` and `Headers` share. */
 export abstract class PairCollection {
   abstract entries(): IteratorObject<Pair>;
@@ -29,9 +26,9 @@ export abstract class PairCollection {
 
   protected appendAll(source: PairsSource): void {
     for (const pair of Symbol.iterator in source ? source : Object.entries(source)) {
-      const items = [...pair];
+      const items = typeof pair === "string" ? [pair] : [...pair];
       if (items.length !== 2) throw new TypeError(`expected a name and a value, found ${items.length} items`);
-      this.append(String(items[0]), String(items[1]));
+      this.append(`${items[0]}`, `${items[1]}`);
     }
   }
 
@@ -44,16 +41,22 @@ export abstract class PairCollection {
   }
 
   forEach(callback: (value: string, name: string, collection: this) => void, thisArgument?: unknown): void {
+    if (typeof callback !== "function") throw new TypeError("forEach() takes a function");
     for (const [name, value] of this.entries()) callback.call(thisArgument, value, name, this);
   }
 
   [Symbol.iterator](): Iterator<Pair> {
     return this.entries();
   }
+}
 
-  get [Symbol.toStringTag](): string {
-    return this.constructor.name;
-  }
+function formatQuery(pairs: Pair[]): string {
+  return pairs.map((pair) => pair.map((text) => host.encodeQueryComponent(text)).join("=")).join("&");
+}
+
+function createMatcher(name: unknown, value?: unknown): (pair: Pair) => boolean {
+  const [nameText, valueText] = [name, value].map(convertToText);
+  return (pair) => pair[0] === nameText && (value === undefined || pair[1] === valueText);
 }
 
 /** The URL whose query a `URLSearchParams` reads and writes. */
@@ -61,30 +64,42 @@ const owners = new WeakMap<URLSearchParams, URL>();
 
 export class URLSearchParams extends PairCollection {
   #ownPairs: Pair[] = [];
+  #parsedHref: string | undefined;
+
+  static {
+    defineTag(this);
+    requireArguments(this, { append: 2, set: 2, delete: 1, get: 1, getAll: 1, has: 1 });
+  }
 
   constructor(source: PairsSource | string = "") {
     super();
-    if (typeof source === "object" && source !== null) this.appendAll(source);
+    if (Object(source) === source) this.appendAll(source as PairsSource);
     else this.#ownPairs = host.parseQuery(convertToText(source).replace(/^\?/, ""));
   }
 
   get #pairs(): Pair[] {
     const owner = owners.get(this);
-    return owner ? host.parseQuery(owner.search.slice(1)) : this.#ownPairs;
+    if (owner && owner.href !== this.#parsedHref) {
+      this.#parsedHref = owner.href;
+      this.#ownPairs = host.parseQuery(owner.search.slice(1));
+    }
+    return this.#ownPairs;
   }
 
   set #pairs(pairs: Pair[]) {
     const owner = owners.get(this);
-    if (owner) owner.search = host.formatQuery(pairs);
-    else this.#ownPairs = pairs;
+    if (owner) owner.search = formatQuery(pairs);
+    this.#parsedHref = owner?.href;
+    this.#ownPairs = pairs;
   }
 
   get size(): number {
     return this.#pairs.length;
   }
 
-  entries(): IteratorObject<Pair> {
-    return this.#pairs.values().map((pair) => [...pair]);
+  *entries(): Generator<Pair, undefined> {
+    // The iterator sees changes that are made while it runs.
+    for (let index = 0; index < this.#pairs.length; index++) yield [...this.#pairs[index]];
   }
 
   append(name: string, value: string): void {
@@ -94,9 +109,8 @@ export class URLSearchParams extends PairCollection {
   }
 
   delete(name: string, value?: string): void {
-    this.#pairs = this.#pairs.filter(
-      (pair) => pair[0] !== String(name) || (value !== undefined && pair[1] !== String(value)),
-    );
+    const isMatch = createMatcher(name, value);
+    this.#pairs = this.#pairs.filter((pair) => !isMatch(pair));
   }
 
   get(name: string): string | null {
@@ -104,16 +118,16 @@ export class URLSearchParams extends PairCollection {
   }
 
   getAll(name: string): string[] {
-    return this.#pairs.filter((pair) => pair[0] === String(name)).map((pair) => pair[1]);
+    return this.#pairs.filter(createMatcher(name)).map((pair) => pair[1]);
   }
 
   has(name: string, value?: string): boolean {
-    return this.getAll(name).some((candidate) => value === undefined || candidate === String(value));
+    return this.#pairs.some(createMatcher(name, value));
   }
 
   set(name: string, value: string): void {
-    const index = this.#pairs.findIndex((pair) => pair[0] === String(name));
-    const others = this.#pairs.filter((pair) => pair[0] !== String(name));
+    const index = this.#pairs.findIndex(createMatcher(name));
+    const others = this.#pairs.filter((pair) => pair[0] !== convertToText(name));
     this.#pairs = others.toSpliced(index < 0 ? others.length : index, 0, [
       convertToText(name),
       convertToText(value),
@@ -125,7 +139,7 @@ export class URLSearchParams extends PairCollection {
   }
 
   override toString(): string {
-    return host.formatQuery(this.#pairs);
+    return formatQuery(this.#pairs);
   }
 }
 
@@ -143,6 +157,7 @@ export class URL {
   declare search: string;
 
   static {
+    defineTag(this);
     for (const component of COMPONENTS) {
       Object.defineProperty(this.prototype, component, {
         configurable: true,
@@ -184,10 +199,6 @@ export class URL {
     this.#searchParams ??= new URLSearchParams();
     owners.set(this.#searchParams, this);
     return this.#searchParams;
-  }
-
-  get [Symbol.toStringTag](): string {
-    return "URL";
   }
 
   toString(): string {

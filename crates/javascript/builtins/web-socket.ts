@@ -1,25 +1,50 @@
-// WebSockets. The runtime keeps a connection with its tags and attachment, so an instance can be dropped while
+// WebSockets. The runtime keeps a connection with its tags and stored state, so an instance can be dropped while
 // its sockets stay open. A `WebSocket` object is a handle that the next instance creates again.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
-import { TextDecoder } from "./encoding.ts";
-import { CALL_LISTENERS, Event, EventTarget } from "./events.ts";
+import {
+  callListeners,
+  CloseEvent,
+  defineEventHandlers,
+  type Event,
+  EventTarget,
+  MessageEvent,
+  reportError,
+} from "./events.ts";
 import { host, viewBytes } from "./host.ts";
-import { Request, requireResponse } from "./http.ts";
+import { packResponse, type Request, requireResponse, unpackRequest } from "./http.ts";
 import { getSession, type Instance, type Session } from "./session.ts";
 import { clearInterval, setInterval } from "./timers.ts";
 import { enterTransaction } from "./transaction.ts";
 import { URL } from "./url.ts";
+import { convertToOptions, convertToText, defineConstants, defineTag, rejectFeature } from "./web-idl.ts";
 
 const MAX_TAG_COUNT = 10;
 const MAX_TAG_LENGTH = 256;
 const MAX_ATTACHMENT_LENGTH = 16_384;
+const MAX_AUTO_RESPONSE_BYTES = 2048;
 const MAX_CLOSE_REASON_BYTES = 123;
+const MAX_EVENT_TIMEOUT_MS = 7 * 24 * 3600 * 1000;
+const NO_STATUS = 1005;
 const ABNORMAL_CLOSURE = 1006;
 const SERVICE_RESTART = 1012;
+const READY_STATES = ["CONNECTING", "OPEN", "CLOSING", "CLOSED"];
+const [OPEN, CLOSING, CLOSED] = [1, 2, 3];
 
-/** The attachment of a socket that delivers to listeners, which a later instance does not have. */
-const LISTENERS_MARKER = "listeners";
+/** What applies to all sockets of an entity. Each socket stores a copy for the next instance. */
+interface Settings {
+  autoResponse?: [request: string, response: string];
+  eventTimeoutMs?: number;
+}
+
+/** The runtime keeps this as JSON. */
+interface StoredState {
+  attachment?: string;
+  /** Whether the socket delivers to listeners, which a later instance does not have. */
+  usesListeners?: boolean;
+  autoResponseTimeMs?: number;
+  settings?: Settings;
+}
 
 interface Connection {
   session: Session;
@@ -29,9 +54,11 @@ interface Connection {
   pendingActions: ((socketId: number) => void)[];
   peer?: WebSocket;
   tags: string[];
-  attachment: string;
+  stored: StoredState;
   isAccepted: boolean;
-  isClosed: boolean;
+  hasSentClose: boolean;
+  hasReceivedClose: boolean;
+  isBroken?: boolean;
   /** Set after `accept()`: a timer that keeps the instance, and so its listeners, in memory. */
   keepAliveTimerId?: number;
 }
@@ -50,63 +77,109 @@ function runWhenBound(connection: Connection, action: (socketId: number) => void
   else action(connection.socketId);
 }
 
-function markClosed(socket: WebSocket, connection: Connection): void {
-  connection.isClosed = true;
-  if (connection.keepAliveTimerId !== undefined) clearInterval(connection.keepAliveTimerId);
-  if (connection.socketId !== undefined) getRegistry().boundSockets.delete(connection.socketId);
-  getRegistry().unboundSockets.delete(socket);
+function saveState({ socketId, tags, stored }: Connection): void {
+  stored.settings = getRegistry().settings;
+  if (socketId !== undefined) host.setWebSocketState(socketId, tags, JSON.stringify(stored));
+}
+
+function createSocket(fields?: Partial<Connection>): WebSocket {
+  const socket = Reflect.construct(EventTarget, [], WebSocket) as WebSocket;
+  connections.set(socket, {
+    session: getSession(),
+    pendingActions: [],
+    tags: [],
+    stored: {},
+    isAccepted: false,
+    hasSentClose: false,
+    hasReceivedClose: false,
+    ...fields,
+  });
+  return socket;
+}
+
+function checkClosure(code: number, reason: string): void {
+  // RFC 6455 reserves the other codes, and a client that receives one fails the connection.
+  const isValid =
+    (code >= 1000 && code <= 1003) || (code >= 1007 && code <= 1014) || (code >= 3000 && code <= 4999);
+  if (!isValid) throw new DOMException(`${code} is not a valid close code`, "InvalidAccessError");
+  if (host.encodeText(reason).byteLength > MAX_CLOSE_REASON_BYTES)
+    throw new DOMException(`a close reason has at most ${MAX_CLOSE_REASON_BYTES} bytes`, "SyntaxError");
 }
 
 export class WebSocket extends EventTarget {
-  static readonly CONNECTING = 0;
-  static readonly OPEN = 1;
-  static readonly CLOSING = 2;
-  static readonly CLOSED = 3;
+  static {
+    defineConstants(this, READY_STATES);
+    defineConstants(
+      this,
+      READY_STATES.map((state) => `READY_STATE_${state}`),
+    );
+    defineEventHandlers(this, ["open", "message", "close", "error"]);
+    for (const [name, value] of Object.entries({
+      bufferedAmount: 0,
+      url: null,
+      protocol: "",
+      extensions: "",
+    }))
+      Object.defineProperty(this.prototype, name, { value, configurable: true });
+  }
 
-  constructor(url?: string) {
+  constructor() {
     super();
-    if (url !== undefined) throw new TypeError("outgoing WebSocket connections are not supported");
-    connections.set(this, {
-      session: getSession(),
-      pendingActions: [],
-      tags: [],
-      attachment: serializeValue(null),
-      isAccepted: false,
-      isClosed: false,
-    });
+    rejectFeature("an outgoing WebSocket connection");
   }
 
   get readyState(): number {
-    return getConnection(this).isClosed ? WebSocket.CLOSED : WebSocket.OPEN;
+    const { hasSentClose, hasReceivedClose } = getConnection(this);
+    if (hasSentClose && hasReceivedClose) return CLOSED;
+    return hasSentClose || hasReceivedClose ? CLOSING : OPEN;
   }
 
-  accept(): void {
-    getRegistry().accept(this, []);
+  get binaryType(): string {
+    return "arraybuffer";
+  }
+
+  set binaryType(type: string) {
+    if (`${type}` === "blob") rejectFeature('the binaryType "blob"');
+  }
+
+  accept(options?: { allowHalfOpen?: boolean }): void {
+    if (convertToOptions(options).allowHalfOpen) rejectFeature("allowHalfOpen");
     const connection = getConnection(this);
-    connection.attachment = LISTENERS_MARKER;
+    if (connection.stored.usesListeners) return;
+    getRegistry().accept(this, []);
+    connection.stored.usesListeners = true;
     runWhenBound(connection, () => (connection.keepAliveTimerId = setInterval(() => undefined, Infinity)));
   }
 
   send(message: unknown): void {
+    if (arguments.length === 0) throw new TypeError("send() requires a message");
     const connection = getConnection(this);
     if (!connection.isAccepted) throw new TypeError("call ctx.acceptWebSocket() or accept() before send()");
-    const data = typeof message === "object" ? viewBytes(message).slice() : String(message).toWellFormed();
+    // In an `Entity`, an exception would roll back a write only because one recipient has left.
+    if (connection.hasSentClose && connection.session.entityClass.isDurableObject)
+      throw new TypeError("Can't call WebSocket send() after close().");
+    const isBinary =
+      typeof message === "object" && (message instanceof ArrayBuffer || ArrayBuffer.isView(message));
+    const data = isBinary ? viewBytes(message).slice() : convertToText(message);
     runWhenBound(connection, (socketId) => host.sendWebSocketMessage(socketId, data));
   }
 
-  close(code = 1000, reason = ""): void {
-    if (!(code >= 1000 && code <= 4999))
-      throw new TypeError(`a close code must be 1000 to 4999, not ${code}`);
-    if (host.encodeText(reason).byteLength > MAX_CLOSE_REASON_BYTES)
-      throw new TypeError(`a close reason has at most ${MAX_CLOSE_REASON_BYTES} bytes`);
+  close(code?: number, reason?: unknown): void {
     const connection = getConnection(this);
-    runWhenBound(connection, (socketId) => {
-      host.closeWebSocket(socketId, code, reason);
-      markClosed(this, connection);
-    });
+    const { isDurableObject } = connection.session.entityClass;
+    const text = reason === undefined ? "" : convertToText(reason);
+    const closeCode = code === undefined ? (isDurableObject ? NO_STATUS : 1000) : +code | 0;
+    // An `Entity` may pass on whichever code its `webSocketClose` received.
+    if (connection.hasSentClose && !isDurableObject) return;
+    if (code !== undefined || reason !== undefined) checkClosure(closeCode, text);
+    if (!connection.isAccepted) throw new TypeError("call ctx.acceptWebSocket() or accept() before close()");
+    if (connection.hasSentClose || connection.isBroken) return;
+    connection.hasSentClose = true;
+    runWhenBound(connection, (socketId) => host.closeWebSocket(socketId, closeCode, text));
   }
 
   serializeAttachment(value: unknown): void {
+    if (arguments.length === 0) throw new TypeError("serializeAttachment() requires a value");
     const attachment = serializeValue(value);
     if (attachment.length > MAX_ATTACHMENT_LENGTH) {
       throw new Error(
@@ -114,25 +187,22 @@ export class WebSocket extends EventTarget {
       );
     }
     const connection = getConnection(this);
-    if (connection.attachment === LISTENERS_MARKER)
-      throw new TypeError("attachments need ctx.acceptWebSocket()");
-    connection.attachment = attachment;
-    runWhenBound(connection, (socketId) => host.setWebSocketState(socketId, connection.tags, attachment));
+    connection.stored.attachment = attachment;
+    saveState(connection);
   }
 
   deserializeAttachment(): unknown {
-    const { attachment } = getConnection(this);
-    return attachment === LISTENERS_MARKER ? null : deserializeValue(attachment);
+    const { attachment } = getConnection(this).stored;
+    return attachment === undefined ? null : deserializeValue(attachment);
   }
 }
 
 export class WebSocketPair {
-  readonly 0 = new WebSocket();
-  readonly 1 = new WebSocket();
+  readonly 0 = createSocket();
+  readonly 1 = createSocket({ peer: this[0] });
 
   constructor() {
     getConnection(this[0]).peer = this[1];
-    getConnection(this[1]).peer = this[0];
   }
 
   [Symbol.iterator](): Iterator<WebSocket> {
@@ -141,61 +211,137 @@ export class WebSocketPair {
 }
 
 export class WebSocketRequestResponsePair {
-  readonly request: string;
-  readonly response: string;
+  readonly #texts: string[];
 
   constructor(request: string, response: string) {
-    this.request = request;
-    this.response = response;
+    if (arguments.length < 2)
+      throw new TypeError("a WebSocketRequestResponsePair requires a request and a response");
+    this.#texts = [request, response].map(convertToText);
+  }
+
+  get request(): string {
+    return this.#texts[0];
+  }
+
+  get response(): string {
+    return this.#texts[1];
   }
 }
+
+for (const target of [WebSocket, WebSocketPair, WebSocketRequestResponsePair]) defineTag(target);
 
 /** One instance's handles. */
 export class WebSocketRegistry {
   readonly boundSockets = new Map<number, WebSocket>();
   readonly unboundSockets = new Set<WebSocket>();
-  autoResponse: WebSocketRequestResponsePair | undefined;
+  settings: Settings = {};
 
-  accept(socket: WebSocket, tags: string[]): void {
+  constructor() {
+    for (const socketId of host.listWebSockets(undefined)) {
+      const socket = this.findSocket(socketId);
+      if (socket === undefined) continue;
+      this.settings = getConnection(socket).stored.settings ?? {};
+      break;
+    }
+  }
+
+  accept(socket: WebSocket, tagValues: unknown[]): void {
     const connection = getConnection(socket);
+    if (!Array.isArray(tagValues)) throw new TypeError("tags must be an array");
+    const tags = tagValues.map(convertToText);
     if (connection.isAccepted) throw new Error("the WebSocket has already been accepted");
+    if (connection.peer && getConnection(connection.peer).isAccepted)
+      rejectFeature("accepting both ends of a WebSocketPair");
     if (tags.length > MAX_TAG_COUNT || tags.some((tag) => tag.length > MAX_TAG_LENGTH)) {
       throw new Error(`a WebSocket has at most ${MAX_TAG_COUNT} tags of ${MAX_TAG_LENGTH} characters`);
     }
     connection.isAccepted = true;
-    connection.tags = tags.map(String);
+    connection.tags = [...new Set(tags)];
     this.unboundSockets.add(socket);
   }
 
-  list(tag: string | undefined): WebSocket[] {
-    // The runtime also lists connections that still await their `fetch` handler. Those have no attachment.
-    const isBound = (socketId: number): boolean =>
-      this.boundSockets.has(socketId) || Boolean(host.getWebSocketState(socketId)?.[1]);
-    const boundSockets = host
-      .listWebSockets(tag)
-      .filter(isBound)
-      .map((socketId) => this.getSocket(socketId));
-    const unboundSockets = [...this.unboundSockets].filter(
-      (socket) => tag === undefined || this.getTags(socket).includes(tag),
-    );
-    return [...boundSockets, ...unboundSockets].filter(
-      (socket) => getConnection(socket).attachment !== LISTENERS_MARKER,
-    );
+  list(tagValue: unknown): WebSocket[] {
+    const tag = tagValue === undefined ? undefined : convertToText(tagValue);
+    const { isDurableObject } = getSession().entityClass;
+    const candidates = [
+      ...host.listWebSockets(tag).map((socketId) => this.findSocket(socketId)),
+      ...this.unboundSockets,
+    ];
+    const sockets = candidates.filter((socket): socket is WebSocket => {
+      if (socket === undefined) return false;
+      const { stored, tags, hasSentClose } = getConnection(socket);
+      return (
+        !stored.usesListeners &&
+        (isDurableObject || !hasSentClose) &&
+        (tag === undefined || tags.includes(tag))
+      );
+    });
+    // workerd lists the newest socket first.
+    return isDurableObject ? sockets.reverse() : sockets;
   }
 
   getTags(socket: WebSocket): string[] {
-    return [...getConnection(socket).tags];
+    const { isAccepted, stored, tags } = getConnection(socket);
+    if (!isAccepted || stored.usesListeners)
+      throw new Error("getTags() takes a socket from ctx.acceptWebSocket()");
+    return [...tags];
   }
 
-  getSocket(socketId: number): WebSocket {
+  /** Returns `undefined` for a connection that its `fetch` handler has not accepted. */
+  findSocket(socketId: number): WebSocket | undefined {
     let socket = this.boundSockets.get(socketId);
     if (socket === undefined) {
-      socket = new WebSocket();
-      const [tags, attachment] = host.getWebSocketState(socketId) ?? [[], serializeValue(null)];
-      Object.assign(getConnection(socket), { socketId, tags, attachment, isAccepted: true });
+      const [tags, json, hasSentClose] = host.getWebSocketState(socketId) ?? [];
+      if (!json) return undefined;
+      socket = createSocket({
+        socketId,
+        tags,
+        stored: JSON.parse(json) as StoredState,
+        hasSentClose,
+        isAccepted: true,
+      });
       this.boundSockets.set(socketId, socket);
     }
     return socket;
+  }
+
+  setAutoResponse(pair: WebSocketRequestResponsePair | undefined): void {
+    if (pair !== undefined && !(pair instanceof WebSocketRequestResponsePair))
+      throw new TypeError("setWebSocketAutoResponse() takes a WebSocketRequestResponsePair");
+    const autoResponse: Settings["autoResponse"] = pair && [pair.request, pair.response];
+    if (autoResponse?.some((text) => host.encodeText(text).byteLength > MAX_AUTO_RESPONSE_BYTES))
+      throw new RangeError(
+        `an auto-response and its request have at most ${MAX_AUTO_RESPONSE_BYTES} bytes each`,
+      );
+    this.#updateSettings({ autoResponse });
+  }
+
+  getAutoResponse(): WebSocketRequestResponsePair | null {
+    const { autoResponse } = this.settings;
+    return autoResponse ? new WebSocketRequestResponsePair(...autoResponse) : null;
+  }
+
+  getAutoResponseTime(socket: WebSocket): Date | null {
+    const timeMs = getConnection(socket).stored.autoResponseTimeMs;
+    return timeMs === undefined ? null : new Date(timeMs);
+  }
+
+  setEventTimeout(timeoutMs = 0): void {
+    if (!(+timeoutMs >= 0)) throw new TypeError(`timeoutMs must be a non-negative number, not ${timeoutMs}`);
+    if (timeoutMs > MAX_EVENT_TIMEOUT_MS)
+      throw new Error(`timeoutMs must be at most ${MAX_EVENT_TIMEOUT_MS}`);
+    this.#updateSettings({ eventTimeoutMs: Math.trunc(timeoutMs) || undefined });
+  }
+
+  #updateSettings(changes: Settings): void {
+    const settings = { ...this.settings, ...changes };
+    // A constructor repeats its settings for each instance, which must not cost a visit to each socket.
+    if (JSON.stringify(settings) === JSON.stringify(this.settings)) return;
+    this.settings = settings;
+    for (const socketId of host.listWebSockets(undefined)) {
+      const socket = this.findSocket(socketId);
+      if (socket !== undefined) saveState(getConnection(socket));
+    }
   }
 }
 
@@ -204,50 +350,86 @@ export function getRegistry(): WebSocketRegistry {
 }
 
 export function createUpgradeRequest(url: string, headers: string[][]): Request {
-  const request = new Request(new URL(url, "http://localhost"), { headers });
-  request.headers.set("upgrade", "websocket");
-  return request;
+  // Applications compare the header with the lower-case word, and HTTP/2 has no such header.
+  const upgradeHeaders = [...headers.filter(([name]) => name !== "upgrade"), ["upgrade", "websocket"]];
+  return unpackRequest({ url: new URL(url, "http://localhost").href, headers: upgradeHeaders });
 }
 
-/** Connects the client's socket to the pair in the `fetch` handler's result, or throws to refuse it. */
-export function bindWebSocket(result: unknown, socketId: number): void {
-  const { webSocket, status, body } = requireResponse(result);
-  const socket = webSocket && getConnection(webSocket).peer;
-  if (!socket)
-    throw new Error(
-      `fetch() refused the WebSocket with status ${status}: ${new TextDecoder().decode(body ?? undefined)}`,
-    );
-  if (!getRegistry().unboundSockets.delete(socket))
+/**
+ * Connects the client's socket to the pair in the `fetch` handler's result, or refuses it if the result has none.
+ * Returns the response for the client.
+ */
+export function bindWebSocket(result: unknown, socketId: number): object {
+  const response = requireResponse(result);
+  if (response.webSocket === null) {
+    const { status, headers, body } = packResponse(response);
+    host.closeWebSocket(socketId, NO_STATUS, "");
+    return { status, headers, base64_body: body?.toBase64() ?? "" };
+  }
+  const socket = getConnection(response.webSocket).peer;
+  if (!socket || !getRegistry().unboundSockets.delete(socket))
     throw new TypeError("fetch() must accept one end of a new WebSocketPair and return the other");
   getRegistry().boundSockets.set(socketId, socket);
   const connection = getConnection(socket);
   connection.socketId = socketId;
-  host.setWebSocketState(socketId, connection.tags, connection.attachment);
+  saveState(connection);
   for (const action of connection.pendingActions.splice(0)) action(socketId);
+  return { status: response.status, headers: [...response.headers], base64_body: "" };
 }
 
 export function deliverMessage(instance: Instance, socketId: number, data: string | ArrayBuffer): unknown {
   const registry = getRegistry();
-  const socket = registry.getSocket(socketId);
-  if (getConnection(socket).keepAliveTimerId !== undefined)
-    return deliverEvent(socket, Object.assign(new Event("message"), { data }));
-  if (getConnection(socket).attachment === LISTENERS_MARKER)
-    return socket.close(SERVICE_RESTART, "the instance was replaced");
-  if (data === registry.autoResponse?.request) return socket.send(registry.autoResponse.response);
-  return instance.webSocketMessage?.(socket, data);
+  const socket = registry.findSocket(socketId);
+  if (socket === undefined) return undefined;
+  const connection = getConnection(socket);
+  if (connection.hasSentClose) return undefined;
+  if (connection.keepAliveTimerId !== undefined)
+    return deliverEvent(socket, new MessageEvent("message", { data }));
+  if (connection.stored.usesListeners) return socket.close(SERVICE_RESTART, "the instance was replaced");
+  const { autoResponse } = registry.settings;
+  if (data !== autoResponse?.[0]) return runMethod(() => instance.webSocketMessage?.(socket, data));
+  connection.stored.autoResponseTimeMs = Date.now();
+  saveState(connection);
+  return socket.send(autoResponse[1]);
 }
 
 export function deliverClose(instance: Instance, socketId: number, code: number, reason: string): unknown {
-  const socket = getRegistry().getSocket(socketId);
+  const registry = getRegistry();
+  const socket = registry.findSocket(socketId);
+  if (socket === undefined) return undefined;
   const connection = getConnection(socket);
-  markClosed(socket, connection);
   const wasClean = code !== ABNORMAL_CLOSURE;
-  if (connection.keepAliveTimerId === undefined)
-    return instance.webSocketClose?.(socket, code, reason, wasClean);
-  return deliverEvent(socket, Object.assign(new Event("close"), { code, reason, wasClean }));
+  // On workerd, a hibernatable socket stays half open until its handler calls `close()`, and a broken connection
+  // leaves the state of a socket with listeners unchanged.
+  const { usesListeners } = connection.stored;
+  const isClosed = !connection.session.entityClass.isDurableObject || (wasClean && usesListeners === true);
+  connection.hasReceivedClose = isClosed || !usesListeners;
+  connection.isBroken = !connection.hasReceivedClose;
+  connection.hasSentClose ||= isClosed;
+  try {
+    if (!connection.stored.usesListeners)
+      return runMethod(() => instance.webSocketClose?.(socket, code, reason, wasClean));
+    if (connection.keepAliveTimerId !== undefined) clearInterval(connection.keepAliveTimerId);
+    return deliverEvent(socket, new CloseEvent("close", { code, reason, wasClean }));
+  } finally {
+    registry.boundSockets.delete(socketId);
+  }
+}
+
+/**
+ * Runs a handler of a hibernatable socket. In an `Entity`, the socket's next message waits for the handler, and a
+ * failure closes the socket. On workerd, neither is the case.
+ */
+function runMethod(callMethod: () => unknown): unknown {
+  if (!getSession().entityClass.isDurableObject) return callMethod();
+  return void Promise.try(callMethod).catch(reportError);
 }
 
 /** Returns the promise of an async listener that has thrown, so that the event fails and not the whole instance. */
 function deliverEvent(socket: WebSocket, event: Event): unknown {
-  return socket[CALL_LISTENERS](event).find((result) => result instanceof Promise && host.isRejected(result));
+  const results = callListeners(socket, event, true, (error) => {
+    throw error;
+  });
+  if (getSession().entityClass.isDurableObject) return undefined;
+  return results.find((result) => result instanceof Promise && host.isRejected(result));
 }

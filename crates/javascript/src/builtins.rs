@@ -21,6 +21,8 @@ pub(crate) static BUILTINS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "context" "date" "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace"
         "runtime" "session" "sparse-arrays" "sql" "state" "storage" "timers"
         "transaction" "turn" "url" "web-socket"
+        "body" "cloudflare-products" "headers" "intl" "intl-collator" "intl-data" "intl-date" "intl-locale"
+        "intl-number" "locale-methods" "remote-errors" "stub" "web-idl"
     );
     modules
         .map(|(name, text)| (name, strip_types(name, text).expect("built-in modules compile").source))
@@ -32,6 +34,9 @@ pub(crate) fn find_public_builtin(specifier: &str) -> Option<&'static str> {
     match specifier {
         "pindb:runtime" => Some("pindb:builtins/runtime.ts"),
         "cloudflare:workers" => Some("pindb:builtins/cloudflare.ts"),
+        "cloudflare:email" | "cloudflare:sockets" | "cloudflare:workflows" => {
+            Some("pindb:builtins/cloudflare-products.ts")
+        }
         _ => None,
     }
 }

@@ -92,10 +92,11 @@ fn dispatch_completion(dispatch: &Object<'_>, operation_id: u64, output: Operati
                 "code": error.code.as_str(),
                 "outcome": error.outcome.as_str(),
                 "remote": true,
+                "exceptionJson": error.get_exception_json(),
                 "overloaded": status == 429,
                 "retryable": status == 429 || status >= 503,
             });
-            report_failure(&error.message, properties)
+            report_failure(error.get_description(), properties)
         }
         OperationOutput::Task(output) => {
             match *output.downcast::<FetchOutput>().expect("every task is a fetch") {

@@ -95,6 +95,9 @@ declare module "pindb:runtime" {
     getTags(socket: WebSocket): string[];
     setWebSocketAutoResponse(pair?: WebSocketRequestResponsePair): void;
     getWebSocketAutoResponse(): WebSocketRequestResponsePair | null;
+    getWebSocketAutoResponseTimestamp(socket: WebSocket): Date | null;
+    setHibernatableWebSocketEventTimeout(timeoutMs?: number): void;
+    getHibernatableWebSocketEventTimeout(): number | null;
   }
 
   /** The methods of the class `T`, as another entity calls them. */
@@ -110,8 +113,9 @@ declare module "pindb:runtime" {
     fetch(input: RequestInfo | URL, options?: RequestInit): Promise<Response>;
   };
 
-  /** What a stub's method rejects with. */
+  /** What a stub's method rejects with. It also has the own fields and the `cause` of the callee's exception. */
   export interface EntityCallError extends Error {
+    /** The exception's own `code` if it has one, and otherwise pindb's. */
     code: string;
     /** `not_applied` promises that the call had no effect and will have none. */
     outcome: "not_applied" | "unknown";
@@ -154,6 +158,14 @@ declare module "cloudflare:workers" {
 
   /** An entity with Cloudflare's semantics: an exception does not roll back its writes. */
   export abstract class DurableObject<Env = Record<string, unknown>> extends Entity<Env> {}
+
+  /** A subclass loads, but does not run. */
+  export abstract class WorkerEntrypoint<Env = Record<string, unknown>> {
+    protected readonly env: Env;
+  }
+
+  /** An instance cannot be passed to another entity. */
+  export const RpcTarget: new () => object;
 }
 
 declare module "*.sql" {

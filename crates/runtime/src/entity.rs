@@ -124,6 +124,8 @@ pub enum WebSocketEvent {
 pub struct WebSocketState {
     pub tags: Vec<String>,
     pub attachment: Bytes,
+    /// Whether the entity has closed the socket. It stays listed until its [`WebSocketEvent::Close`].
+    pub is_closing: bool,
 }
 
 /// An entity's access to its database and to the outside during one event.

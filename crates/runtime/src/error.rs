@@ -8,6 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::RETRY_AFTER_MS;
 
+/// Precedes the JSON of an exception, on the last line of an error's message. As a part of the message, the JSON
+/// passes through peer messages and stored results without a format of its own.
+const EXCEPTION_PREFIX: &str = "\n    exception: ";
+
+fn split_message(message: &str) -> (&str, Option<&str>) {
+    message
+        .rsplit_once(EXCEPTION_PREFIX)
+        .map_or((message, None), |(description, json)| (description, Some(json)))
+}
+
 /// A failure of application code. Any standard error converts into it with `?`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EntityError {
@@ -17,7 +27,17 @@ pub struct EntityError {
 
 impl EntityError {
     pub fn new(message: impl Into<String>) -> Self {
-        Self { code: ErrorCode::ApplicationError, message: message.into() }
+        // Text that quotes a user's input must not pass for an exception's fields.
+        let message = message.into().replace(EXCEPTION_PREFIX, "\nexception: ");
+        Self { code: ErrorCode::ApplicationError, message }
+    }
+
+    /// Attaches one line of JSON, `{"fields": …, "clone": …}`, which describes the exception to clients and to
+    /// calling entities respectively.
+    #[must_use]
+    pub fn with_exception(mut self, json: Option<&str>) -> Self {
+        self.message.extend(json.into_iter().flat_map(|json| [EXCEPTION_PREFIX, json]));
+        self
     }
 
     /// Selects the code that the caller receives.
@@ -29,7 +49,7 @@ impl EntityError {
 
 impl fmt::Display for EntityError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.message)
+        formatter.write_str(split_message(&self.message).0)
     }
 }
 
@@ -123,7 +143,7 @@ define_error_codes! {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{message}")]
+#[error("{}", self.get_description())]
 pub struct CallError {
     pub code: ErrorCode,
     pub message: String,
@@ -132,6 +152,24 @@ pub struct CallError {
 }
 
 impl CallError {
+    /// Returns `message` without the line that [`EntityError::with_exception`] added.
+    pub fn get_description(&self) -> &str {
+        self.split_message().0
+    }
+
+    /// Returns the argument of [`EntityError::with_exception`].
+    pub fn get_exception_json(&self) -> Option<&str> {
+        self.split_message().1
+    }
+
+    fn split_message(&self) -> (&str, Option<&str>) {
+        if self.code == ErrorCode::ApplicationError {
+            split_message(&self.message)
+        } else {
+            (&self.message, None)
+        }
+    }
+
     pub fn unknown_class(name: &str) -> Self {
         Self::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
     }

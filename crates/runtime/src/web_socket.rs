@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -11,7 +12,7 @@ use crate::gate::ReadPolicy;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
 use crate::{
-    CallError, ErrorCode, HostConfig, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
+    CallError, ErrorCode, HostConfig, Response, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
 };
 
 /// "Service Restart": the entity has moved, and the client should connect again.
@@ -46,6 +47,7 @@ pub(crate) struct WebSocketSender {
     /// The bytes at the output gate and in `frames`.
     backlog_bytes: Arc<AtomicUsize>,
     max_backlog_bytes: usize,
+    has_sent_close: bool,
 }
 
 pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<WebSocketFrame>, WebSocketFrame);
@@ -107,7 +109,8 @@ impl WebSockets {
         socket_id: WebSocketId,
         mut frame: WebSocketFrame,
     ) -> Option<OutgoingFrame> {
-        let (sender, _) = self.0.get(&socket_id)?;
+        let (sender, state) = self.0.get_mut(&socket_id).filter(|(sender, _)| !sender.has_sent_close)?;
+        state.is_closing = matches!(frame, WebSocketFrame::Close { .. });
         if let WebSocketFrame::Message(message) = &frame
             && sender.backlog_bytes.fetch_add(get_message_bytes(message), Ordering::Relaxed)
                 > sender.max_backlog_bytes
@@ -117,11 +120,8 @@ impl WebSockets {
                 reason: "the client reads too slowly".into(),
             };
         }
-        let frames = sender.frames.clone();
-        if matches!(frame, WebSocketFrame::Close { .. }) {
-            self.remove(socket_id);
-        }
-        Some(OutgoingFrame(frames, frame))
+        sender.has_sent_close = matches!(frame, WebSocketFrame::Close { .. });
+        Some(OutgoingFrame(sender.frames.clone(), frame))
     }
 }
 
@@ -135,6 +135,8 @@ pub struct WebSocketInput {
 
 /// Carries the entity's frames to the client.
 pub struct WebSocketOutput {
+    /// The entity's response to [`WebSocketEvent::Open`].
+    pub open_result: Bytes,
     frames: mpsc::UnboundedReceiver<WebSocketFrame>,
     backlog_bytes: Arc<AtomicUsize>,
 }
@@ -146,25 +148,26 @@ pub(crate) async fn open_web_socket(
 ) -> Result<(WebSocketInput, WebSocketOutput), CallError> {
     let host = slot.get_host();
     let (frame_sender, frames) = mpsc::unbounded_channel();
-    let output = WebSocketOutput { frames, backlog_bytes: Arc::default() };
+    let backlog_bytes = Arc::<AtomicUsize>::default();
     let sender = WebSocketSender {
         frames: frame_sender,
-        backlog_bytes: output.backlog_bytes.clone(),
+        backlog_bytes: backlog_bytes.clone(),
         max_backlog_bytes: host.config.max_web_socket_backlog_kib << 10,
+        has_sent_close: false,
     };
     host.metrics.web_sockets.increment(1);
     let socket_id = WebSocketId(host.allocate_id());
     let input =
         WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
-    input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?;
-    Ok((input, output))
+    let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
+    Ok((input, WebSocketOutput { open_result, frames, backlog_bytes }))
 }
 
 impl WebSocketInput {
     /// Completes once the entity has handled `message`, which slows a client that sends too fast.
     pub async fn deliver_message(&self, message: WebSocketMessage) -> Result<(), CallError> {
         let byte_count = get_message_bytes(&message);
-        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await
+        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await.map(drop)
     }
 
     /// Reports that the client closed the socket.
@@ -177,7 +180,7 @@ impl WebSocketInput {
         event: WebSocketEvent,
         sender: Option<WebSocketSender>,
         byte_count: usize,
-    ) -> Result<(), CallError> {
+    ) -> Result<Response, CallError> {
         let create_job = |responder| {
             Job::WebSocket(Box::new(WebSocketJob {
                 socket_id: self.socket_id,
@@ -186,7 +189,7 @@ impl WebSocketInput {
                 responder: Some(responder),
             }))
         };
-        self.slot.submit_request(byte_count, None, ReadPolicy::default(), create_job).await.map(drop)
+        self.slot.submit_request(byte_count, None, ReadPolicy::default(), create_job).await
     }
 }
 

@@ -36,6 +36,7 @@ mod quarantine;
 mod recoveries;
 mod request_body;
 mod tokens;
+mod web_socket_handshake;
 mod web_sockets;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::{HeaderMap, Uri, header};
-use axum::response::Response;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::stream::{SplitSink, SplitStream};
 use futures::{SinkExt, StreamExt};
@@ -19,10 +20,11 @@ use pindb_runtime::{
 use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
 use super::owner_routes::get_runtime;
+use super::web_socket_handshake::{HandshakeResponse, describe_request};
 use crate::Scope;
 use crate::node::Node;
 
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const MAX_MESSAGE_BYTES: usize = 32 << 20;
 const READ_BUFFER_BYTES: usize = 2048;
 /// RFC 6455 limits a close frame's payload to 125 bytes, of which the code takes 2.
 const MAX_CLOSE_REASON_BYTES: usize = 123;
@@ -38,46 +40,68 @@ async fn open_web_socket(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     uri: Uri,
-    mut headers: HeaderMap,
+    headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::Call)?;
     let upgrade = upgrade.map_err(|rejection| ApiError::new(ErrorCode::BadRequest, rejection.body_text()))?;
-    // Either header can carry the token, which the application must not see.
-    for name in [header::AUTHORIZATION, header::SEC_WEBSOCKET_PROTOCOL] {
-        headers.remove(name);
+    let (url, headers) = describe_request(&node.url, &uri, headers);
+    let (input, mut output) = get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers).await?;
+    let handshake = HandshakeResponse::parse(&std::mem::take(&mut output.open_result))?;
+    if handshake.status != StatusCode::SWITCHING_PROTOCOLS {
+        return Ok((handshake.status, handshake.headers, Body::from(handshake.body)).into_response());
     }
-    let headers = headers
-        .iter()
-        .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into()));
-    let url = format!("{}{}", node.url, uri.path_and_query().map_or("/", |path| path.as_str()));
-    let (input, output) =
-        get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers.collect()).await?;
-    Ok(upgrade
-        .protocols(["pindb"])
+    let response = handshake
+        .select_default_protocol(upgrade)
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(|socket| exchange_messages(socket, input, output)))
+        .on_upgrade(|socket| exchange_messages(socket, input, output));
+    Ok((handshake.headers, response).into_response())
 }
 
 async fn exchange_messages(socket: WebSocket, input: WebSocketInput, mut output: WebSocketOutput) {
     let (mut sink, mut stream) = socket.split();
-    let (code, reason) = tokio::select! {
-        closure = send_frames(&mut sink, &mut output) => closure,
-        closure = receive_messages(&mut stream, &input) => closure,
+    let ((code, reason), is_from_entity) = tokio::select! {
+        closure = send_frames(&mut sink, &mut output) => (closure, true),
+        closure = receive_messages(&mut stream, &input) => (closure, false),
     };
     // These two codes describe a closure, but must not be sent.
     let frame = (![close_code::STATUS, close_code::ABNORMAL].contains(&code)).then(|| CloseFrame {
         code,
         reason: reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into(),
     });
-    input.close(code, reason);
+    // An entity that closes a socket receives the client's reply. Dropping the input reports that there was none.
+    let mut input = Some(input);
+    if let Some(input) = input.take_if(|_| !is_from_entity || code == close_code::ABNORMAL) {
+        input.close(code, reason);
+    }
     let finish_close_handshake = async {
         let _ = sink.send(Message::Close(frame)).await;
-        while let Some(Ok(_)) = stream.next().await {}
+        while let Some(Ok(message)) = stream.next().await {
+            if let Message::Close(frame) = message
+                && let Some(input) = input.take()
+            {
+                let (code, reason) = parse_close_frame(frame);
+                input.close(code, reason);
+            }
+        }
     };
     let _ = tokio::time::timeout(SEND_TIMEOUT, finish_close_handshake).await;
+}
+
+fn parse_close_frame(frame: Option<CloseFrame>) -> (u16, String) {
+    frame.map_or((close_code::STATUS, String::new()), |frame| (frame.code, frame.reason.to_string()))
+}
+
+fn describe_read_error(error: axum::Error) -> (u16, String) {
+    let error = error.into_inner();
+    let code = match error.downcast_ref() {
+        Some(tungstenite::Error::Capacity(_)) => close_code::SIZE,
+        Some(tungstenite::Error::Utf8(_)) => close_code::INVALID,
+        _ => close_code::ABNORMAL,
+    };
+    (code, error.to_string())
 }
 
 /// Returns the close code and reason.
@@ -105,9 +129,8 @@ async fn receive_messages(stream: &mut SplitStream<WebSocket>, input: &WebSocket
             Some(Ok(Message::Text(text))) => WebSocketMessage::Text(text.to_string()),
             Some(Ok(Message::Binary(bytes))) => WebSocketMessage::Binary(bytes),
             Some(Ok(Message::Ping(_) | Message::Pong(_))) => continue,
-            Some(Ok(Message::Close(Some(frame)))) => return (frame.code, frame.reason.to_string()),
-            Some(Ok(Message::Close(None))) => return (close_code::STATUS, String::new()),
-            Some(Err(error)) => return (close_code::ABNORMAL, error.to_string()),
+            Some(Ok(Message::Close(frame))) => return parse_close_frame(frame),
+            Some(Err(error)) => return describe_read_error(error),
             None => return (close_code::ABNORMAL, String::new()),
         };
         if let Err(error) = input.deliver_message(message).await {
@@ -117,7 +140,7 @@ async fn receive_messages(stream: &mut SplitStream<WebSocket>, input: &WebSocket
                 code if matches!(code.get_http_status(), 429 | 503 | 504) => close_code::AGAIN,
                 _ => close_code::ERROR,
             };
-            return (code, error.message);
+            return (code, error.to_string());
         }
     }
 }

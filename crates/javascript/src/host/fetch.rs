@@ -41,6 +41,12 @@ pub(super) fn install_functions<'js>(
     host: &HostObject<'js>,
     client: Arc<FetchClient>,
 ) -> rquickjs::Result<()> {
+    host.define("getStatusText", |status: u16| {
+        reqwest::StatusCode::from_u16(status)
+            .ok()
+            .and_then(|status| status.canonical_reason())
+            .unwrap_or_default()
+    })?;
     host.define(
         "startFetch",
         move |ctx: Ctx<'js>,

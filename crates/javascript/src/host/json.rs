@@ -44,7 +44,9 @@ impl JsonWriter<'_> {
             Kind::Number(number) if number.abs() < 1e15 && number as i64 as f64 == number => {
                 self.write_primitive(&(number as i64))
             }
-            Kind::Number(number) if number.is_finite() => self.output.extend_from_slice(&value.to_text()?),
+            Kind::Number(number) if number.abs() < 2f64.powi(53) => {
+                self.output.extend_from_slice(&value.to_text()?)
+            }
             Kind::String if let Some(text) = value.to_text()?.to_str() => {
                 write_json_string(&mut self.output, text)
             }

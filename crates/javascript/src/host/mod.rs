@@ -8,6 +8,7 @@ mod entity;
 mod fetch;
 mod jobs;
 mod json;
+mod locale;
 mod modules;
 mod responses;
 mod scope;
@@ -39,6 +40,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     entity::install_functions(&host)?;
     fetch::install_functions(&host, program.fetch_client.clone())?;
     jobs::install_functions(&host)?;
+    locale::install_functions(&host)?;
     modules::install_functions(&host, &program.modules)?;
     responses::install_functions(&host)?;
     sql::install_functions(&host)?;

@@ -22,13 +22,16 @@ pub(crate) struct TurnOutput {
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define_native(c"createQueueResult", create_queue_result)?;
     host.define("queueJson", |call_id: u64, json: String| queue_json(call_id, json.into()))?;
-    host.define("queueFailure", |call_id: u64, message: String, has_queued_work: bool| {
-        queue_answer(Answer {
-            call_id: CallId(call_id),
-            result: Err(EntityError::new(message)),
-            has_queued_work,
-        })
-    })
+    host.define(
+        "queueFailure",
+        |call_id: u64, message: String, has_queued_work: bool, exception_json: Option<String>| {
+            queue_answer(Answer {
+                call_id: CallId(call_id),
+                result: Err(EntityError::new(message).with_exception(exception_json.as_deref())),
+                has_queued_work,
+            })
+        },
+    )
 }
 
 fn create_queue_result<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

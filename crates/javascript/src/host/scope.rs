@@ -6,6 +6,7 @@ use std::ptr::NonNull;
 use std::time::Instant;
 
 use pindb_runtime::{EntityError, ErrorCode, Turn};
+use rquickjs::function::Opt;
 use rquickjs::{Ctx, Result};
 
 use super::jobs::UnhandledRejections;
@@ -103,13 +104,13 @@ pub(super) fn with_scope<T>(body: impl FnOnce(&mut Scope<'_>) -> T) -> Option<T>
 /// Ends the instance and its isolate.
 pub(super) fn fail_scope(message: String) {
     with_scope(|scope| scope.heap_usage.mark_corrupt());
-    abort_instance(message);
+    abort_instance(message, Opt(None));
 }
 
 /// Ends the instance with `message`, unless it has already failed.
-pub(super) fn abort_instance(message: String) {
+pub(super) fn abort_instance(message: String, exception_json: Opt<String>) {
     with_scope(|scope| {
-        scope.failure.get_or_insert(EntityError::new(message));
+        scope.failure.get_or_insert(EntityError::new(message).with_exception(exception_json.as_deref()));
     });
 }
 

@@ -12,10 +12,8 @@ pub(super) fn install_functions(host: &HostObject<'_>) -> rquickjs::Result<()> {
     host.define("parseQuery", |query: String| {
         form_urlencoded::parse(query.as_bytes()).into_owned().map(List).collect::<Vec<_>>()
     })?;
-    host.define("formatQuery", |pairs: Vec<List<(String, String)>>| {
-        form_urlencoded::Serializer::new(String::new())
-            .extend_pairs(pairs.into_iter().map(|pair| pair.0))
-            .finish()
+    host.define("encodeQueryComponent", |text: String| {
+        form_urlencoded::byte_serialize(text.as_bytes()).collect::<String>()
     })
 }
 

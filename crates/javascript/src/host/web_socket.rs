@@ -24,7 +24,11 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("getWebSocketState", |ctx: Ctx<'js>, socket_id: u64| {
         let convert_state = |state: &mut WebSocketState| -> std::result::Result<_, EntityError> {
-            Ok(List((state.tags.clone(), std::str::from_utf8(&state.attachment)?.to_owned())))
+            Ok(List((
+                state.tags.clone(),
+                std::str::from_utf8(&state.attachment)?.to_owned(),
+                state.is_closing,
+            )))
         };
         with_turn(&ctx, |turn| {
             turn.get_web_socket_state(WebSocketId(socket_id)).map(convert_state).transpose()
@@ -35,7 +39,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         |ctx: Ctx<'js>, socket_id: u64, tags: Vec<String>, attachment: String| {
             use_turn(&ctx, |turn| {
                 if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
-                    *state = WebSocketState { tags, attachment: attachment.into() };
+                    (state.tags, state.attachment) = (tags, attachment.into());
                 }
             })
         },

@@ -57,7 +57,7 @@ async fn stack_trace_has_source_lines() {
     let main =
         format_main_module("import { fail } from './lib/helper.ts';", "run() { return fail('failure'); }");
     let host = start_files(&[("index.js", &main), ("lib/helper.ts", helper)]);
-    let message = call_method(&host, "a", "run").await.unwrap_err().message;
+    let message = call_method(&host, "a", "run").await.unwrap_err().to_string();
     let lines: Vec<&str> = message.lines().collect();
     assert_eq!((lines[0], lines.len()), ("RangeError: failure", 3), "{message}");
     assert_contains(lines[1], "at fail (lib/helper.ts:6:");

@@ -299,7 +299,7 @@ async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
     );
     let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
     // A rollback drops the instance, which returns its isolate to the pool before the entity's next request.
-    assert_eq!(call_method(&host, "a", "run").await.unwrap_err().message, "failure");
+    assert_eq!(call_method(&host, "a", "run").await.unwrap_err().get_description(), "failure");
     host.run_sql("Test", "a", "SELECT 1").await.unwrap();
     assert_contains(&call_method(&host, "b", "run").await.unwrap_err().message, "no longer exists");
 }

@@ -177,3 +177,26 @@ async fn invalid_sql_argument_is_described() {
     let request = create_call_request("Test", "a", "run", &json!([]));
     assert_eq!(host.execute_json(request).await.unwrap(), expected);
 }
+
+#[tokio::test]
+async fn clone_without_optional_elements_is_read() {
+    let host = start_class(
+        r#"run() {
+             const { kv } = this.ctx.storage;
+             kv.put('a', 0);
+             this.sql.exec('UPDATE __kv SET value = ?',
+               '[1,["Array",["Error","RangeError","m","s"],["Int16Array","AQACAA=="],["ArrayBuffer","AQ=="],["undefined"],["reference",2]]]');
+             const [error, view, buffer, absent, reference] = kv.get('a');
+             return [String(error), [...view], buffer.byteLength, typeof absent, reference === view];
+           }"#,
+    );
+    let expected = json!(["RangeError: m", [1, 2], 1, "undefined", true]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn large_double_is_not_written_as_an_integer() {
+    let host = start_class("run() { return [2 ** 60, new Set([1e18]), 2n ** 60n, 2 ** 53 - 1]; }");
+    let expected = json!([2f64.powi(60), [1e18], 1i64 << 60, (1i64 << 53) - 1]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+}

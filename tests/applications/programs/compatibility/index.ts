@@ -2,6 +2,7 @@
 
 import { DurableObject } from "cloudflare:workers";
 
+import * as eventScenarios from "./events.ts";
 import * as libraryScenarios from "./libraries.ts";
 import { describeValue } from "./observation.ts";
 import * as storageScenarios from "./storage.ts";
@@ -9,12 +10,15 @@ import * as stubScenarios from "./stubs.ts";
 import * as webScenarios from "./web.ts";
 import type { Env } from "./peer.ts";
 
-export { Peer } from "./peer.ts";
+export { Peer, Plain } from "./peer.ts";
+export { Probe } from "./probe.ts";
 export { Room } from "./room.ts";
+export { Tracer } from "./tracer.ts";
 
 const scenarios: Record<string, (ctx: DurableObjectState, env: Env) => unknown[] | Promise<unknown[]>> = {
   ...storageScenarios,
   ...stubScenarios,
+  ...eventScenarios,
   ...webScenarios,
   ...libraryScenarios,
 };

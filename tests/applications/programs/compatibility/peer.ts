@@ -2,6 +2,7 @@ import { DurableObject } from "cloudflare:workers";
 
 export interface Env {
   PEER: DurableObjectNamespace<Peer>;
+  PLAIN: DurableObjectNamespace<Plain>;
 }
 
 function sleep(delayMs: number): Promise<void> {
@@ -12,6 +13,11 @@ class Base extends DurableObject<Env> {
   echoValue<T>(value: T): T {
     return value;
   }
+}
+
+/** A Durable Object in the original style, without a base class. */
+export class Plain {
+  fetch = (request: Request): Response => new Response(`${request.url} ${request.redirect} ${request.body}`);
 }
 
 /** The callee of the scenarios. */
@@ -40,6 +46,29 @@ export class Peer extends Base {
   writeAndThrow(key: string): never {
     this.ctx.storage.kv.put(key, 1);
     throw new RangeError("failure");
+  }
+
+  throwException(kind: string): never {
+    const cause = Object.assign(new TypeError("cause"), { code: 7 });
+    const fields = {
+      name: "SoldOut",
+      code: "SOLD_OUT",
+      outcome: "own",
+      retryable: true,
+      details: new Map([[1n, new Date(2)]]),
+    };
+    throw {
+      fields: Object.assign(new Error("no seats", { cause }), fields),
+      plain: new RangeError("line 1\n    exception: {}"),
+      object: { code: 1 },
+      text: "text",
+      dom: new DOMException("stopped", "AbortError"),
+      aggregate: new AggregateError([cause], "all failed"),
+    }[kind];
+  }
+
+  async forwardException(kind: string): Promise<unknown> {
+    return await this.env.PEER.getByName("origin").throwException(kind);
   }
 
   /** Loses no update, although it awaits between its read and its write. */

@@ -63,3 +63,40 @@ export async function fetchThroughStub(_ctx: DurableObjectState, { PEER }: Env):
     await response.json(),
   ];
 }
+
+export async function receiveExceptions(_ctx: DurableObjectState, { PEER }: Env): Promise<unknown[]> {
+  const describeException = (error: Record<string, unknown>): unknown[] => [
+    [error.constructor.name, error.name, error.message, error.code, error.outcome === "own", error.retryable],
+    [
+      error.remote,
+      error.details,
+      error.errors,
+      error.cause instanceof Error && describeException(error.cause as never),
+    ],
+  ];
+  const observations = [];
+  for (const kind of ["fields", "plain", "object", "text", "dom", "aggregate"]) {
+    const stub = PEER.getByName("exceptions");
+    observations.push(await stub.throwException(kind).catch(describeException));
+    observations.push(await stub.forwardException(kind).catch(describeException));
+  }
+  return observations;
+}
+
+export async function pipelineCalls(_ctx: DurableObjectState, { PEER }: Env): Promise<unknown[]> {
+  const result = PEER.getByName("pipeline").echoValue({ seat: { row: 7 } });
+  return [await (result as unknown as { seat: { row: Promise<number> } }).seat.row, await result];
+}
+
+export async function inspectStubResponse(_ctx: DurableObjectState, { PLAIN }: Env): Promise<unknown[]> {
+  const response = await PLAIN.getByName("a").fetch("http://plain/a?b#c");
+  const { url, redirected, statusText, type } = response;
+  return [
+    url,
+    redirected,
+    statusText,
+    type,
+    catchError(() => response.headers.set("a", "1")),
+    await response.text(),
+  ];
+}

@@ -67,14 +67,28 @@ export class Account extends Entity<{ Account: EntityNamespace<Account>; CURRENC
     return this.ctx.storage.setAlarm(Date.now() + delayMs);
   }
 
+  async throwAfterCommit(): Promise<never> {
+    this.storeValues("committed");
+    await this.ctx.storage.sync();
+    const error = new RangeError("no seats", { cause: Object.assign(new Error("full"), { code: 7 }) });
+    const omitted = { self: error, callback: () => 0, large: "x".repeat(1 << 20) };
+    throw Object.assign(error, { code: "SOLD_OUT", outcome: "not_applied", seats: new Set([1n]) }, omitted);
+  }
+
+  inspectFailure(method: "throwAfterCommit" | "discardInstance"): Promise<unknown[]> {
+    const stub = this.env.Account.getByName("callee");
+    return stub[method]().catch((error) => [error.code, error.outcome, error.retryable, error.cause?.code]);
+  }
+
   discardInstance(): never {
     return this.ctx.abort();
   }
 
-  fetch(): Response {
+  fetch(request: Request): Response {
     const [client, server] = Object.values(new WebSocketPair());
     server.accept();
-    return new Response(null, { status: 101, webSocket: client });
+    const headers = { "X-Offered": `${request.headers.get("Sec-WebSocket-Protocol")}` };
+    return new Response(null, { status: 101, webSocket: client, headers });
   }
 
   /** Repeats until the callback answers with a success. */

@@ -1,0 +1,78 @@
+// `Intl.Collator`, and the locale-sensitive methods of strings.
+
+import {
+  convertOptions,
+  DEFAULT_LOCALE,
+  getCanonicalLocales,
+  getChoice,
+  localeHost,
+  type Options,
+  selectLocale,
+} from "./intl-locale.ts";
+
+export class Collator {
+  readonly #options: Options;
+  readonly #compare: (left: unknown, right: unknown) => number;
+
+  constructor(locales?: unknown, rawOptions?: unknown) {
+    const locale = selectLocale(locales);
+    const options = convertOptions(rawOptions, { usage: "sort", collation: "default" });
+    const sensitivity = getChoice(options, "sensitivity", ["base", "accent", "case", "variant"]) ?? "variant";
+    const caseFirst =
+      getChoice(options, "caseFirst", ["upper", "lower", "false"]) ??
+      (locale.startsWith("da") ? "upper" : "false");
+    const [ignorePunctuation, numeric] = [!!options.ignorePunctuation, !!options.numeric];
+    const compare = localeHost.createCollator(
+      `${locale}-u-kf-${caseFirst}-kn-${numeric}`,
+      sensitivity,
+      ignorePunctuation,
+    );
+    this.#compare = (left, right) => compare(`${left}`, `${right}`);
+    this.#options = {
+      locale,
+      usage: "sort",
+      sensitivity,
+      ignorePunctuation,
+      collation: "default",
+      numeric,
+      caseFirst,
+    };
+  }
+
+  get compare(): (left: unknown, right: unknown) => number {
+    return this.#compare;
+  }
+
+  resolvedOptions(): Options {
+    return { ...this.#options };
+  }
+}
+
+let defaultCollator: Collator | undefined;
+
+function convertReceiver(text: unknown): string {
+  if (text === undefined || text === null) throw new TypeError(`a string method was called on ${text}`);
+  return `${text}`;
+}
+
+export function localeCompare(left: unknown, right: unknown, locales?: unknown, options?: unknown): number {
+  const isDefault = locales === undefined && options === undefined;
+  const collator = isDefault ? (defaultCollator ??= new Collator()) : new Collator(locales, options);
+  return collator.compare(convertReceiver(left), right);
+}
+
+function changeCase(text: unknown, locales: unknown, isUpper: boolean): string {
+  return localeHost.changeCase(
+    getCanonicalLocales(locales)[0] ?? DEFAULT_LOCALE,
+    convertReceiver(text),
+    isUpper,
+  );
+}
+
+export function toLocaleLowerCase(text: unknown, locales?: unknown): string {
+  return changeCase(text, locales, false);
+}
+
+export function toLocaleUpperCase(text: unknown, locales?: unknown): string {
+  return changeCase(text, locales, true);
+}

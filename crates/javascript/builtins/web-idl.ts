@@ -1,0 +1,41 @@
+// The conversions and class attributes that all Web APIs share.
+
+/** Converts to Web IDL's `USVString`. Unlike `String(value)`, it refuses a symbol. */
+export function convertToText(value: unknown): string {
+  return `${value}`.toWellFormed();
+}
+
+/** Converts an optional dictionary argument. */
+export function convertToOptions<T extends object>(options: T | null | undefined): Partial<T> {
+  if (options === undefined || options === null) return {};
+  if (Object(options) !== options) throw new TypeError(`options must be an object, not a ${typeof options}`);
+  return options;
+}
+
+export function rejectFeature(name: string): never {
+  throw new TypeError(`${name} is not supported`);
+}
+
+/** Sets `Symbol.toStringTag`, which also keeps the instances from being cloned without their private state. */
+export function defineTag(target: { prototype: object; name: string }, tag = target.name): void {
+  Object.defineProperty(target.prototype, Symbol.toStringTag, { value: tag, configurable: true });
+}
+
+/** Defines each name as its index, on the class and on its instances. */
+export function defineConstants(target: { prototype: object }, names: string[]): void {
+  for (const [value, name] of names.entries())
+    for (const owner of [target, target.prototype])
+      Object.defineProperty(owner, name, { value, enumerable: true });
+}
+
+/** Makes each method throw if it receives fewer arguments than its count. */
+export function requireArguments(target: { prototype: object }, counts: Record<string, number>): void {
+  for (const [name, count] of Object.entries(counts)) {
+    const method = Reflect.get(target.prototype, name) as (...parameters: unknown[]) => unknown;
+    Reflect.set(target.prototype, name, function (this: unknown, ...parameters: unknown[]): unknown {
+      if (parameters.length < count)
+        throw new TypeError(`${name}() requires ${count} arguments, but received ${parameters.length}`);
+      return method.apply(this, parameters);
+    });
+  }
+}
