@@ -71,8 +71,8 @@ export function closeSession(id: number): void {
 
 /** Hands the work of a closed session to a job. Discarding that rejects the promises that other sessions await. */
 function discardWork(session: Session): void {
-  const work = [session.operations, session.postponedJobs];
-  session.operations = session.postponedJobs = undefined;
+  const work = [session.operations, session.postponedJobs, session.timers];
+  session.operations = session.postponedJobs = session.timers = undefined;
   enqueueJob(createContext(session), () => work);
 }
 

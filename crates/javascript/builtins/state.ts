@@ -43,7 +43,8 @@ export class EntityState {
 
   /** Until every node is upgraded, `emit` is undefined on the upgraded nodes too. */
   get emit(): ((event: unknown) => void) | undefined {
-    return (canEmitEvents ||= host.canEmitEvents()) ? this.#emitEvent : undefined;
+    canEmitEvents ||= host.canEmitEvents();
+    return canEmitEvents ? this.#emitEvent : undefined;
   }
 
   #emitEvent(event: unknown): void {

@@ -30,6 +30,8 @@ const READ_BUFFER_BYTES: usize = 2048;
 const MAX_CLOSE_REASON_BYTES: usize = 123;
 /// Pings keep proxies from closing an idle socket, and let TCP detect a client that has vanished.
 const PING_INTERVAL: Duration = Duration::from_secs(45);
+/// Closing a connection with unread data resets it, so the client first gets this long to read the close frame.
+const LINGER_TIME: Duration = Duration::from_secs(1);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
@@ -88,6 +90,9 @@ async fn exchange_messages(socket: WebSocket, input: WebSocketInput, mut output:
         }
     };
     let _ = tokio::time::timeout(SEND_TIMEOUT, finish_close_handshake).await;
+    if code == close_code::SIZE {
+        tokio::time::sleep(LINGER_TIME).await;
+    }
 }
 
 fn parse_close_frame(frame: Option<CloseFrame>) -> (u16, String) {
