@@ -1,6 +1,38 @@
 # JavaScript: isolates, modules and the cost of a call
 
-## One isolate per instance, recycled
+## A pool of shared isolates
+
+With an isolate per instance, every entity in an await held a copy of the application. Now an isolate holds many instances, and an instance
+reserves it for each turn. A job whose async context belongs to another instance is set aside, and that instance is given a turn.
+
+The figures are the ranges of three alternating runs on a local cluster of four nodes, with all entities on one of them. The 32-core machine had a load
+average of 20 to 70 from other work, so the rates are noisy. The pool's build had no link-time optimization.
+
+| Load | An isolate per instance (70c0a7b) | The pool |
+|---|---|---|
+| Resident memory per entity in an await, its HTTP/2 request included | 411 to 412 KB | 13.1 to 13.8 KB, of which 6.0 KB is JavaScript heap |
+| 1,500 concurrent bookings with zod and decimal.js | 1,671 to 1,698 isolates, 4.8 to 4.9 GB, 3.1 to 4.9 s | 16 to 18 isolates, 213 to 225 MB, 1.0 to 1.3 s |
+| 10,000 first calls with a 5 MB bundle, whose isolate has 29 MB | 1,231 to 1,544/s, 10.0 to 10.5 GB | 4,723 to 8,350/s, 479 to 518 MB |
+| The next 10,000, once the isolates exist | 7,943 to 10,777/s | 5,443 to 13,674/s |
+| 10,000 first calls with a 1 KB bundle | 3,417 to 7,456/s | 5,457 to 9,330/s |
+| 100 alarms that allocate without end | Not run again; it had reached 13.9 GB | 1.3 to 1.4 GB; the slowest other call took 276 to 443 ms |
+
+In three further alternating runs of the pool alone, first calls reached 4,037 to 7,426/s with the 5 MB bundle and 7,333 to 8,257/s with the small one.
+
+The price is about 2 µs per call, and that one entity can now affect another. In five simultaneous runs of `call_cost`, a hot read took 11.3 to 14.6 µs of
+worker CPU time before and 12.5 to 15.4 µs after. That includes the async context and the check for read-only calls, which were not timed apart.
+
+| Problem | Options | Choice |
+|---|---|---|
+| Another entity's turn holds the isolate | Run a second turn while the first is suspended in the interrupt handler. Synchronous code would interleave, and decimal.js, for one, keeps temporary settings in module variables. Not built. | The job is deferred. An idle instance moves after 1 ms, and a busy one fails after 2 s. |
+| A turn is interrupted, and its `finally` blocks do not run | Let the other instances finish. They could compute with those temporary settings. | They fail. To make that rare, handlers that have never awaited stay away from busy instances, and code past its deadline gets 250 ms to end by itself. |
+| All isolates are reserved | Each caller creates one, as before. A slow creation makes the scheduler start more threads, which create more. | One thread creates one isolate at a time, and a waiting instance takes whichever is free first. |
+| The host's budget is full | Discard the isolate whose allocation passed it. We built this first. In the test of the budget, the calls that were refused then also failed their awaiting neighbors. | If the turn ends within the allocator's excess, with no interrupt and no failed allocation, only its instance is freed. |
+| Discarded code leaves a promise pending in a module variable | Replace the isolate each time. Frequent failures would then spend all CPU time on a large bundle. | Its promises are rejected, and the isolate is retired once it is 50 times as old as its creation took. |
+
+Waiters are woken to try again, and are not handed the isolate. A handoff would leave it unused for as long as the waiter is in the scheduler's queue.
+
+## The earlier design: one isolate per instance, recycled
 
 A host has 30,000 entities and the typical call is cold. A QuickJS runtime has one lock, one job queue and one heap.
 
@@ -11,7 +43,7 @@ A host has 30,000 entities and the typical call is cold. A QuickJS runtime has o
 | **An isolate per instance, passed on when the instance is dropped** | A cold hold costs 217,000 instructions and a hot one 214,000. |
 
 An isolate of the example has a heap of 359 KB; one that imports Drizzle has 1,244 KB. The runtime caches 128 idle
-instances, so the first 128 entities after a deploy each pay for an isolate, and later ones inherit one.
+instances, so the first 128 entities after a deploy each paid for an isolate, and later ones inherited one.
 
 The price of recycling is that module-level variables pass from one entity to the next. A cached `ctx.storage.sql` would
 then silently write to the wrong database, so every storage object checks that its instance is the current one.

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use pindb_javascript::JavaScriptConfig;
 use pindb_runtime::testing::{TestHost, create_call_request};
-use pindb_runtime::{CallError, Outcome};
+use pindb_runtime::{CallError, ErrorCode, Outcome};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -155,6 +155,21 @@ async fn run_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Resu
     (call_index, host.execute_json(request).await)
 }
 
+/// Repeats a retry that a busy host has refused before looking up its key, since `not_applied` then says nothing about
+/// the first attempt.
+async fn retry_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Result<Value, CallError>) {
+    loop {
+        match run_call(host, seed, call_index).await.1 {
+            Err(CallError {
+                code: ErrorCode::Overloaded | ErrorCode::DeadlineExceeded,
+                outcome: Outcome::NotApplied,
+                ..
+            }) => tokio::time::sleep(Duration::from_millis(100)).await,
+            result => return (call_index, result),
+        }
+    }
+}
+
 async fn check_results(host: &TestHost, seed: u64, results: &[(usize, Result<Value, CallError>)]) {
     // Work that the calls have left behind gets the time and the occasion to run.
     tokio::time::sleep(Duration::from_millis(30)).await;
@@ -179,7 +194,7 @@ async fn run_seed(host: &TestHost, seed: u64) -> Vec<Option<Outcome>> {
     let results = join_all((0..CALLS_PER_SEED).map(|index| run_call(host, seed, index))).await;
     check_results(host, seed, &results).await;
     let keyed_indexes = (0..CALLS_PER_SEED).filter(|&index| has_key(seed, index));
-    let retries = join_all(keyed_indexes.map(|index| run_call(host, seed, index))).await;
+    let retries = join_all(keyed_indexes.map(|index| retry_call(host, seed, index))).await;
     check_results(host, seed, &retries).await;
     results.into_iter().map(|(_, result)| result.err().map(|error| error.outcome)).collect()
 }
