@@ -8,10 +8,10 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
+use pindb_bench::client_target::{ClientSession, ClientTarget, EntityAddress};
 use pindb_bench::generator::{Pace, Sample, Schedule, Stream, run_on_thread, run_streams};
-use pindb_bench::http_target::{CallPolicy, EntityAddress, HttpSession, HttpTarget, Route};
 use pindb_bench::{format_table, read_process_cpu_seconds};
-use pindb_client::ClientConfig;
+use pindb_client::{ClientConfig, Idempotency};
 use tokio::net::{TcpListener, TcpStream};
 
 const DURATION: Duration = Duration::from_secs(2);
@@ -43,13 +43,13 @@ async fn main() -> anyhow::Result<()> {
     for (rate_per_second, is_busy_polling) in
         rates.map(|rate| (rate, false)).into_iter().chain([(300.0, true), (3_000.0, true)])
     {
-        let target = HttpTarget::new(&ClientConfig::new([&url], "unused"), false)?;
-        let entity = EntityAddress::new("Flight", "MF1".to_owned(), Route::to_owner(&url))?;
-        let send_call = move |session: Rc<HttpSession>| {
+        let config = ClientConfig { use_direct_routing: false, ..ClientConfig::new([&url], "unused") };
+        let (target, entity) = (ClientTarget::new(config, None), EntityAddress::new("Flight", "MF1"));
+        let send_call = move |session: Rc<ClientSession>| {
             let entity = entity.clone();
             async move {
                 session
-                    .call(&entity, "holdSeat", (1, "hold", "passenger"), Some(rand::random()))
+                    .call(&entity, "holdSeat", (1, "hold", "passenger"), Idempotency::GeneratedKey)
                     .await
                     .map(|()| Sample::Elapsed)
             }
@@ -57,7 +57,7 @@ async fn main() -> anyhow::Result<()> {
         let stream = Stream::new(
             "",
             Pace::Open { rate_per_second },
-            move || target.connect(CallPolicy::SINGLE_ATTEMPT),
+            move || target.connect(target.config.timeout),
             send_call,
         );
         let read_cpu_seconds = || read_process_cpu_seconds(std::process::id()).unwrap_or(f64::NAN);

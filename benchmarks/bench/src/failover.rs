@@ -10,7 +10,6 @@ use pindb_client::{Client, Method};
 
 use crate::flight::Flight;
 use crate::generator::run_on_thread;
-use crate::http_target::CallPolicy;
 use crate::report::Failover;
 use crate::workload::Workload;
 
@@ -22,7 +21,7 @@ pub async fn write_every_flight(workload: &Arc<Workload>, fault_time: Instant) -
     let workers = (0..THREAD_COUNT).map(|thread_index| {
         let workload = workload.clone();
         run_on_thread(async move || {
-            let session = workload.target.clone().open_session(CallPolicy::RETRY);
+            let session = workload.target.clone().open_session(workload.config.timeout);
             let flights = workload.hot_flights.iter().chain(&workload.cold_flights);
             let mut flights: Vec<(usize, &Flight)> =
                 flights.enumerate().skip(thread_index).step_by(THREAD_COUNT).collect();

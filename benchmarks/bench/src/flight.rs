@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -9,7 +10,7 @@ use pindb_client::{Error, ErrorKind, Outcome};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::http_target::{CallPolicy, EntityAddress};
+use crate::client_target::EntityAddress;
 use crate::report::{Verification, create_wrong_answer};
 
 /// The example's maximum, so that no hold expires before it is verified.
@@ -59,7 +60,7 @@ pub struct Availability {
 
 /// A system that stores flights: pindb, or a peer that it is compared with.
 pub trait Target: Send + Sync {
-    fn open_session(self: Arc<Self>, policy: CallPolicy) -> Rc<dyn FlightSession>;
+    fn open_session(self: Arc<Self>, timeout: Duration) -> Rc<dyn FlightSession>;
 }
 
 /// One thread's connection to a [`Target`].
@@ -256,13 +257,12 @@ impl Flight {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http_target::Route;
 
     #[test]
     fn verification_finds_lost_refused_altered_and_unsent_holds() {
         let states = vec![HoldState::Acknowledged, HoldState::NotApplied, HoldState::Unknown];
         let flight = Flight {
-            address: EntityAddress::new("Flight", "MF1".to_owned(), Route::to_owner("")).unwrap(),
+            address: EntityAddress::new("Flight", "MF1"),
             size_kb: 0,
             run_id: "run".into(),
             first_seat: 10,

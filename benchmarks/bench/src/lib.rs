@@ -3,12 +3,13 @@
 //! A [`Scenario`] selects streams of calls and a fault. The [`generator`] paces and times the streams, the
 //! [`workload`] makes the calls and checks every answer, and a [`Report`] holds the results.
 
+mod client_flights;
+pub mod client_target;
 mod failover;
 mod faults;
 pub mod flight;
+mod floor;
 pub mod generator;
-mod http_flights;
-pub mod http_target;
 mod matrix;
 mod memory;
 mod neighbors;

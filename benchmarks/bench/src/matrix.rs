@@ -11,9 +11,9 @@ use pindb_client::Error;
 use serde::Serialize;
 
 use crate::Report;
+use crate::client_target::{ClientSession, SETUP_TIMEOUT};
 use crate::flight::FlightSession;
 use crate::generator::{Pace, Sample, Schedule, Stream, run_streams};
-use crate::http_target::{CallPolicy, HttpSession, Route};
 use crate::progress::run_per_entity;
 use crate::report::WRONG_ANSWER_CODE;
 use crate::runner::Runner;
@@ -46,6 +46,12 @@ pub enum MatrixCase {
     LargeForwarded,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Routing {
+    Direct,
+    Forwarded,
+}
+
 #[derive(Clone, Copy)]
 struct Load {
     light_rate: f64,
@@ -74,18 +80,17 @@ pub async fn run_matrix(runner: &Runner<'_>, report: &mut Report) -> anyhow::Res
             MatrixCase::Forwarded => matrix.measure_forwarded_calls().await?,
             MatrixCase::Creation => matrix.measure_creation().await?,
             MatrixCase::LargeDatabase => matrix.measure_large_database().await?,
-            MatrixCase::LargePayload => matrix.measure_large_payloads("1 MB", None).await?,
+            MatrixCase::LargePayload => matrix.measure_large_payloads("1 MB", Routing::Direct).await?,
             MatrixCase::LargeBlob => matrix.measure_large_blobs().await?,
             MatrixCase::LargeSql => {
                 matrix.measure_sql::<LARGE_PAYLOAD_BYTES>("1 MB SQL", LARGE_PAYLOAD_LOAD).await?
             }
             MatrixCase::LargeForwarded => {
-                let route = runner.placement.create_forwarding_route()?;
-                matrix.measure_large_payloads("forwarded 1 MB", Some(route)).await?
+                matrix.measure_large_payloads("forwarded 1 MB", Routing::Forwarded).await?
             }
         }
     }
-    let session = runner.target.connect(CallPolicy::SETUP);
+    let session = runner.target.connect(SETUP_TIMEOUT);
     for verification in
         run_per_entity("verifying", 1, matrix.tables.iter().map(|table| table.verify(&session))).await?
     {
@@ -126,7 +131,7 @@ impl Matrix<'_> {
         name: &str,
         load: Load,
         state: &Arc<T>,
-        operation: fn(Arc<T>, Rc<HttpSession>) -> F,
+        operation: fn(Arc<T>, Rc<ClientSession>) -> F,
     ) -> anyhow::Result<()> {
         let target = &self.runner.target;
         let build_stream = |name: &str, pace| {
@@ -134,22 +139,24 @@ impl Matrix<'_> {
             Stream::new(
                 name,
                 pace,
-                move || target.connect(CallPolicy::SINGLE_ATTEMPT),
+                move || target.connect(target.config.timeout),
                 move |session| operation(state.clone(), session),
             )
         };
         self.measure_case(name, load, build_stream).await
     }
 
-    /// With `route`, the calls go to that node instead of the owner.
     async fn create_table(
         &mut self,
-        class: &str,
+        class: &'static str,
         table_name: &'static str,
-        route: Option<Arc<Route>>,
+        routing: Routing,
     ) -> anyhow::Result<Arc<TokenTable>> {
         let mut entity = self.runner.placement.find_entities(class, &generate_run_id(), 1).await?.remove(0);
-        entity.route = route.unwrap_or(entity.route);
+        if routing == Routing::Forwarded {
+            self.runner.target.ensure_forwarding_host()?;
+            entity.is_forwarded = true;
+        }
         let table = TokenTable::new(entity, table_name);
         self.tables.push(table.clone());
         Ok(table)
@@ -166,7 +173,7 @@ impl Matrix<'_> {
             max_size_kb: options.max_size_kb.min(50),
             has_surrounding_traffic: false,
             duration: options.get_duration() + WARMUP,
-            ..options.build_workload_config(1)
+            ..options.build_workload_config(1, target.config.timeout)
         };
         let workload = Workload::prepare(target.clone(), config, async |_, label, count| {
             placement.find_entities("Flight", label, count).await
@@ -211,7 +218,7 @@ impl Matrix<'_> {
     }
 
     async fn measure_sql<const BYTES: usize>(&mut self, name: &str, load: Load) -> anyhow::Result<()> {
-        let table = self.create_table("Document", "revisions", None).await?;
+        let table = self.create_table("Document", "revisions", Routing::Direct).await?;
         self.measure_calls(&format!("{name} insert"), load, &table, operations::insert_with_sql::<BYTES>)
             .await?;
         self.measure_calls(&format!("{name} select"), load, &table, operations::select_with_sql::<BYTES>)
@@ -219,14 +226,14 @@ impl Matrix<'_> {
     }
 
     async fn measure_schemas(&mut self) -> anyhow::Result<()> {
-        let account = self.create_table("Account", "entries", None).await?;
+        let account = self.create_table("Account", "entries", Routing::Direct).await?;
         self.measure_calls("ledger entry", NORMAL_LOAD, &account, operations::post_entry).await?;
         self.measure_calls("ledger list of 20", NORMAL_LOAD, &account, operations::list_entries).await?;
-        let room = self.create_table("Room", "messages", None).await?;
+        let room = self.create_table("Room", "messages", Routing::Direct).await?;
         self.measure_calls("full-text insert", NORMAL_LOAD, &room, operations::post_message).await?;
         self.measure_calls("full-text search", NORMAL_LOAD, &room, operations::find_message).await?;
         self.measure_sql::<SMALL_PAYLOAD_BYTES>("SQL", NORMAL_LOAD).await?;
-        let document = self.create_table("Document", "revisions", None).await?;
+        let document = self.create_table("Document", "revisions", Routing::Direct).await?;
         self.measure_documents::<SMALL_PAYLOAD_BYTES>("100 B", NORMAL_LOAD, &document).await
     }
 
@@ -235,13 +242,12 @@ impl Matrix<'_> {
         let wallet = Wallet::new(entity);
         self.measure_calls("wallet deposit", NORMAL_LOAD, &wallet, Wallet::deposit_cent).await?;
         self.measure_calls("wallet balance", NORMAL_LOAD, &wallet, Wallet::read_balance).await?;
-        self.report.verification.merge(wallet.verify(self.runner.target.connect(CallPolicy::SETUP)).await?);
+        self.report.verification.merge(wallet.verify(self.runner.target.connect(SETUP_TIMEOUT)).await?);
         Ok(())
     }
 
     async fn measure_forwarded_calls(&mut self) -> anyhow::Result<()> {
-        let route = self.runner.placement.create_forwarding_route()?;
-        let document = self.create_table("Document", "revisions", Some(route)).await?;
+        let document = self.create_table("Document", "revisions", Routing::Forwarded).await?;
         self.measure_documents::<SMALL_PAYLOAD_BYTES>("forwarded 100 B", NORMAL_LOAD, &document).await
     }
 
@@ -271,8 +277,8 @@ impl Matrix<'_> {
     async fn measure_large_database(&mut self) -> anyhow::Result<()> {
         let size_kb = self.runner.options.max_size_kb;
         if size_kb >= 1000 {
-            let document = self.create_table("Document", "revisions", None).await?;
-            self.runner.target.connect(CallPolicy::SETUP).add_padding(&document.entity, size_kb).await?;
+            let document = self.create_table("Document", "revisions", Routing::Direct).await?;
+            self.runner.target.connect(SETUP_TIMEOUT).add_padding(&document.entity, size_kb).await?;
             self.measure_documents::<SMALL_PAYLOAD_BYTES>(
                 &format!("{} MB database", size_kb / 1000),
                 NORMAL_LOAD,
@@ -283,13 +289,13 @@ impl Matrix<'_> {
         Ok(())
     }
 
-    async fn measure_large_payloads(&mut self, name: &str, route: Option<Arc<Route>>) -> anyhow::Result<()> {
-        let document = self.create_table("Document", "revisions", route).await?;
+    async fn measure_large_payloads(&mut self, name: &str, routing: Routing) -> anyhow::Result<()> {
+        let document = self.create_table("Document", "revisions", routing).await?;
         self.measure_documents::<LARGE_PAYLOAD_BYTES>(name, LARGE_PAYLOAD_LOAD, &document).await
     }
 
     async fn measure_large_blobs(&mut self) -> anyhow::Result<()> {
-        let document = self.create_table("Document", "revisions", None).await?;
+        let document = self.create_table("Document", "revisions", Routing::Direct).await?;
         self.measure_calls("1 MB blob write", LARGE_PAYLOAD_LOAD, &document, operations::put_blob).await?;
         self.measure_calls("1 MB blob read", LARGE_PAYLOAD_LOAD, &document, operations::get_blob).await
     }

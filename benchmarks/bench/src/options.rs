@@ -16,6 +16,10 @@ pub enum ForwardedFlights {
     All,
 }
 
+fn parse_skew(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|skew| (0.0..=10.0).contains(skew)).ok_or("expected a number from 0 to 10")
+}
+
 #[derive(Clone, Debug, Serialize, clap::Args)]
 pub struct Options {
     #[arg(default_value = "peak")]
@@ -38,6 +42,9 @@ pub struct Options {
     /// The number of cold flights
     #[arg(long, value_name = "COUNT", default_value = "30000")]
     pub entities: NonZeroUsize,
+    /// The exponent of a Zipf distribution of calls over the cold flights, largest first. 0 is uniform
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.0, value_parser = parse_skew)]
+    pub cold_skew: f64,
     /// The number of hot flights
     #[arg(long, value_name = "COUNT", default_value = "1")]
     pub hot_entities: NonZeroUsize,
@@ -65,7 +72,7 @@ pub struct Options {
     /// Send only holds: no reads, declined holds, retries, expiry or new flights
     #[arg(long)]
     pub holds_only: bool,
-    /// Retry failed calls with their keys, as the failover scenarios do
+    /// Let the client retry each call for 60 s instead of 30, as the failover scenarios do
     #[arg(long)]
     pub retry: bool,
     /// Send these flights' calls to another host, which forwards them
@@ -87,11 +94,11 @@ pub struct Options {
     /// With this many calls in flight, a thread delays further ones. The wait counts as latency
     #[arg(long, value_name = "COUNT")]
     pub max_in_flight: Option<NonZeroUsize>,
-    /// Floor probes per second
+    /// Floor probes per second. With 0, the floor is measured before the load instead
     #[arg(long, value_name = "RATE", default_value_t = 200)]
     pub floor_rate: u32,
-    /// With --retry, the timeout of a call's first attempt [default: 1000]
-    #[arg(long, value_name = "MS", requires = "retry")]
+    /// The client's attempt_timeout [default: 3000]
+    #[arg(long, value_name = "MS")]
     pub attempt_timeout_ms: Option<NonZeroU64>,
     /// Do not read the nodes' metrics. Of several generators, one needs to
     #[arg(long)]

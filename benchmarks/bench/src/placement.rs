@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
@@ -12,7 +12,7 @@ use pindb_protocol::EntityKey;
 use serde::Deserialize;
 
 use crate::Options;
-use crate::http_target::{EntityAddress, Route};
+use crate::client_target::EntityAddress;
 
 /// After this many names in a row on other hosts, the selected hosts evidently own no partition.
 const MAX_CONSECUTIVE_MISSES: usize = 1_000_000;
@@ -34,7 +34,6 @@ impl Node {
 struct Partition {
     last_hash: u64,
     owner: String,
-    route: Arc<Route>,
 }
 
 pub struct Placement {
@@ -45,11 +44,6 @@ pub struct Placement {
     name_prefix: String,
     /// The partitions seen so far, by first hash. All names are in one placement group.
     partitions: RefCell<BTreeMap<u64, Rc<Partition>>>,
-}
-
-fn parse_hash_range(partition: &str) -> Option<(u64, u64)> {
-    let mut numbers = partition.split('-').skip(1).map(|text| u64::from_str_radix(text, 16).ok());
-    numbers.next()?.zip(numbers.next()?)
 }
 
 impl Placement {
@@ -75,8 +69,14 @@ impl Placement {
             options.site
         );
         // A fault can take every host that the caller named.
-        let urls = nodes.iter().filter(|node| node.is_host()).map(|node| node.url.clone()).collect();
-        let client = Client::new(ClientConfig { urls, ..client.get_config().clone() })?;
+        let urls = nodes.iter().filter(|node| node.is_host()).map(|node| &node.url);
+        let mut config = ClientConfig::new(urls, &client.get_config().token);
+        config.ca_certificate_pem = client.get_config().ca_certificate_pem.clone();
+        config.use_http2 = !options.http1;
+        if let Some(timeout_ms) = options.attempt_timeout_ms {
+            config.attempt_timeout = Duration::from_millis(timeout_ms.get());
+        }
+        let client = Client::new(config)?;
         let site_prefix = options.site.as_ref().map(|site| format!("site:{site}:")).unwrap_or_default();
         Ok(Self {
             client,
@@ -91,16 +91,15 @@ impl Placement {
         self.loaded_hosts.iter().any(|host| host.id == node_id)
     }
 
-    /// Returns a route through a host that owns none of the loaded entities.
-    pub fn create_forwarding_route(&self) -> anyhow::Result<Arc<Route>> {
-        let host = self.nodes.iter().find(|node| node.is_host() && !self.is_loaded(&node.id));
-        Ok(Route::to_fixed_node(&host.context("forwarded calls need a host that --host does not name")?.url))
+    /// Returns the URL of a host that owns none of the loaded entities.
+    pub fn find_forwarding_url(&self) -> Option<String> {
+        Some(self.nodes.iter().find(|node| node.is_host() && !self.is_loaded(&node.id))?.url.clone())
     }
 
     /// Returns the first `count` names with `label` that the loaded hosts own.
     pub async fn find_entities(
         &self,
-        class: &str,
+        class: &'static str,
         label: &str,
         count: usize,
     ) -> anyhow::Result<Vec<EntityAddress>> {
@@ -109,7 +108,7 @@ impl Placement {
 
     pub async fn find_entities_where(
         &self,
-        class: &str,
+        class: &'static str,
         label: &str,
         count: usize,
         accepts_owner: impl Fn(&str) -> bool,
@@ -124,7 +123,7 @@ impl Placement {
             && let Some((partition, name)) = candidates.try_next().await?
         {
             if accepts_owner(&partition.owner) {
-                addresses.push(EntityAddress::new(class, name, partition.route.clone())?);
+                addresses.push(EntityAddress::new(class, &name));
                 miss_count = 0;
             } else {
                 miss_count += 1;
@@ -150,12 +149,9 @@ impl Placement {
             .get_location()
             .await
             .with_context(|| format!("cannot locate {class}/{name}"))?;
-        let (first_hash, last_hash) = location
-            .partition
-            .as_deref()
-            .and_then(parse_hash_range)
-            .context("the location names no partition")?;
-        let partition = Partition { last_hash, owner: location.owner, route: Route::to_owner(&location.url) };
+        let (first_hash, last_hash) =
+            location.parse_hash_range().context("the location names no partition")?;
+        let partition = Partition { last_hash, owner: location.owner };
         Ok(self.partitions.borrow_mut().entry(first_hash).or_insert(Rc::new(partition)).clone())
     }
 }

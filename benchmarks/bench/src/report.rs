@@ -114,6 +114,8 @@ pub struct Report {
     pub server_cpu_us_per_write: Option<f64>,
     pub object_store_puts_per_1000_writes: Option<f64>,
     pub usage: Option<ServerUsage>,
+    /// With `--floor-rate 0`, the floor's p99 before the load.
+    pub idle_floor_ms: Option<f64>,
     /// Whether the first flight had another epoch after the run than before it.
     pub has_owner_changed: bool,
     /// When the fault began, from the start of the measured interval.
@@ -155,7 +157,7 @@ impl Report {
                 Latencies::merge_all(intervals).get_quantile_ms(0.99)
             };
             let hold_ms = get_p99_ms("hot_hold")?.max(get_p99_ms("cold_hold")?);
-            if hold_ms - get_p99_ms("floor")? <= RECOVERY_MARGIN_MS {
+            if hold_ms - get_p99_ms("floor").or(self.idle_floor_ms)? <= RECOVERY_MARGIN_MS {
                 return Some(index as u64 * interval_ms - fault_ms);
             }
             index += 1;
@@ -171,6 +173,7 @@ impl Report {
         self.generator_count += other.generator_count;
         self.cold_flight_count += other.cold_flight_count;
         self.usage = self.usage.take().or(other.usage);
+        self.idle_floor_ms = self.idle_floor_ms.into_iter().chain(other.idle_floor_ms).reduce(f64::max);
         self.has_owner_changed |= other.has_owner_changed;
         self.fault_offset_ms = self.fault_offset_ms.or(other.fault_offset_ms);
         self.verification.merge(other.verification);

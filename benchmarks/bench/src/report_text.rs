@@ -40,6 +40,7 @@ fn format_timeline(stream: &StreamReport) -> Option<String> {
 impl Report {
     fn write_streams(&self, output: &mut Formatter<'_>) -> fmt::Result {
         let floor_ms = self.find_stream("floor").and_then(|floor| floor.latency.get_quantile_ms(0.99));
+        let floor_ms = floor_ms.or(self.idle_floor_ms);
         let has_cpu_column = self.streams.iter().any(|stream| stream.server_cpu_us_per_call.is_some());
         let last_column = if has_cpu_column { "CPU µs" } else { floor_ms.map_or("", |_| "p99 - floor") };
         let rows = self.streams.iter().map(|stream| {

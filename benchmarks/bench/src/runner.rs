@@ -1,20 +1,18 @@
 //! Runs one scenario against a pindb cluster.
 
 use std::path::Path;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use futures::future::OptionFuture;
 use pindb_client::{Client, ClientConfig, ClusterFile, Entity, Location};
-use serde::Deserialize;
 
+use crate::client_target::{ClientTarget, SETUP_TIMEOUT};
 use crate::failover::{wait_for_host_failure, write_every_flight};
 use crate::faults::{FaultEndpoint, inject_fault};
-use crate::generator::{Pace, Sample, Schedule, Stream, run_streams};
-use crate::http_target::{CallPolicy, HttpSession, HttpTarget, Route};
+use crate::floor::{build_floor_stream, measure_idle_floor_ms};
+use crate::generator::{Schedule, run_streams};
 use crate::matrix::run_matrix;
 use crate::memory::sample_memory;
 use crate::neighbors::build_neighbor_stream;
@@ -37,7 +35,7 @@ pub(crate) struct Runner<'a> {
     pub options: &'a Options,
     pub access: &'a ClusterAccess,
     pub placement: Placement,
-    pub target: Arc<HttpTarget>,
+    pub target: Arc<ClientTarget>,
 }
 
 pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow::Result<Report> {
@@ -47,8 +45,7 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
     );
     let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
 
-    let target = HttpTarget::new(placement.client.get_config(), options.http1)?;
-    target.set_sites(placement.nodes.iter().map(|node| (node.url.clone(), node.site.clone())).collect());
+    let target = ClientTarget::new(placement.client.get_config().clone(), placement.find_forwarding_url());
     let runner = Runner { options, access, placement, target };
     if let Some(cluster) = runner.get_temporary_cluster() {
         FaultEndpoint::new(cluster)?.simulate_cloud_object_store().await?;
@@ -64,7 +61,7 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
     match options.scenario {
         Scenario::Matrix => run_matrix(&runner, &mut report).await?,
         Scenario::Memory => {
-            let session = runner.target.connect(CallPolicy::SETUP);
+            let session = runner.target.connect(SETUP_TIMEOUT);
             report.memory =
                 sample_memory(options, &runner.placement, &*session, access.cluster_file.as_ref()).await?;
         }
@@ -105,14 +102,14 @@ impl Runner<'_> {
                     .forward
                     .is_some_and(|forward| forward == ForwardedFlights::All || group == FlightGroup::Hot)
                 {
-                    let route = placement.create_forwarding_route()?;
-                    flights.iter_mut().for_each(|flight| flight.route = route.clone());
+                    target.ensure_forwarding_host()?;
+                    flights.iter_mut().for_each(|flight| flight.is_forwarded = true);
                 }
                 Ok(flights)
             }
         };
-        let config = options.build_workload_config(placement.loaded_hosts.len());
-        let workload = Workload::prepare(target.clone(), config.clone(), locate_flights).await?;
+        let config = options.build_workload_config(placement.loaded_hosts.len(), target.config.timeout);
+        let workload = Workload::prepare(target.clone(), config, locate_flights).await?;
         report.cold_flight_count = workload.cold_flights.len();
         let first_flight = &workload
             .hot_flights
@@ -122,13 +119,14 @@ impl Runner<'_> {
             .address;
         let entity = placement.client.get_entity("Flight", &first_flight.name)?;
         let Location { epoch: initial_epoch, url: owner_url, .. } = entity.get_location().await?;
-        let owner_route =
-            if options.forward.is_some() { Route::to_owner(&owner_url) } else { first_flight.route.clone() };
 
         let mut streams = workload.build_streams();
         streams.extend(build_neighbor_stream(options.scenario, placement, target.clone()).await?);
-        streams
-            .extend(options.has_floor_probe().then(|| self.build_floor_stream(owner_route, config.policy)));
+        if options.has_floor_probe() && options.floor_rate > 0 {
+            streams.push(build_floor_stream(options, target.clone(), owner_url));
+        } else if options.has_floor_probe() {
+            report.idle_floor_ms = measure_idle_floor_ms(target, &owner_url).await;
+        }
         let monitor = (!options.no_server_metrics)
             .then(|| UsageMonitor::new(placement, self.access.cluster_file.as_ref()))
             .transpose()?;
@@ -179,28 +177,6 @@ impl Runner<'_> {
             self.options.get_duration(),
             timeline_interval,
         ))
-    }
-
-    /// The floor is timed by the host: a bare message to its relays, their fdatasync, and the third reply.
-    fn build_floor_stream(&self, route: Arc<Route>, policy: CallPolicy) -> Stream {
-        #[derive(Deserialize)]
-        struct Probe {
-            elapsed_us: u64,
-        }
-        let target = self.target.clone();
-        let send_probe = move |session: Rc<HttpSession>| {
-            let route = route.clone();
-            async move {
-                let probe: Probe = session.post(&route, "/v1/probe", Bytes::new(), None).await?;
-                Ok(Sample::Measured(Duration::from_micros(probe.elapsed_us)))
-            }
-        };
-        Stream::new(
-            "floor",
-            Pace::Open { rate_per_second: self.options.floor_rate.into() },
-            move || target.connect(policy),
-            send_probe,
-        )
     }
 
     /// Causes the scenario's fault, if any, a third into the measured interval, and times the failover.

@@ -6,10 +6,12 @@ use serde::Serialize;
 
 use crate::Options;
 use crate::generator::Pace;
-use crate::http_target::CallPolicy;
 use crate::workload::WorkloadConfig;
 
 const SURVIVOR_FLIGHT_COUNT: usize = 2_000;
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout of an overloaded flight's holds, which bounds the backlog in the generator.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -26,7 +28,7 @@ pub enum Scenario {
     Memory,
     /// Latency and throughput of many kinds of call, one at a time
     Matrix,
-    /// Peak, with ten times the hot load from clients that retry without backoff
+    /// Peak, with ten times the hot load, in calls that time out after 1 s
     Overload,
     /// The same until the hot load drops to peak's: the time until latency is normal again
     OverloadEnd,
@@ -71,6 +73,10 @@ impl Scenario {
         matches!(self, Self::Matrix | Self::EndlessLoop)
     }
 
+    pub fn stops_host(self) -> bool {
+        self.has_failover() || self == Self::Handoff
+    }
+
     pub fn has_failover(self) -> bool {
         use Scenario::*;
         matches!(self, HostDeath | HostAndRelaysDeath | HostPause | SiteDeath | ExternalFailover)
@@ -87,7 +93,11 @@ impl Options {
         Duration::from_secs(self.duration.map_or(default_seconds, Into::into))
     }
 
-    pub(crate) fn build_workload_config(&self, host_count: usize) -> WorkloadConfig {
+    pub(crate) fn build_workload_config(
+        &self,
+        host_count: usize,
+        default_timeout: Duration,
+    ) -> WorkloadConfig {
         use Scenario::*;
         let open =
             |rate: Option<u32>, default: u32| Pace::Open { rate_per_second: rate.unwrap_or(default).into() };
@@ -101,25 +111,18 @@ impl Options {
         };
         let count_if_loaded = |pace: Pace, count: usize| if pace == open(None, 0) { 0 } else { count };
         let has_failover = self.scenario.has_failover();
-        let policy = if self.retry || has_failover {
-            let mut policy = CallPolicy::RETRY;
-            if let Some(timeout_ms) = self.attempt_timeout_ms {
-                policy.attempt_timeout = Duration::from_millis(timeout_ms.get());
-            }
-            policy
-        } else {
-            CallPolicy::SINGLE_ATTEMPT
-        };
+        let timeout = if self.retry || has_failover { FAILOVER_TIMEOUT } else { default_timeout };
         let has_survivors = has_failover && self.host != ["all"] && self.site.is_none();
         WorkloadConfig {
             hot_pace,
             cold_pace,
-            hot_policy: if matches!(self.scenario, Overload | OverloadEnd) {
-                CallPolicy::RETRY_WITHOUT_BACKOFF
+            hot_hold_timeout: if matches!(self.scenario, Overload | OverloadEnd) {
+                OVERLOAD_TIMEOUT
             } else {
-                policy
+                timeout
             },
-            policy,
+            timeout,
+            cold_skew: self.cold_skew,
             hot_flight_count: count_if_loaded(hot_pace, self.hot_entities.get()),
             cold_flight_count: count_if_loaded(cold_pace, self.entities.get()),
             survivor_flight_count: if has_survivors {

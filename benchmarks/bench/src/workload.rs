@@ -10,10 +10,11 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use pindb_client::Error;
+use rand_distr::{Distribution, Zipf};
 
+use crate::client_target::{EntityAddress, SETUP_TIMEOUT};
 use crate::flight::{Flight, FlightSession, MIN_SEAT_COUNT, Target, check_answer};
 use crate::generator::{Pace, Sample, Stream};
-use crate::http_target::{CallPolicy, EntityAddress};
 use crate::progress::run_per_entity;
 use crate::report::Verification;
 
@@ -41,9 +42,11 @@ pub enum FlightGroup {
 pub struct WorkloadConfig {
     pub hot_pace: Pace,
     pub cold_pace: Pace,
-    pub hot_policy: CallPolicy,
-    /// The policy of every other stream.
-    pub policy: CallPolicy,
+    pub hot_hold_timeout: Duration,
+    /// The timeout of every other stream's calls.
+    pub timeout: Duration,
+    /// The exponent of the Zipf distribution of calls over the cold flights. With 0 it is uniform.
+    pub cold_skew: f64,
     pub hot_flight_count: usize,
     pub cold_flight_count: usize,
     /// These get the cold flights' pace.
@@ -71,13 +74,13 @@ pub fn generate_run_id() -> Arc<str> {
 }
 
 impl WorkloadConfig {
-    /// Returns a count of calls to one of `flight_count` flights that a run practically never exceeds.
-    fn estimate_max_calls(&self, pace: Pace, flight_count: usize) -> u32 {
+    /// Returns a count of calls that a run practically never exceeds, for a flight that gets `share` of a stream.
+    fn estimate_max_calls(&self, pace: Pace, share: f64) -> u32 {
         let rate = match pace {
             Pace::Open { rate_per_second } => rate_per_second,
             Pace::Closed { .. } => self.max_closed_loop_rate,
         };
-        let mean = rate * self.duration.as_secs_f64() / flight_count.max(1) as f64;
+        let mean = rate * self.duration.as_secs_f64() * share;
         (mean + 8.0 * mean.sqrt() + 16.0) as u32
     }
 
@@ -90,7 +93,7 @@ impl WorkloadConfig {
 
 pub struct Workload {
     pub target: Arc<dyn Target>,
-    config: WorkloadConfig,
+    pub(crate) config: WorkloadConfig,
     pub hot_flights: Vec<Flight>,
     pub cold_flights: Vec<Flight>,
     survivor_flights: Vec<Flight>,
@@ -114,7 +117,7 @@ impl Workload {
         config: WorkloadConfig,
         locate_flights: impl AsyncFn(FlightGroup, &str, usize) -> anyhow::Result<Vec<EntityAddress>>,
     ) -> anyhow::Result<Arc<Self>> {
-        let (session, run_id) = (target.clone().open_session(CallPolicy::SETUP), generate_run_id());
+        let (session, run_id) = (target.clone().open_session(SETUP_TIMEOUT), generate_run_id());
         let prepare_group = async |group: FlightGroup, label: &str, count: usize, pace: Pace| {
             let is_cut_short = |index: usize| {
                 group == FlightGroup::Cold
@@ -122,21 +125,25 @@ impl Workload {
                     && config.start_file.as_ref().is_some_and(|path| path.exists())
             };
             let addresses = locate_flights(group, label, count).await?.into_iter().enumerate();
-            let flights = addresses.take_while(|(index, _)| !is_cut_short(*index)).map(|(index, address)| {
-                let size_kb = if group == FlightGroup::Cold { config.get_cold_size_kb(index) } else { 0 };
-                Flight::prepare(
-                    &*session,
-                    address,
-                    run_id.clone(),
-                    size_kb,
-                    config.estimate_max_calls(pace, count),
-                )
-            });
-            run_per_entity("preparing", config.host_count, flights).await
+            let skew = if group == FlightGroup::Cold { config.cold_skew } else { 0.0 };
+            let get_weight = |index: usize| (index as f64 + 1.0).powf(-skew);
+            let total_weight: f64 = (0..count).map(get_weight).sum();
+            let flights =
+                addresses.take_while(|(index, _)| !is_cut_short(*index)).map(async |(index, address)| {
+                    let size_kb = if group == FlightGroup::Cold { config.get_cold_size_kb(index) } else { 0 };
+                    let hold_count = config.estimate_max_calls(pace, get_weight(index) / total_weight);
+                    Ok((
+                        index,
+                        Flight::prepare(&*session, address, run_id.clone(), size_kb, hold_count).await?,
+                    ))
+                });
+            let mut flights = run_per_entity("preparing", config.host_count, flights).await?;
+            flights.sort_unstable_by_key(|(index, _)| *index);
+            anyhow::Ok(flights.into_iter().map(|(_, flight)| flight).collect::<Vec<_>>())
         };
         let (expiring_count, new_count) = match config.has_surrounding_traffic {
             true => {
-                (16, config.estimate_max_calls(Pace::Open { rate_per_second: CREATION_RATE }, 1) as usize)
+                (16, config.estimate_max_calls(Pace::Open { rate_per_second: CREATION_RATE }, 1.0) as usize)
             }
             false => (0, 0),
         };
@@ -190,14 +197,14 @@ impl Workload {
         operation: fn(Arc<Self>, Rc<dyn FlightSession>) -> F,
     ) -> Stream {
         let (workload, target) = (self.clone(), self.target.clone());
-        let policy = if name == "hot_hold" { self.config.hot_policy } else { self.config.policy };
+        let timeout = if name == "hot_hold" { self.config.hot_hold_timeout } else { self.config.timeout };
         let run_operation = move |session| {
             let workload = workload.clone();
             async move {
                 operation(workload.clone(), session).await.inspect_err(|error| workload.inspect_error(error))
             }
         };
-        Stream::new(name, pace, move || target.clone().open_session(policy), run_operation)
+        Stream::new(name, pace, move || target.clone().open_session(timeout), run_operation)
     }
 
     pub(crate) fn inspect_error(&self, error: &Error) {
@@ -239,8 +246,15 @@ impl Workload {
         choose_flight(&self.hot_flights).hold_next_seat(&*session, None).await.map(|_| Sample::Elapsed)
     }
 
+    fn choose_cold_index(&self) -> usize {
+        let ranks = Zipf::new(self.cold_flights.len() as f64, self.config.cold_skew);
+        let rank =
+            ranks.expect("there are cold flights, and cold_skew is not negative").sample(&mut rand::rng());
+        (rank as usize).min(self.cold_flights.len()) - 1
+    }
+
     pub async fn hold_cold_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
-        let index = rand::random_range(0..self.cold_flights.len());
+        let index = self.choose_cold_index();
         self.cold_flights[index].hold_next_seat(&*session, None).await?;
         self.last_cold_index.store(index, Ordering::Relaxed);
         Ok(Sample::Elapsed)
@@ -255,7 +269,7 @@ impl Workload {
     }
 
     pub async fn read_cold_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
-        choose_flight(&self.cold_flights).read_seat(&*session).await.map(|()| Sample::Elapsed)
+        self.cold_flights[self.choose_cold_index()].read_seat(&*session).await.map(|()| Sample::Elapsed)
     }
 
     fn choose_recent_flight(&self) -> Option<&Flight> {
@@ -313,7 +327,7 @@ impl Workload {
 
     /// Checks every flight that the run wrote to against its database.
     pub async fn verify(&self) -> anyhow::Result<Verification> {
-        let session = self.target.clone().open_session(CallPolicy::SETUP);
+        let session = self.target.clone().open_session(SETUP_TIMEOUT);
         let groups = [&self.hot_flights, &self.cold_flights, &self.survivor_flights, &self.expiring_flights];
         let flights: Vec<&Flight> =
             groups.into_iter().flatten().filter(|flight| flight.has_holds()).collect();

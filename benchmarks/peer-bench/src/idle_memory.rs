@@ -4,21 +4,21 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
+use pindb_bench::client_target::SETUP_TIMEOUT;
 use pindb_bench::flight::MIN_SEAT_COUNT;
-use pindb_bench::http_target::CallPolicy;
 use pindb_bench::report::MemorySample;
 
 use crate::Options;
-use crate::load_run::{Peer, run_pindb_benchmark};
+use crate::load_run::{Peer, name_flights, run_pindb_benchmark};
 use crate::measurement::{Measurement, SystemName, Traffic};
 
 const PEER_ENTITIES_PER_ROUND: usize = 500;
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 async fn sample_peer(peer: &Peer) -> anyhow::Result<Vec<MemorySample>> {
-    let (session, mut samples) = ((peer.create_target)(1).open_session(CallPolicy::SETUP), Vec::new());
+    let (session, mut samples) = ((peer.create_target)(1).open_session(SETUP_TIMEOUT), Vec::new());
     for round in 1..=2 {
-        futures::stream::iter(peer.locate_flights(&format!("idle-{round}"), PEER_ENTITIES_PER_ROUND)?)
+        futures::stream::iter(name_flights(&format!("idle-{round}"), PEER_ENTITIES_PER_ROUND))
             .map(async |flight| session.add_seats(&flight, MIN_SEAT_COUNT).await.map(drop))
             .buffer_unordered(32)
             .try_collect::<()>()

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use pindb_bench::Report;
+use pindb_bench::client_target::EntityAddress;
 use pindb_bench::flight::Target;
 use pindb_bench::generator::{Pace, Schedule, run_streams};
-use pindb_bench::http_target::{CallPolicy, EntityAddress, Route};
 use pindb_bench::report::ServerUsage;
 use pindb_bench::workload::{Workload, WorkloadConfig};
 
@@ -24,22 +24,16 @@ const WARMUP: Duration = Duration::from_secs(1);
 const READ_RATE: f64 = 300.0;
 /// Ends an overloaded peer's open-loop run soon.
 const OPEN_LOOP_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOSED_LOOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Peer {
     /// Takes the size of a connection pool, for a peer that needs a bounded one.
     pub create_target: Box<dyn Fn(usize) -> Arc<dyn Target>>,
-    pub url: String,
     pub processes: Processes,
 }
 
-impl Peer {
-    pub fn locate_flights(&self, label: &str, count: usize) -> anyhow::Result<Vec<EntityAddress>> {
-        (0..count)
-            .map(|index| {
-                Ok(EntityAddress::new("Flight", format!("{label}-{index}"), Route::to_owner(&self.url))?)
-            })
-            .collect()
-    }
+pub fn name_flights(label: &str, count: usize) -> Vec<EntityAddress> {
+    (0..count).map(|index| EntityAddress::new("Flight", &format!("{label}-{index}"))).collect()
 }
 
 fn get_duration(options: &Options, traffic: Traffic, load: u32) -> Duration {
@@ -91,15 +85,13 @@ async fn run_on_peer(
         Traffic::Open => Pace::Open { rate_per_second: rate.into() },
         _ => Pace::Closed { concurrency: load as usize },
     };
-    let mut policy = CallPolicy::SINGLE_ATTEMPT;
-    if traffic == Traffic::Open {
-        policy.attempt_timeout = OPEN_LOOP_TIMEOUT;
-    }
+    let timeout = if traffic == Traffic::Open { OPEN_LOOP_TIMEOUT } else { CLOSED_LOOP_TIMEOUT };
     let config = WorkloadConfig {
         hot_pace: build_pace(hot_rate),
         cold_pace: build_pace(cold_rate),
-        hot_policy: policy,
-        policy,
+        hot_hold_timeout: timeout,
+        timeout,
+        cold_skew: 0.0,
         hot_flight_count: usize::from(traffic != Traffic::Cold),
         cold_flight_count: if traffic == Traffic::Hot { 0 } else { options.entities },
         survivor_flight_count: 0,
@@ -111,7 +103,7 @@ async fn run_on_peer(
         cold_read_rate: (traffic == Traffic::Open).then_some(READ_RATE),
         duration: WARMUP + duration,
     };
-    let locate_flights = async |_, label: &str, count: usize| peer.locate_flights(label, count);
+    let locate_flights = async |_, label: &str, count: usize| Ok(name_flights(label, count));
     let target =
         (peer.create_target)(if traffic == Traffic::Open { OPEN_LOOP_POOL_SIZE } else { load as usize });
     let workload = Workload::prepare(target, config, locate_flights).await?;

@@ -86,7 +86,6 @@ pub async fn start_postgres(options: &Options, releases_locks_early: bool) -> an
         .await?;
     client.batch_execute(include_str!("postgres_schema.sql")).await?;
     Ok(Peer {
-        url: url.clone(),
         create_target: Box::new(move |pool_size| {
             Arc::new(PostgresTarget { url: url.clone(), releases_locks_early, pool_size })
         }),

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_bench::client_target::EntityAddress;
 use pindb_bench::flight::{Availability, FlightSession, HOLDS_PER_PAGE, Hold, HoldRequest, Target};
-use pindb_bench::http_target::{CallPolicy, EntityAddress};
 use pindb_client::{Error, ErrorKind, Outcome};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
@@ -30,14 +30,9 @@ pub struct PostgresTarget {
 }
 
 impl Target for PostgresTarget {
-    fn open_session(self: Arc<Self>, policy: CallPolicy) -> Rc<dyn FlightSession> {
+    fn open_session(self: Arc<Self>, timeout: Duration) -> Rc<dyn FlightSession> {
         let permits = Semaphore::new(self.pool_size);
-        Rc::new(PostgresSession {
-            target: self,
-            timeout: policy.attempt_timeout,
-            permits,
-            idle_connections: OnceCell::new(),
-        })
+        Rc::new(PostgresSession { target: self, timeout, permits, idle_connections: OnceCell::new() })
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use pindb_bench::http_target::HttpTarget;
+use pindb_bench::client_target::ClientTarget;
 use pindb_client::ClientConfig;
 use rustix::process::Signal;
 use tokio::net::TcpStream;
@@ -69,6 +69,8 @@ pub async fn start_workerd(options: &Options, is_cluster: bool) -> anyhow::Resul
         processes.wait_until(async || TcpStream::connect(address).await.is_ok()).await?;
         url = format!("http://{address}");
     }
-    let target = HttpTarget::new(&ClientConfig::new([&url], "unused"), true)?;
-    Ok(Peer { create_target: Box::new(move |_| target.clone()), url, processes })
+    let config =
+        ClientConfig { use_http2: false, use_direct_routing: false, ..ClientConfig::new([url], "unused") };
+    let target = ClientTarget::new(config, None);
+    Ok(Peer { create_target: Box::new(move |_| target.clone()), processes })
 }

@@ -17,7 +17,7 @@ export class Flight extends ExampleFlight {
     const [operation, method] = request.url.split("/").slice(7);
     const body = await request.json();
     const { sql } = this.ctx.storage;
-    if (operation === "sql") {
+    if (operation !== "call") {
       const results = body.statements.map((statement) => {
         const cursor = sql.exec(statement.sql, ...statement.params);
         return { columns: cursor.columnNames, rows: [...cursor.raw()], rows_affected: cursor.rowsWritten };
@@ -36,6 +36,7 @@ export class Flight extends ExampleFlight {
 export default {
   /** @param {Request} request @param {{Flight: DurableObjectNamespace}} env @returns {Promise<Response>} */
   fetch(request, env) {
+    if (request.method === "GET") return Promise.resolve(new Response("ok"));
     return env.Flight.getByName(request.url.split("/")[6]).fetch(request);
   },
 };

@@ -1,5 +1,6 @@
 //! Requests to one entity.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -7,22 +8,31 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::client::Request;
+use crate::request::Request;
+use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, RequestOptions, SqlResponse, Statement, StatementResult};
 
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':');
 
-/// Percent-encodes one segment of a URL path. URL parsers remove `.` and `..`, so those are refused.
-pub fn encode_path_segment(text: &str) -> Result<String, Error> {
+pub(crate) fn encode_text(text: &str) -> Cow<'_, str> {
+    utf8_percent_encode(text, ESCAPED_CHARACTERS).into()
+}
+
+fn encode_name(text: &str) -> Result<Cow<'_, str>, Error> {
     if matches!(text, "" | "." | "..") {
         return Err(Error::invalid_request(format!("{text:?} cannot be a class, entity or method name")));
     }
-    Ok(utf8_percent_encode(text, ESCAPED_CHARACTERS).to_string())
+    Ok(encode_text(text))
+}
+
+/// Percent-encodes one segment of a URL path. URL parsers remove `.` and `..`, so those are refused.
+pub fn encode_path_segment(text: &str) -> Result<String, Error> {
+    encode_name(text).map(Cow::into_owned)
 }
 
 /// Returns `/v1/entities/{class}/{name}`.
 pub fn format_entity_path(class: &str, name: &str) -> Result<String, Error> {
-    Ok(format!("/v1/entities/{}/{}", encode_path_segment(class)?, encode_path_segment(name)?))
+    Ok(["/v1/entities/", &encode_name(class)?, "/", &encode_name(name)?].concat())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,18 +52,31 @@ pub struct Location {
     pub relays: Vec<String>,
     /// The placement group, first hash and last hash of the entity's partition, in hexadecimal.
     pub partition: Option<String>,
+    /// The id of the host that is the first choice to succeed the owner.
+    pub standby: Option<String>,
+    pub standby_url: Option<String>,
+}
+
+impl Location {
+    /// Returns the first and the last hash of `partition`.
+    pub fn parse_hash_range(&self) -> Option<(u64, u64)> {
+        let mut hashes =
+            self.partition.as_ref()?.split('-').skip(1).map(|text| u64::from_str_radix(text, 16).ok());
+        hashes.next()?.zip(hashes.next()?)
+    }
 }
 
 /// A handle to one entity.
 #[derive(Clone)]
 pub struct Entity {
-    client: Client,
-    path: String,
+    pub(crate) client: Client,
+    pub(crate) path: String,
+    pub(crate) key: RouteKey,
 }
 
 impl Entity {
     pub(crate) fn new(client: Client, class: &str, name: &str) -> Result<Self, Error> {
-        Ok(Self { client, path: format_entity_path(class, name)? })
+        Ok(Self { client, path: format_entity_path(class, name)?, key: RouteKey::new(class, name) })
     }
 
     /// Calls `method`, which is applied at most once however many attempts it takes.
@@ -83,7 +106,7 @@ impl Entity {
     ) -> Result<CallResponse<T>, Error> {
         let body = serde_json::to_vec(&arguments).map_err(Error::invalid_request)?;
         let body = if body == b"null" { b"[]".to_vec() } else { body };
-        self.send(Method::POST, &format!("call/{}", encode_path_segment(method)?), Some(body), options).await
+        self.send(Method::POST, &["call/", &encode_name(method)?].concat(), Some(body), options).await
     }
 
     /// Runs `statements` as one transaction, at most once.
@@ -124,16 +147,12 @@ impl Entity {
         body: Option<Vec<u8>>,
         options: &RequestOptions,
     ) -> Result<T, Error> {
-        let path = format!("{}/{suffix}", self.path);
+        let mut request = Request::new(method, [&self.path, "/", suffix].concat(), &options.idempotency)?;
         // Only calls and SQL have a body, and only they can be restricted.
-        let is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
-        let request = Request {
-            method,
-            path: &path,
-            entity_path: Some(&self.path),
-            body: body.map(Into::into),
-            is_read_only,
-        };
-        self.client.send_with_retries(request, options).await
+        request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
+        request.is_quorum_read = options.is_quorum_read;
+        request.body = body.unwrap_or_default().into();
+        let timeout = options.timeout.unwrap_or(self.client.get_config().timeout);
+        self.client.send_with_retries(&request, Some(self), timeout).await
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use http::header::RETRY_AFTER;
+use http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 
 /// What is known about the effect of a failed request, over all of its attempts.
@@ -56,6 +58,8 @@ pub struct Error {
     pub code: String,
     pub message: String,
     pub outcome: Outcome,
+    /// For an `application_error`, the thrown value: its `name`, its `message` and its own fields, such as `code`.
+    pub exception: Option<Box<serde_json::Value>>,
     /// The delay that the server asked for.
     pub retry_after: Option<Duration>,
     /// The key that the request carried. Sending the request again with it resolves an unknown outcome.
@@ -72,6 +76,8 @@ struct ErrorBody {
     code: String,
     message: String,
     outcome: Outcome,
+    exception: Option<Box<serde_json::value::RawValue>>,
+    retry_after_ms: Option<u64>,
 }
 
 impl Error {
@@ -81,6 +87,7 @@ impl Error {
             code: code.to_owned(),
             message: message.into(),
             outcome,
+            exception: None,
             retry_after: None,
             idempotency_key: None,
         }
@@ -100,7 +107,12 @@ impl Error {
             _ => ErrorKind::Internal,
         };
         match serde_json::from_slice(body) {
-            Ok(ErrorResponse { error }) => Self::new(kind, &error.code, error.message, error.outcome),
+            Ok(ErrorResponse { error }) => Self {
+                // An exception that `Value` cannot hold, such as a deeply nested one, must not hide the error.
+                exception: error.exception.and_then(|json| serde_json::from_str(json.get()).ok()),
+                retry_after: error.retry_after_ms.map(Duration::from_millis),
+                ..Self::new(kind, &error.code, error.message, error.outcome)
+            },
             Err(_) => {
                 let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
                 Self::new(
@@ -111,6 +123,14 @@ impl Error {
                 )
             }
         }
+    }
+
+    /// Like [`Error::from_response`], and takes the delay from `Retry-After` if the body has no more exact one.
+    pub(crate) fn from_http_response(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> Self {
+        let error = Self::from_response(status.as_u16(), body);
+        let parse_header =
+            || Duration::try_from_secs_f64(headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?).ok();
+        Self { retry_after: error.retry_after.or_else(parse_header), ..error }
     }
 
     /// Describes a transport failure. Only a connection that never opened is known to have sent nothing.

@@ -13,13 +13,22 @@
 
 mod client;
 mod cluster_file;
+mod connection;
+mod delivery;
 mod entity;
 mod error;
+mod network;
+mod node;
+mod request;
 mod retries;
+mod route_discovery;
+mod route_table;
 mod routes;
+mod socket;
 mod sql;
+mod stream_queue;
 
-pub use client::{Client, ClientConfig, Idempotency, OWNER_URL_HEADER, RequestOptions};
+pub use client::{Client, ClientConfig, Idempotency, RequestOptions};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeProcess, ObjectStoreProcess};
 pub use entity::{CallResponse, Entity, Location, encode_path_segment, format_entity_path};
 pub use error::{Error, ErrorKind, Outcome};

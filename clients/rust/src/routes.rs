@@ -1,78 +1,138 @@
 //! Chooses the node for each attempt. Any node forwards to the owner, so a stale route costs one hop.
 
-use std::num::NonZeroUsize;
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use lru::LruCache;
+use http::Uri;
 use rand::seq::IteratorRandom;
-use tokio::time::Instant;
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
-const MAX_CACHED_OWNERS: NonZeroUsize = NonZeroUsize::new(65_536).unwrap();
-const MAX_TRACKED_NODES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// How long a node is avoided after it failed to answer.
-const FAILURE_COOLDOWN: Duration = Duration::from_secs(30);
-/// A node that answered another request this recently is only slow. Avoiding it would spread its overload.
-const RECENT_SUCCESS_PERIOD: Duration = Duration::from_millis(500);
+use crate::network::Network;
+use crate::node::{Node, parse_url, uses_tls};
+use crate::route_table::{Route, RouteTable};
 
-pub struct Routes {
-    seed_urls: Vec<Arc<str>>,
-    /// The owner's URL by entity path.
-    owner_urls: LruCache<String, Arc<str>>,
-    failure_times: LruCache<Arc<str>, Instant>,
-    success_times: LruCache<Arc<str>, Instant>,
+/// Past this many tables, those of sites that do not exist are dropped.
+const MAX_TABLE_COUNT: usize = 1024;
+/// Without a usable configured node, calls spread over this many others. The order of a `HashMap` differs between clients.
+const MAX_FALLBACK_NODES: usize = 8;
+
+/// An entity's position in the routes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct RouteKey {
+    /// The site of the entity's placement group, or `None` for the default group.
+    pub site: Option<Arc<str>>,
+    pub hash: u64,
+}
+
+impl RouteKey {
+    pub fn new(class: &str, name: &str) -> Self {
+        let site = name.strip_prefix("site:").and_then(|rest| rest.split_once(':'));
+        Self {
+            site: site.map(|(site, _)| site.into()),
+            hash: xxh3_64([class, "\0", name].concat().as_bytes()),
+        }
+    }
+}
+
+pub(crate) struct Routes {
+    network: Arc<Network>,
+    /// Never empty.
+    configured_nodes: Vec<Arc<Node>>,
+    nodes: HashMap<Uri, Arc<Node>>,
+    tables: FxHashMap<Option<Arc<str>>, RouteTable>,
 }
 
 impl Routes {
-    /// `seed_urls` must not be empty.
-    pub fn new(seed_urls: Vec<Arc<str>>) -> Self {
+    pub fn new(urls: Vec<Uri>, network: Arc<Network>) -> Self {
+        let nodes: HashMap<_, _> =
+            urls.into_iter().map(|url| (url.clone(), Node::new(url, true, network.clone()))).collect();
         Self {
-            seed_urls,
-            owner_urls: LruCache::new(MAX_CACHED_OWNERS),
-            failure_times: LruCache::new(MAX_TRACKED_NODES),
-            success_times: LruCache::new(MAX_TRACKED_NODES),
+            network,
+            configured_nodes: nodes.values().cloned().collect(),
+            nodes,
+            tables: FxHashMap::default(),
         }
     }
 
-    /// Returns the entity's owner, else a random healthy seed, else the seed that failed longest ago.
-    pub fn select_url(&mut self, entity_path: Option<&str>) -> Arc<str> {
-        let is_healthy = |url: &&Arc<str>| {
-            self.failure_times.peek(*url).is_none_or(|time| time.elapsed() > FAILURE_COOLDOWN)
+    /// Returns the node with a URL from the server, unless the URL is invalid or would downgrade from TLS.
+    pub fn register_node(&mut self, url: &str) -> Option<Arc<Node>> {
+        let url = parse_url(url).ok()?;
+        if !uses_tls(&url) && self.configured_nodes.iter().all(|node| uses_tls(&node.url)) {
+            return None;
+        }
+        Some(
+            self.nodes
+                .entry(url.clone())
+                .or_insert_with(|| Node::new(url, false, self.network.clone()))
+                .clone(),
+        )
+    }
+
+    /// Closes the connections to nodes that no route or request refers to.
+    pub fn remove_unused_nodes(&mut self) {
+        self.nodes.retain(|_, node| Arc::strong_count(node) > 1);
+    }
+
+    pub fn get_table(&self, key: &RouteKey) -> Option<&RouteTable> {
+        self.tables.get(&key.site)
+    }
+
+    pub fn get_table_mut(&mut self, key: &RouteKey) -> &mut RouteTable {
+        if self.tables.len() > MAX_TABLE_COUNT {
+            self.tables.retain(|_, table| table.has_owners() || !table.is_initialized);
+        }
+        self.tables.entry(key.site.clone()).or_default()
+    }
+
+    pub fn get_route(&self, key: Option<&RouteKey>) -> Option<&Route> {
+        Some(self.get_table(key?)?.get_route(key?.hash))
+    }
+
+    /// The configured nodes, from a random one on.
+    fn iter_configured_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        let (head, tail) = self.configured_nodes.split_at(rand::random_range(0..self.configured_nodes.len()));
+        tail.iter().chain(head)
+    }
+
+    /// Returns the first usable node that `is_excluded` does not name: the owner, the standby, a configured node, or
+    /// any other. It reconnects in the background to the unusable nodes that it would have preferred.
+    pub fn find_usable_node(
+        &self,
+        route: Option<&Route>,
+        is_excluded: impl Fn(&Arc<Node>) -> bool,
+    ) -> Option<Arc<Node>> {
+        let check_node = |node: &&Arc<Node>| {
+            let is_usable = node.is_usable();
+            if !is_usable {
+                node.reconnect_if_due();
+            }
+            is_usable && !is_excluded(node)
         };
-        entity_path
-            .and_then(|path| self.owner_urls.get(path))
-            .filter(is_healthy)
-            .or_else(|| self.seed_urls.iter().filter(is_healthy).choose(&mut rand::rng()))
-            .or_else(|| self.seed_urls.iter().min_by_key(|url| self.failure_times.peek(*url)))
-            .expect("seed_urls is not empty")
-            .clone()
+        let mut route_nodes = route.into_iter().flat_map(|route| route.owner.iter().chain(&route.standby));
+        let find_other_node = || {
+            let nodes = self.nodes.values().take_while(|_| !self.network.is_direct_access_failing());
+            nodes
+                .filter(|node| node.is_usable() && !is_excluded(node))
+                .take(MAX_FALLBACK_NODES)
+                .choose(&mut rand::rng())
+        };
+        route_nodes
+            .find(check_node)
+            .or_else(|| self.iter_configured_nodes().find(check_node))
+            .or_else(find_other_node)
+            .cloned()
     }
 
-    /// Records the owner that the node at `source_url` named, unless that would downgrade from TLS.
-    pub fn record_owner(&mut self, entity_path: &str, owner_url: &str, source_url: &str) {
-        if owner_url.starts_with("https://")
-            || (owner_url.starts_with("http://") && source_url.starts_with("http://"))
-        {
-            self.owner_urls.put(entity_path.to_owned(), owner_url.trim_end_matches('/').into());
+    /// Returns a random configured node that has not failed, or else the one that failed longest ago.
+    pub fn select_configured_node(&self) -> Arc<Node> {
+        let mut oldest_failure: Option<(_, &Arc<Node>)> = None;
+        for node in self.iter_configured_nodes() {
+            let Some(time) = node.get_failure_time() else { return node.clone() };
+            oldest_failure =
+                oldest_failure.filter(|(oldest_time, _)| *oldest_time < time).or(Some((time, node)));
         }
-    }
-
-    pub fn remove_owner(&mut self, entity_path: &str) {
-        self.owner_urls.pop(entity_path);
-    }
-
-    pub fn record_success(&mut self, url: Arc<str>) {
-        self.success_times.put(url, Instant::now());
-    }
-
-    pub fn record_timeout(&mut self, url: Arc<str>) {
-        if self.success_times.peek(&url).is_none_or(|time| time.elapsed() > RECENT_SUCCESS_PERIOD) {
-            self.record_failure(url);
-        }
-    }
-
-    pub fn record_failure(&mut self, url: Arc<str>) {
-        self.failure_times.put(url, Instant::now());
+        oldest_failure.expect("configured_nodes is not empty").1.clone()
     }
 }
 
@@ -80,15 +140,15 @@ impl Routes {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_timeout_avoids_only_an_owner_that_answers_nothing_else() {
-        let mut routes = Routes::new(vec!["http://seed".into()]);
-        routes.record_owner("/entity", "http://owner", "http://seed");
-        routes.record_success("http://owner".into());
-        for expected_url in ["http://owner", "http://seed"] {
-            routes.record_timeout("http://owner".into());
-            assert_eq!(&*routes.select_url(Some("/entity")), expected_url);
-            tokio::time::sleep(2 * RECENT_SUCCESS_PERIOD).await;
+    #[test]
+    fn route_keys_match_those_of_the_server() {
+        for name in ["MF101", "site:lhr:Zürich ✈", "site:lhr", "site::a", "site:a:b:c", &"x".repeat(512)] {
+            let expected = pindb_protocol::EntityKey::new("Flight", name).unwrap();
+            let key = RouteKey::new("Flight", name);
+            assert_eq!((key.site.as_deref(), key.hash), (expected.home_site(), expected.partition_hash()));
         }
+        let documented_row =
+            format!("| `Flight` | `MF101` | `{:016x}` |", RouteKey::new("Flight", "MF101").hash);
+        assert!(include_str!("../../../docs/clients.md").contains(&documented_row));
     }
 }

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pindb_client::{Error, Outcome, Statement};
+use pindb_client::{Error, Idempotency, Outcome, Statement};
 use rand::seq::IndexedRandom;
 
+use crate::client_flights::decode_rows;
+use crate::client_target::{ClientSession, EntityAddress};
 use crate::flight::{HOLDS_PER_PAGE, check_answer};
 use crate::generator::Sample;
-use crate::http_flights::decode_rows;
-use crate::http_target::{EntityAddress, HttpSession};
 use crate::report::Verification;
 
 pub struct TokenTable {
@@ -33,11 +33,10 @@ impl TokenTable {
     /// Calls `write` with a new token and an idempotency key. The entity must answer with the token.
     pub async fn write_token(
         &self,
-        write: impl AsyncFnOnce(&str, Option<u128>) -> Result<String, Error>,
+        write: impl AsyncFnOnce(&str, Idempotency) -> Result<String, Error>,
     ) -> Result<Sample, Error> {
-        let key: u128 = rand::random();
-        let token = format!("{:016x}", key as u64);
-        let result = write(&token, Some(key))
+        let token = format!("{:016x}", rand::random::<u64>());
+        let result = write(&token, Idempotency::GeneratedKey)
             .await
             .and_then(|answer| check_answer("a write", &self.entity, &answer, &token));
         match &result {
@@ -53,7 +52,7 @@ impl TokenTable {
     }
 
     /// Checks that the table has each acknowledged token once, and besides only tokens with an unknown outcome.
-    pub async fn verify(&self, session: &HttpSession) -> anyhow::Result<Verification> {
+    pub async fn verify(&self, session: &ClientSession) -> anyhow::Result<Verification> {
         let sql = format!(
             "SELECT rowid, token FROM {} WHERE rowid > ? ORDER BY rowid LIMIT {HOLDS_PER_PAGE}",
             self.table_name
@@ -62,7 +61,7 @@ impl TokenTable {
         loop {
             let statement = Statement::new(&sql).bind(last_row_id);
             let rows: Vec<(i64, String)> =
-                decode_rows(session.execute_sql(&self.entity, &[statement], None).await?)?;
+                decode_rows(session.execute_sql(&self.entity, &[statement], Idempotency::ReadOnly).await?)?;
             let is_last_page = rows.len() < HOLDS_PER_PAGE;
             for (row_id, token) in rows {
                 last_row_id = row_id;

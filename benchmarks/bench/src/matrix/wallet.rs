@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use pindb_client::{Error, Outcome};
+use pindb_client::{Error, Idempotency, Outcome};
 
+use crate::client_target::{ClientSession, EntityAddress};
 use crate::generator::Sample;
-use crate::http_target::{EntityAddress, HttpSession};
 use crate::report::{Verification, create_wrong_answer};
 
 pub struct Wallet {
@@ -31,10 +31,10 @@ impl Wallet {
         Err(create_wrong_answer(format!("the balance of {name}: expected {expected:?}, got {balance_cents}")))
     }
 
-    pub async fn deposit_cent(self: Arc<Self>, session: Rc<HttpSession>) -> Result<Sample, Error> {
+    pub async fn deposit_cent(self: Arc<Self>, session: Rc<ClientSession>) -> Result<Sample, Error> {
         let min_cents = self.acknowledged_cents.load(Ordering::SeqCst) + 1;
         self.possible_cents.fetch_add(1, Ordering::SeqCst);
-        let result = session.call(&self.entity, "deposit", [1], Some(rand::random())).await;
+        let result = session.call(&self.entity, "deposit", [1], Idempotency::GeneratedKey).await;
         let balance_cents = result.inspect_err(|error| {
             self.possible_cents.fetch_sub((error.outcome == Outcome::NotApplied).into(), Ordering::SeqCst);
         })?;
@@ -42,13 +42,16 @@ impl Wallet {
         self.check_balance(balance_cents, min_cents)
     }
 
-    pub async fn read_balance(self: Arc<Self>, session: Rc<HttpSession>) -> Result<Sample, Error> {
+    pub async fn read_balance(self: Arc<Self>, session: Rc<ClientSession>) -> Result<Sample, Error> {
         let min_cents = self.acknowledged_cents.load(Ordering::SeqCst);
-        self.check_balance(session.call(&self.entity, "getBalance", [(); 0], None).await?, min_cents)
+        self.check_balance(
+            session.call(&self.entity, "getBalance", [(); 0], Idempotency::ReadOnly).await?,
+            min_cents,
+        )
     }
 
     /// Fails unless the balance contains every acknowledged deposit and no refused one.
-    pub async fn verify(self: Arc<Self>, session: Rc<HttpSession>) -> Result<Verification, Error> {
+    pub async fn verify(self: Arc<Self>, session: Rc<ClientSession>) -> Result<Verification, Error> {
         let verified_write_count = self.acknowledged_cents.load(Ordering::SeqCst);
         self.read_balance(session).await?;
         Ok(Verification { entity_count: 1, verified_write_count, ..Verification::default() })

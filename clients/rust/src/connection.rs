@@ -1,0 +1,171 @@
+//! One HTTP/2 connection: its handshake, its requests, and the pings that tell whether the server is silent.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::client::SendRequest;
+use h2::{Ping, PingPong, Reason};
+use http::{Request, Response};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::socket::{Activity, ByteStream, Socket};
+use crate::{Error, Outcome};
+
+/// The code of a failure that ends one stream and leaves its connection open.
+pub(crate) const STREAM_RESET_CODE: &str = "stream_reset";
+/// A connection on which requests have waited this long without any bytes from the server gets a ping.
+pub(crate) const PING_DELAY: Duration = Duration::from_millis(100);
+/// The server is silent if nothing arrives within this time and two round trips after a ping.
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(150);
+/// A connection that stays silent this long is replaced, since a firewall may have dropped it.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// The flow control windows are large, so that a large response needs no extra round trip.
+const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Connection {
+    sender: SendRequest<Bytes>,
+    activity: Arc<Mutex<Activity>>,
+}
+
+/// Reads and writes a connection's socket.
+pub(crate) struct Driver(h2::client::Connection<Socket>);
+
+/// Detects a silent server. It must be polled by the task of the [`Driver`], which all activity wakes.
+pub(crate) struct Monitor {
+    activity: Arc<Mutex<Activity>>,
+    ping_pong: PingPong,
+    round_trip: Duration,
+}
+
+/// Returns once the server has answered a ping, which follows its `SETTINGS`.
+pub(crate) async fn open_connection(
+    stream: Box<dyn ByteStream>,
+) -> Result<(Connection, Driver, Monitor), h2::Error> {
+    let activity = Arc::new(Mutex::new(Activity::default()));
+    let (sender, mut connection) = h2::client::Builder::new()
+        .enable_push(false)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // A server that resumes after a pause answers any number of cancelled streams, which is no fault.
+        .max_local_error_reset_streams(None)
+        .handshake(Socket::new(stream, activity.clone()))
+        .await?;
+    let mut ping_pong = connection.ping_pong().expect("the connection is new");
+    let start_time = Instant::now();
+    tokio::select! {
+        biased;
+        result = &mut connection => return Err(result.err().unwrap_or_else(|| Reason::CONNECT_ERROR.into())),
+        result = ping_pong.ping(Ping::opaque()) => result?,
+    };
+    let monitor = Monitor { activity: activity.clone(), ping_pong, round_trip: start_time.elapsed() };
+    Ok((Connection { sender, activity }, Driver(connection), monitor))
+}
+
+/// Counts a request as open until it is dropped.
+struct OpenRequest<'a> {
+    activity: &'a Mutex<Activity>,
+    latency: Option<Duration>,
+}
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        self.activity.lock().record_request_end(self.latency);
+    }
+}
+
+fn convert_stream_error(error: h2::Error) -> Error {
+    // h2 reports a GOAWAY only to the streams after the last one that the server may have processed.
+    let is_refusal = error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM);
+    let converted = Error::from_transport(&error, error.is_remote() && is_refusal);
+    if error.is_reset() { Error { code: STREAM_RESET_CODE.to_owned(), ..converted } } else { converted }
+}
+
+impl Connection {
+    /// Fails with the outcome `not_applied` if the server has stopped accepting streams, or has refused this one.
+    pub async fn send_request(mut self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+        let ((head, body), start_time) = (request.into_parts(), Instant::now());
+        self.activity.lock().record_request_start(start_time);
+        let mut open_request = OpenRequest { activity: &self.activity, latency: None };
+        let (response, mut stream) = (self.sender)
+            .send_request(Request::from_parts(head, ()), body.is_empty())
+            .map_err(|error| Error::from_transport(&error, true))?;
+        if !body.is_empty() {
+            // This fails only if the stream has ended, in which case `response` has the reason.
+            _ = stream.send_data(body, true);
+        }
+        let (head, mut body) = response.await.map_err(convert_stream_error)?.into_parts();
+        let convert_error = |error| Error { outcome: Outcome::Unknown, ..convert_stream_error(error) };
+        let mut bytes = body.data().await.transpose().map_err(convert_error)?.unwrap_or_default();
+        if !body.is_end_stream() {
+            let mut buffer = Vec::from(bytes);
+            while let Some(chunk) = body.data().await.transpose().map_err(convert_error)? {
+                _ = body.flow_control().release_capacity(chunk.len());
+                buffer.extend_from_slice(&chunk);
+            }
+            bytes = buffer.into();
+        }
+        open_request.latency = Some(start_time.elapsed());
+        drop(open_request);
+        Ok(Response::from_parts(head, bytes))
+    }
+}
+
+impl Driver {
+    /// Runs until the connection has closed, and calls `set_stream_limit` with each new limit of the server.
+    pub async fn run(mut self, set_stream_limit: impl Fn(usize)) {
+        let mut reported_limit = None;
+        poll_fn(|context| {
+            let poll = Pin::new(&mut self.0).poll(context).map(drop);
+            let limit = self.0.max_concurrent_send_streams();
+            if reported_limit.replace(limit) != Some(limit) {
+                set_stream_limit(limit);
+            }
+            poll
+        })
+        .await;
+    }
+}
+
+impl Monitor {
+    /// Calls `set_silent` whenever the server becomes silent or is heard again. Returns after `MAX_SILENCE`.
+    pub async fn run(mut self, set_silent: impl Fn(bool)) {
+        loop {
+            let quiet_since = self.wait_for_activity(|activity| activity.quiet_since).await;
+            tokio::time::sleep_until(quiet_since + PING_DELAY).await;
+            let detect_bytes =
+                |activity: &Activity| (activity.quiet_since != Some(quiet_since)).then_some(());
+            if detect_bytes(&self.activity.lock()).is_some() {
+                continue;
+            }
+            self.send_ping().await;
+            let timeout = PING_TIMEOUT + 2 * self.round_trip;
+            if tokio::time::timeout(timeout, self.wait_for_activity(detect_bytes)).await.is_err() {
+                set_silent(true);
+                if tokio::time::timeout(MAX_SILENCE, self.wait_for_activity(detect_bytes)).await.is_err() {
+                    return;
+                }
+                set_silent(false);
+            }
+        }
+    }
+
+    /// Returns once the ping has been written, so that a lagging client does not blame the server.
+    async fn send_ping(&mut self) {
+        // h2 allows one ping at a time. If the previous one is still unanswered, it serves as well.
+        _ = self.ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
+        _ = self.ping_pong.send_ping(Ping::opaque());
+        tokio::task::yield_now().await;
+        self.wait_for_activity(|activity| activity.delayed_writer.is_none().then_some(())).await;
+    }
+
+    async fn wait_for_activity<T>(&self, check: impl Fn(&Activity) -> Option<T>) -> T {
+        poll_fn(|_| check(&self.activity.lock()).map_or(Poll::Pending, Poll::Ready)).await
+    }
+}

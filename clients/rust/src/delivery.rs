@@ -1,0 +1,346 @@
+//! Delivers one request: its first attempt, copies for when a node is silent, and retries after failures.
+//!
+//! docs/clients.md specifies the algorithm.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Response;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::client::Shared;
+use crate::node::Node;
+use crate::request::{NO_ENTITY_HASH, Request};
+use crate::retries::Retries;
+use crate::route_table::Route;
+use crate::routes::Routes;
+use crate::{Client, Entity, Error, ErrorKind, Outcome};
+
+/// The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
+const FIRST_LOOKUP_AGE: Duration = Duration::from_millis(500);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+
+type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+
+struct Attempt<'a> {
+    node: Arc<Node>,
+    /// Whether the route named `node` as the owner when the attempt started.
+    is_direct: bool,
+    /// Whether `attempt_timeout` has passed, after which the request no longer counts on a response.
+    is_overdue: bool,
+    /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
+    send_time: Arc<OnceLock<Instant>>,
+    response: BoxFuture<'a, Result<Response<Bytes>, Error>>,
+}
+
+impl Attempt<'_> {
+    fn is_sent(&self) -> bool {
+        self.send_time.get().is_some()
+    }
+
+    /// Whether the attempt's node is silent, or has been replaced as the owner.
+    fn is_stalled(&self, route: Option<&Route>) -> bool {
+        let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
+        !self.node.is_usable() || (self.is_direct && route.is_some_and(is_replaced))
+    }
+}
+
+enum Event<'a> {
+    AttemptEnded(Attempt<'a>, Result<Response<Bytes>, Error>),
+    RetryDue,
+}
+
+struct Delivery<'a> {
+    shared: &'a Shared,
+    request: &'a Request,
+    entity_hash: u64,
+    /// Present if the request follows its entity's route.
+    routed_entity: Option<&'a Entity>,
+    start_time: Instant,
+    retries: Retries<'a>,
+    /// At most two: the oldest that still runs, and its latest copy.
+    attempts: Vec<Attempt<'a>>,
+    /// The wait for the backoff and the retry budget. No attempt starts during it.
+    retry_wait: Option<BoxFuture<'a, ()>>,
+    has_taken_token: bool,
+    last_failure: Option<(Arc<Node>, Error)>,
+    attempt_timeout: Duration,
+    /// When `attempt_timeout` passes for the latest attempt, if that was sent at once.
+    copy_time: Instant,
+    lookup_time: Instant,
+}
+
+impl Client {
+    /// Sends `request` until it has a result or `timeout` has passed. An empty response is decoded as `null`.
+    pub(crate) async fn send_with_retries<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        entity: Option<&Entity>,
+        timeout: Duration,
+    ) -> Result<T, Error> {
+        let (shared, start_time) = (&*self.shared, Instant::now());
+        let routed_entity = entity.filter(|_| shared.config.use_direct_routing);
+        if let Some(entity) = routed_entity
+            && !self.refresh_table(&entity.key, start_time)
+        {
+            Box::pin(self.wait_for_table(&entity.key, timeout)).await;
+        }
+        shared.retry_budget.record_request();
+        let mut delivery = Delivery {
+            shared,
+            request,
+            entity_hash: entity.map_or(NO_ENTITY_HASH, |entity| entity.key.hash),
+            routed_entity,
+            start_time,
+            retries: Retries::new(&shared.config, start_time, timeout, request.is_repeatable),
+            attempts: Vec::new(),
+            retry_wait: None,
+            has_taken_token: false,
+            last_failure: None,
+            attempt_timeout: shared.config.attempt_timeout.max(Duration::from_millis(1)),
+            copy_time: start_time,
+            lookup_time: start_time + FIRST_LOOKUP_AGE,
+        };
+        let result = delivery.run().await.and_then(|body| {
+            serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
+                .map_err(Error::invalid_response)
+        });
+        result.map_err(|error| {
+            delivery.cancel_attempts(0);
+            let outcome = error.outcome.max(delivery.retries.outcome);
+            Error { outcome, idempotency_key: request.get_idempotency_key(), ..error }
+        })
+    }
+}
+
+impl<'a> Delivery<'a> {
+    async fn run(&mut self) -> Result<Bytes, Error> {
+        let mut changes = self.shared.network.changes.subscribe();
+        self.start_next_attempt();
+        let mut timer = pin!(tokio::time::sleep_until(self.get_wake_time(self.start_time)));
+        loop {
+            tokio::select! {
+                biased;
+                event = poll_fn(|context| self.poll_event(context)) => match event {
+                    Event::AttemptEnded(attempt, result) => {
+                        if let Some(body) = self.handle_result(attempt, result)? {
+                            return Ok(body);
+                        }
+                    }
+                    Event::RetryDue => {
+                        self.has_taken_token = true;
+                        self.start_next_attempt();
+                    }
+                },
+                _ = changes.changed() => {}
+                () = &mut timer => self.handle_timer()?,
+            }
+            self.bypass_stalled_attempts();
+            timer.as_mut().reset(self.get_wake_time(Instant::now()));
+        }
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event<'a>> {
+        for index in 0..self.attempts.len() {
+            if let Poll::Ready(result) = self.attempts[index].response.as_mut().poll(context) {
+                return Poll::Ready(Event::AttemptEnded(self.attempts.remove(index), result));
+            }
+        }
+        match self.retry_wait.take_if(|wait| wait.as_mut().poll(context).is_ready()) {
+            Some(_) => Poll::Ready(Event::RetryDue),
+            None => Poll::Pending,
+        }
+    }
+
+    fn get_wake_time(&self, now: Instant) -> Instant {
+        let has_unsent_work = self.retry_wait.is_some() || !self.attempts.iter().all(Attempt::is_sent);
+        match now < self.retries.send_deadline || has_unsent_work {
+            true => self.retries.send_deadline.min(self.lookup_time).min(self.copy_time),
+            false => self.retries.deadline,
+        }
+    }
+
+    fn find_route<'r>(&self, routes: &'r Routes) -> Option<&'r Route> {
+        routes.get_route(self.routed_entity.map(|entity| &entity.key))
+    }
+
+    fn has_attempt_on(&self, node: &Arc<Node>) -> bool {
+        self.attempts.iter().any(|attempt| Arc::ptr_eq(&attempt.node, node))
+    }
+
+    /// Starts an attempt on the best node, preferably not one that has the request already or has just failed it.
+    fn start_next_attempt(&mut self) {
+        let routes = self.shared.routes.read();
+        let route = self.find_route(&routes);
+        // An overloaded owner is not avoided, since forwarding would spread its overload.
+        let failed_node = (self.last_failure.as_ref())
+            .filter(|(_, error)| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout));
+        let is_avoided = |node: &Arc<Node>| {
+            self.has_attempt_on(node)
+                || failed_node.is_some_and(|(failed_node, _)| Arc::ptr_eq(failed_node, node))
+        };
+        let node = (routes.find_usable_node(route, is_avoided))
+            .or_else(|| routes.find_usable_node(route, |_| false))
+            .unwrap_or_else(|| routes.select_configured_node());
+        self.start_attempt(node, route);
+    }
+
+    /// If every attempt is stalled, moves an unsent request to a usable node, or sends a copy of a repeatable one there.
+    fn bypass_stalled_attempts(&mut self) {
+        let routes = self.shared.routes.read();
+        let route = self.find_route(&routes);
+        if self.retry_wait.is_none()
+            && Instant::now() < self.retries.send_deadline
+            && self.attempts.iter().all(|attempt| attempt.is_stalled(route))
+            && (self.request.is_repeatable || !self.attempts.iter().any(Attempt::is_sent))
+            && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
+        {
+            self.start_attempt(node, route);
+        }
+    }
+
+    fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
+        self.attempts.retain(Attempt::is_sent);
+        self.cancel_attempts(1);
+        let Self { shared, request, entity_hash, retries: Retries { deadline, .. }, .. } = *self;
+        let send_time = Arc::new(OnceLock::new());
+        let response = Box::pin({
+            let (node, send_time) = (node.clone(), send_time.clone());
+            let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
+            async move { node.send_request(entity_hash, build_request, &send_time).await }
+        });
+        let is_direct = route.is_some_and(|route| route.is_owner(&node));
+        self.attempts.push(Attempt { node, is_direct, is_overdue: false, send_time, response });
+        self.schedule_copy(Instant::now());
+    }
+
+    fn schedule_copy(&mut self, send_time: Instant) {
+        self.copy_time = send_time.checked_add(self.attempt_timeout).unwrap_or(self.retries.deadline);
+    }
+
+    /// Cancels all attempts but the first `kept_count`. One that was sent may still take effect.
+    fn cancel_attempts(&mut self, kept_count: usize) {
+        if self.attempts.iter().skip(kept_count).any(Attempt::is_sent) {
+            self.retries.outcome = Outcome::Unknown;
+        }
+        self.attempts.truncate(kept_count);
+    }
+
+    /// Returns the body of a successful response, the request's final error, or `None` if the request goes on.
+    fn handle_result(
+        &mut self,
+        attempt: Attempt<'a>,
+        result: Result<Response<Bytes>, Error>,
+    ) -> Result<Option<Bytes>, Error> {
+        let result = result.and_then(|response| {
+            if let Some(entity) = self.routed_entity {
+                entity.check_route(&attempt.node, &response);
+            }
+            match response.status().is_success() {
+                true => Ok(response.into_body()),
+                false => {
+                    Err(Error::from_http_response(response.status(), response.headers(), response.body()))
+                }
+            }
+        });
+        match result {
+            Err(error) if error.kind.is_transient() => {
+                self.handle_failure(attempt.node, error).map(|()| None)
+            }
+            result => {
+                if self.has_taken_token {
+                    self.shared.retry_budget.record_successful_retry();
+                }
+                result.map(Some)
+            }
+        }
+    }
+
+    fn handle_failure(&mut self, node: Arc<Node>, error: Error) -> Result<(), Error> {
+        let Some(retry_time) = self.retries.schedule_retry(&error, node.is_configured) else {
+            // Only an attempt that is running already can still succeed.
+            self.retries.send_deadline = Instant::now();
+            self.last_failure = Some((node, error));
+            return self.handle_timer();
+        };
+        let is_unreachable = error.outcome == Outcome::NotApplied && !node.is_usable();
+        let can_retry_at_once =
+            error.kind == ErrorKind::Connection && (self.last_failure.is_none() || is_unreachable);
+        self.last_failure = Some((node, error));
+        let (shared, entity_hash) = (self.shared, self.entity_hash);
+        let routes = shared.routes.read();
+        let route = self.find_route(&routes);
+        let has_alternative =
+            !self.attempts.iter().all(|attempt| attempt.is_overdue || attempt.is_stalled(route))
+                || (can_retry_at_once && routes.find_usable_node(route, |_| false).is_some());
+        drop(routes);
+        if !has_alternative {
+            self.retry_wait = Some(Box::pin(async move {
+                tokio::time::sleep_until(retry_time).await;
+                shared.retry_budget.take_token(entity_hash).await;
+            }));
+        } else if self.attempts.is_empty() {
+            self.start_next_attempt();
+        }
+        Ok(())
+    }
+
+    fn handle_timer(&mut self) -> Result<(), Error> {
+        let now = Instant::now();
+        if now >= self.retries.send_deadline {
+            return self.stop_sending(now);
+        }
+        if now >= self.lookup_time {
+            self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
+            self.routed_entity.inspect(|entity| entity.look_for_successor());
+        }
+        if now >= self.copy_time {
+            self.copy_overdue_attempt(now);
+        }
+        Ok(())
+    }
+
+    fn copy_overdue_attempt(&mut self, now: Instant) {
+        self.schedule_copy(now);
+        let Some(attempt) = self.attempts.last_mut() else { return };
+        let Some(&send_time) = attempt.send_time.get() else { return };
+        if now - send_time < self.attempt_timeout {
+            return self.schedule_copy(send_time);
+        }
+        attempt.is_overdue = true;
+        attempt.node.record_timeout();
+        if self.request.is_repeatable
+            && self.retry_wait.is_none()
+            && self.shared.retry_budget.try_take_token()
+        {
+            self.attempt_timeout = self.attempt_timeout.saturating_mul(2);
+            self.start_next_attempt();
+        }
+    }
+
+    /// Cancels whatever has not been sent, and fails unless a sent attempt can still be answered in time.
+    fn stop_sending(&mut self, now: Instant) -> Result<(), Error> {
+        let timeout = self.retries.deadline - self.start_time;
+        let unsent_attempt = self.attempts.pop_if(|attempt| !attempt.is_sent());
+        self.retry_wait = None;
+        if !self.attempts.is_empty() {
+            return if now < self.retries.deadline { Ok(()) } else { Err(Error::from_timeout(timeout)) };
+        }
+        Err(match (self.last_failure.take(), unsent_attempt) {
+            (Some((_, error)), _) => error,
+            (None, Some(attempt)) if !attempt.node.is_connected() => attempt.node.create_connection_error(),
+            (None, _) => {
+                let message = format!(
+                    "the request was queued in the client for most of its {} ms",
+                    timeout.as_millis()
+                );
+                Error::new(ErrorKind::Overloaded, "client_overloaded", message, Outcome::NotApplied)
+            }
+        })
+    }
+}

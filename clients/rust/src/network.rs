@@ -1,0 +1,114 @@
+//! What all of a client's nodes share: credentials, TLS, the HTTP/1.1 pool, and whether routes lead anywhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::HeaderValue;
+use http::header::AUTHORIZATION;
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls_platform_verifier::BuilderVerifierExt;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_rustls::TlsConnector;
+
+use crate::{ClientConfig, Error};
+
+/// The interval between connections to nodes from the routes while none is reachable. It bounds the sockets that a
+/// client behind a firewall keeps waiting.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Whether the nodes that only routes name can be reached, which they cannot from behind a load balancer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DirectAccess {
+    Untried,
+    Available,
+    Failing { next_probe_time: Instant },
+}
+
+pub(crate) struct Network {
+    pub authorization: HeaderValue,
+    pub tls: TlsConnector,
+    /// For streamed bodies, and for servers without HTTP/2.
+    pub http: reqwest::Client,
+    pub use_http2: bool,
+    /// Signals that a node has become usable or unusable, or that a route has changed.
+    pub changes: watch::Sender<()>,
+    direct_access: Mutex<DirectAccess>,
+}
+
+fn build_tls_config(
+    config: &ClientConfig,
+    has_tls_url: bool,
+) -> Result<rustls::ClientConfig, Box<dyn std::error::Error>> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let mut roots = rustls::RootCertStore::empty();
+    if let Some(pem) = &config.ca_certificate_pem {
+        for certificate in CertificateDer::pem_slice_iter(pem) {
+            roots.add(certificate?)?;
+        }
+        if roots.is_empty() {
+            return Err("the CA certificate contains no PEM certificate".into());
+        }
+    }
+    // A cluster without TLS must also work on a machine without a system certificate store.
+    let builder = match has_tls_url && roots.is_empty() {
+        true => builder.with_platform_verifier()?,
+        false => builder.with_root_certificates(roots),
+    };
+    let mut tls_config = builder.with_no_client_auth();
+    tls_config.alpn_protocols.extend(config.use_http2.then(|| b"h2".into()));
+    tls_config.alpn_protocols.push(b"http/1.1".into());
+    Ok(tls_config)
+}
+
+impl Network {
+    pub fn new(config: &ClientConfig, has_tls_url: bool) -> Result<Self, Error> {
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
+            .map_err(|_| Error::invalid_request("the token contains a control character"))?;
+        authorization.set_sensitive(true);
+        let tls_config = build_tls_config(config, has_tls_url).map_err(Error::invalid_request)?;
+        let http = reqwest::Client::builder()
+            .default_headers([(AUTHORIZATION, authorization.clone())].into_iter().collect())
+            .connect_timeout(config.attempt_timeout / 2)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .tls_backend_preconfigured(tls_config.clone())
+            .build()?;
+        Ok(Self {
+            authorization,
+            tls: Arc::new(tls_config).into(),
+            http,
+            use_http2: config.use_http2,
+            changes: watch::Sender::new(()),
+            direct_access: Mutex::new(DirectAccess::Untried),
+        })
+    }
+
+    pub fn is_direct_access_failing(&self) -> bool {
+        matches!(*self.direct_access.lock(), DirectAccess::Failing { .. })
+    }
+
+    /// Records whether a node that only routes name has answered.
+    pub fn record_direct_access(&self, is_reachable: bool) {
+        let mut access = self.direct_access.lock();
+        if is_reachable {
+            *access = DirectAccess::Available;
+        } else if *access == DirectAccess::Untried {
+            *access = DirectAccess::Failing { next_probe_time: Instant::now() };
+        }
+    }
+
+    /// Whether a connection to a node that only routes name may start now.
+    pub fn try_start_probe(&self, now: Instant) -> bool {
+        match &mut *self.direct_access.lock() {
+            DirectAccess::Failing { next_probe_time } => {
+                (*next_probe_time <= now).then(|| *next_probe_time = now + PROBE_INTERVAL).is_some()
+            }
+            DirectAccess::Untried | DirectAccess::Available => true,
+        }
+    }
+}

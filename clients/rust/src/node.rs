@@ -1,0 +1,345 @@
+//! A node or a load balancer as the client sees it: its connection, and whether calls should go to it.
+
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::uri::{PathAndQuery, Scheme};
+use http::{Request, Response, StatusCode, Uri};
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::connection::{
+    Connection, Driver, Monitor, PING_DELAY, PING_TIMEOUT, STREAM_RESET_CODE, open_connection,
+};
+use crate::network::Network;
+use crate::stream_queue::StreamQueue;
+use crate::{Error, ErrorKind, Outcome};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
+/// Applies until the server has sent its limit. HTTP/2 recommends that servers allow at least this many.
+const INITIAL_STREAM_LIMIT: usize = 100;
+const MAX_HTTP1_CONNECTIONS: usize = 4096;
+
+#[derive(Clone)]
+enum Transport {
+    Http2(Connection),
+    Http1,
+}
+
+#[derive(Default)]
+enum Link {
+    #[default]
+    Closed,
+    Connecting,
+    Open(Transport),
+}
+
+#[derive(Default)]
+struct State {
+    link: Link,
+    /// Rises whenever `link` closes, after which the task of that connection can no longer change this state.
+    generation: u64,
+    /// When and why the node last failed or became silent. It is `None` if the node has been heard since.
+    failure: Option<(Instant, String)>,
+    reconnect_interval: Duration,
+}
+
+impl State {
+    fn get_transport(&self) -> Option<(Transport, u64)> {
+        match &self.link {
+            Link::Open(transport) if self.failure.is_none() => Some((transport.clone(), self.generation)),
+            _ => None,
+        }
+    }
+
+    fn close_link(&mut self) {
+        self.link = Link::Closed;
+        self.generation += 1;
+    }
+
+    fn set_silent(&mut self, is_silent: bool) {
+        self.failure = is_silent.then(|| (Instant::now(), "it does not answer".to_owned()));
+    }
+
+    fn record_failure(&mut self, error: &Error) {
+        self.failure = Some((Instant::now(), error.message.clone()));
+        self.reconnect_interval =
+            (2 * self.reconnect_interval).clamp(MIN_RECONNECT_INTERVAL, MAX_RECONNECT_INTERVAL);
+        self.close_link();
+    }
+}
+
+pub(crate) struct Node {
+    /// The URL as [`parse_url`] returns it.
+    pub url: Uri,
+    /// Whether the node is one of `ClientConfig::urls`.
+    pub is_configured: bool,
+    network: Arc<Network>,
+    state: watch::Sender<State>,
+    queue: StreamQueue,
+}
+
+/// Parses a base URL, so that all spellings of it are equal.
+pub(crate) fn parse_url(text: &str) -> Result<Uri, Error> {
+    let url = reqwest::Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.and_then(|url| (url.origin().ascii_serialization() + url.path().trim_end_matches('/')).parse().ok())
+        .ok_or_else(|| Error::invalid_request(format!("{text:?} is not an http:// or https:// URL")))
+}
+
+pub(crate) fn uses_tls(url: &Uri) -> bool {
+    url.scheme() == Some(&Scheme::HTTPS)
+}
+
+pub(crate) fn format_url(base_url: &Uri, path: &str) -> String {
+    base_url.to_string().trim_end_matches('/').to_owned() + path
+}
+
+impl Node {
+    pub fn new(url: Uri, is_configured: bool, network: Arc<Network>) -> Arc<Self> {
+        let (state, queue) = (watch::Sender::default(), StreamQueue::new(INITIAL_STREAM_LIMIT));
+        Arc::new(Self { url, is_configured, network, state, queue })
+    }
+
+    pub fn get_failure_time(&self) -> Option<Instant> {
+        self.state.borrow().failure.as_ref().map(|(time, _)| *time)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.borrow().get_transport().is_some()
+    }
+
+    pub fn is_usable(&self) -> bool {
+        let state = self.state.borrow();
+        state.failure.is_none()
+            && (self.is_configured
+                || matches!(state.link, Link::Open(_))
+                || !self.network.is_direct_access_failing())
+    }
+
+    /// Starts a connection to an unusable node in the background, unless the last one failed too recently.
+    pub fn reconnect_if_due(self: &Arc<Self>) {
+        let (now, state) = (Instant::now(), self.state.borrow());
+        let is_due = matches!(state.link, Link::Closed)
+            && state.failure.as_ref().is_none_or(|(time, _)| *time + state.reconnect_interval <= now);
+        drop(state);
+        if is_due && (self.is_configured || self.network.try_start_probe(now)) {
+            self.start_connection();
+        }
+    }
+
+    /// Closes an HTTP/1.1 link after a timeout. It has no pings, so only a new handshake shows whether the node is silent.
+    pub fn record_timeout(&self) {
+        let transport = self.state.borrow().get_transport();
+        if let Some((Transport::Http1, generation)) = transport {
+            self.update_state(generation, State::close_link);
+        }
+    }
+
+    /// The error of a request that was not sent because of this node's failure.
+    pub fn create_connection_error(&self) -> Error {
+        let state = self.state.borrow();
+        let reason = state.failure.as_ref().map_or("no connection is open", |(_, reason)| reason);
+        let message = format!("cannot reach {}: {reason}", format_url(&self.url, ""));
+        Error::new(ErrorKind::Connection, "connection_failed", message, Outcome::NotApplied)
+    }
+
+    /// Sends the result of `build_request`, whose URI is only a path, once its entity's turn has come and the node is connected. If this
+    /// future is dropped before it has set `send_time`, the request has not left the client.
+    pub async fn send_request(
+        self: &Arc<Self>,
+        entity_hash: u64,
+        build_request: impl FnOnce(Instant) -> Request<Bytes>,
+        send_time: &OnceLock<Instant>,
+    ) -> Result<Response<Bytes>, Error> {
+        let mut permit = self.queue.acquire_permit(entity_hash).await;
+        let open_transport = self.state.borrow().get_transport();
+        let (transport, generation) = match open_transport {
+            Some(transport) => transport,
+            None => Box::pin(self.wait_for_transport()).await?,
+        };
+        let mut request = build_request(*send_time.get_or_init(Instant::now));
+        *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
+        let result = match transport {
+            Transport::Http2(connection) => connection.send_request(request).await,
+            Transport::Http1 => Box::pin(self.send_over_http1(request)).await,
+        };
+        match &result {
+            Ok(response) => permit.is_refused = response.status() == StatusCode::TOO_MANY_REQUESTS,
+            Err(error) if error.code == STREAM_RESET_CODE => {}
+            // A server that closes a connection in good order may well accept the next one.
+            Err(error) if error.outcome == Outcome::NotApplied => {
+                self.update_state(generation, State::close_link)
+            }
+            Err(error) => self.update_state(generation, |state| state.record_failure(error)),
+        }
+        drop(permit);
+        result
+    }
+
+    fn resolve_path(&self, path: Uri) -> Result<Uri, Error> {
+        let mut parts = path.into_parts();
+        if let (prefix @ [_, _, ..], Some(path)) = (self.url.path().as_bytes(), &mut parts.path_and_query) {
+            *path = PathAndQuery::try_from([prefix, path.as_str().as_bytes()].concat())
+                .map_err(Error::invalid_request)?;
+        }
+        (parts.scheme, parts.authority) = (self.url.scheme().cloned(), self.url.authority().cloned());
+        Uri::from_parts(parts).map_err(Error::invalid_request)
+    }
+
+    async fn send_over_http1(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+        let mut source = self.network.http.execute(request.try_into()?).await?;
+        let (status, headers) = (source.status(), std::mem::take(source.headers_mut()));
+        let mut response = Response::new(source.bytes().await?);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+
+    async fn wait_for_transport(self: &Arc<Self>) -> Result<(Transport, u64), Error> {
+        let (generation, mut states) = (self.start_connection(), self.state.subscribe());
+        let has_result = |state: &State| state.generation != generation || state.get_transport().is_some();
+        let transport = states.wait_for(has_result).await.ok().and_then(|state| state.get_transport());
+        transport.ok_or_else(|| self.create_connection_error())
+    }
+
+    /// Connects unless the link is open or opening. Returns the link's generation.
+    fn start_connection(self: &Arc<Self>) -> u64 {
+        let mut generation = 0;
+        let is_started = self.state.send_if_modified(|state| {
+            generation = state.generation;
+            matches!(state.link, Link::Closed).then(|| state.link = Link::Connecting).is_some()
+        });
+        if is_started {
+            let task = ConnectionTask { node: Arc::downgrade(self), generation };
+            tokio::spawn(task.run(self.url.clone(), self.network.clone()));
+        }
+        generation
+    }
+
+    /// Applies `change` unless the link of `generation` has closed.
+    fn update_state(&self, generation: u64, change: impl FnOnce(&mut State)) {
+        let was_usable = self.is_usable();
+        self.state.send_if_modified(|state| {
+            if state.generation != generation {
+                return false;
+            }
+            change(state);
+            if !self.is_configured {
+                self.network.record_direct_access(matches!(state.link, Link::Open(_)));
+            }
+            true
+        });
+        if self.is_usable() != was_usable {
+            self.network.changes.send_replace(());
+        }
+    }
+}
+
+/// Opens and runs one connection. It does not keep its node alive, so dropping the client closes the connection.
+struct ConnectionTask {
+    node: Weak<Node>,
+    generation: u64,
+}
+
+impl ConnectionTask {
+    fn update_state(&self, change: impl FnOnce(&mut State)) {
+        if let Some(node) = self.node.upgrade() {
+            node.update_state(self.generation, change);
+        }
+    }
+
+    fn set_stream_limit(&self, limit: usize) {
+        if let Some(node) =
+            self.node.upgrade().filter(|node| node.state.borrow().generation == self.generation)
+        {
+            // With a limit of 0, no request would ever notice the connection's end. h2 holds the one stream back.
+            node.queue.set_limit(limit.max(1));
+        }
+    }
+
+    fn open_link(&self, transport: Transport) {
+        let generation = self.generation;
+        self.update_state(|state| {
+            *state = State { link: Link::Open(transport), generation, ..State::default() }
+        });
+    }
+
+    async fn run(self, url: Uri, network: Arc<Network>) {
+        match self.connect(&url, &network).await {
+            Err(error) => {
+                self.update_state(|state| state.record_failure(&Error::from_transport(&error, true)))
+            }
+            Ok(None) => {
+                self.set_stream_limit(MAX_HTTP1_CONNECTIONS);
+                self.open_link(Transport::Http1);
+            }
+            Ok(Some((connection, driver, monitor))) => {
+                self.open_link(Transport::Http2(connection));
+                let mut driver = pin!(driver.run(|limit| self.set_stream_limit(limit)));
+                tokio::select! {
+                    biased;
+                    () = &mut driver => return,
+                    () = monitor.run(|is_silent| self.update_state(|state| state.set_silent(is_silent))) => {}
+                }
+                // New requests get a new connection. The open ones can still be answered on this one.
+                self.update_state(State::close_link);
+                driver.await;
+            }
+        }
+    }
+
+    /// Returns `None` if the server is to be reached over HTTP/1.1.
+    async fn connect(
+        &self,
+        url: &Uri,
+        network: &Network,
+    ) -> io::Result<Option<(Connection, Driver, Monitor)>> {
+        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
+        let socket = self.run_step(TcpStream::connect((host, port))).await??;
+        socket.set_nodelay(true)?;
+        if !uses_tls(url) {
+            if network.use_http2
+                && let Ok(connection) = self.run_step(open_connection(Box::new(socket))).await?
+            {
+                return Ok(Some(connection));
+            }
+            // A server that is exiting or full also closes the connection, so HTTP/1.1 must prove to work.
+            let probe = network.http.get(format_url(url, "/healthz")).send();
+            return self.run_step(probe).await?.map(|_| None).map_err(io::Error::other);
+        }
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        let stream = self.run_step(network.tls.connect(name, socket)).await??;
+        if stream.get_ref().1.alpn_protocol() != Some(b"h2") {
+            return Ok(None);
+        }
+        self.run_step(open_connection(Box::new(stream))).await?.map(Some).map_err(io::Error::other)
+    }
+
+    /// Runs one round trip of the handshake. A slow one makes the node silent, so that calls go elsewhere meanwhile.
+    async fn run_step<T>(&self, step: impl Future<Output = T>) -> io::Result<T> {
+        let mut step = pin!(step);
+        if let Ok(output) = tokio::time::timeout(PING_DELAY + PING_TIMEOUT, &mut step).await {
+            return Ok(output);
+        }
+        self.update_state(|state| state.set_silent(true));
+        Ok(tokio::time::timeout(CONNECT_TIMEOUT, step).await?)
+    }
+}
+
+impl Drop for ConnectionTask {
+    /// This also runs if the task's runtime shuts down while the client lives on.
+    fn drop(&mut self) {
+        self.update_state(|state| {
+            if !matches!(state.link, Link::Open(Transport::Http1)) {
+                state.close_link();
+            }
+        });
+    }
+}

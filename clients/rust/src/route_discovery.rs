@@ -1,0 +1,159 @@
+//! Loads the routes of placement groups, and repairs single routes. Both run in the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, Response};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use crate::entity::encode_text;
+use crate::node::{Node, parse_url};
+use crate::request::{NO_ENTITY_HASH, Request};
+use crate::route_table::Route;
+use crate::routes::{RouteKey, Routes};
+use crate::{Client, Entity, Error, Idempotency, Location};
+
+/// The response header in which a node that does not own the entity names its owner.
+const OWNER_URL_HEADER: http::HeaderName = http::HeaderName::from_static("pindb-owner-url");
+const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for its group's first table, before it is sent without a route.
+const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Deserialize)]
+struct RoutesResponse {
+    urls: Vec<String>,
+    /// The first hash in hexadecimal, and the indexes in `urls` of the owner and the standby.
+    partitions: Vec<(String, Option<usize>, Option<usize>)>,
+}
+
+impl RoutesResponse {
+    fn build_routes(&self, routes: &mut Routes) -> Option<Vec<Route>> {
+        let nodes: Vec<_> = self.urls.iter().map(|url| routes.register_node(url)).collect();
+        let get_node = |index: &Option<usize>| nodes.get((*index)?)?.clone();
+        let build_route = |(first_hash, owner, standby): &(String, _, _)| {
+            let first_hash = u64::from_str_radix(first_hash, 16).ok()?;
+            Some(Route { first_hash, owner: get_node(owner), standby: get_node(standby), ..Route::default() })
+        };
+        self.partitions.iter().map(build_route).collect()
+    }
+}
+
+impl Client {
+    /// Starts a load of the table of `key` if one is due. Returns whether an earlier load has ended.
+    pub(crate) fn refresh_table(&self, key: &RouteKey, now: Instant) -> bool {
+        if let Some(table) = self.shared.routes.read().get_table(key).filter(|table| !table.is_load_due(now))
+        {
+            return table.is_initialized;
+        }
+        let mut routes = self.shared.routes.write();
+        let table = routes.get_table_mut(key);
+        if table.is_load_due(now) {
+            table.postpone_load();
+            tokio::spawn(self.clone().load_table(key.clone()));
+        }
+        table.is_initialized
+    }
+
+    /// Waits for the first load of the table of `key`, but only for a part of a request's `timeout`.
+    pub(crate) async fn wait_for_table(&self, key: &RouteKey, timeout: Duration) {
+        let mut changes = self.shared.network.changes.subscribe();
+        let wait_until_initialized = async {
+            while self.shared.routes.read().get_table(key).is_some_and(|table| !table.is_initialized) {
+                _ = changes.changed().await;
+            }
+        };
+        _ = tokio::time::timeout(MAX_LOAD_WAIT.min(timeout / 4), wait_until_initialized).await;
+    }
+
+    async fn fetch_table(&self, key: &RouteKey) -> Result<RoutesResponse, Error> {
+        let query = key.site.as_ref().map(|site| format!("?site={}", encode_text(site))).unwrap_or_default();
+        let request = Request::new(Method::GET, format!("/v1/routes{query}"), &Idempotency::ReadOnly)?;
+        self.send_with_retries(&request, None, LOAD_TIMEOUT).await
+    }
+
+    async fn load_table(self, key: RouteKey) {
+        let response = self.fetch_table(&key).await;
+        let mut routes = self.shared.routes.write();
+        let table_routes = response.ok().and_then(|response| response.build_routes(&mut routes));
+        routes.get_table_mut(&key).finish_load(table_routes);
+        routes.remove_unused_nodes();
+        drop(routes);
+        self.shared.network.changes.send_replace(());
+    }
+}
+
+impl Entity {
+    /// Repairs the entity's route if `response` from `node` contradicts it.
+    pub(crate) fn check_route(&self, node: &Arc<Node>, response: &Response<Bytes>) {
+        let shared = &self.client.shared;
+        let routes = shared.routes.read();
+        let owner = routes.get_route(Some(&self.key)).and_then(|route| route.owner.as_ref());
+        let is_confirmed = owner.is_some_and(|owner| match response.headers().get(OWNER_URL_HEADER) {
+            Some(url) => url.to_str().is_ok_and(|url| parse_url(url).is_ok_and(|url| url == owner.url)),
+            None => Arc::ptr_eq(owner, node),
+        });
+        // Behind a load balancer even the owner's responses come from another URL than the route's.
+        let is_behind_proxy =
+            || owner.is_some_and(|owner| !owner.is_configured) && shared.network.is_direct_access_failing();
+        let is_stale =
+            !is_confirmed && (response.headers().contains_key(OWNER_URL_HEADER) || !is_behind_proxy());
+        drop(routes);
+        if is_stale {
+            self.start_lookup(|_| Some(node.clone()));
+        }
+    }
+
+    /// Asks a node other than the owner whether the entity has a new one.
+    pub(crate) fn look_for_successor(&self) {
+        self.start_lookup(|routes| {
+            let route = routes.get_route(Some(&self.key))?;
+            // The standby learns of a failover first, but it can be cut off together with the owner.
+            let preferred_route = Some(route).filter(|_| rand::random_ratio(3, 4));
+            routes.find_usable_node(preferred_route, |node| route.is_owner(node))
+        });
+    }
+
+    fn start_lookup(&self, select_node: impl FnOnce(&Routes) -> Option<Arc<Node>>) {
+        let (now, mut routes) = (Instant::now(), self.client.shared.routes.write());
+        let next_time = &mut routes.get_table_mut(&self.key).get_route_mut(self.key.hash).next_lookup_time;
+        if next_time.is_none_or(|time| time <= now) {
+            *next_time = Some(now + LOOKUP_TIMEOUT);
+            if let Some(node) = select_node(&routes) {
+                tokio::spawn(self.clone().look_up_route(node, now));
+            }
+        }
+    }
+
+    async fn fetch_location(&self, node: &Arc<Node>, deadline: Instant) -> Option<Location> {
+        let request =
+            Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
+        let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
+        let send_time = Default::default();
+        let response = node.send_request(NO_ENTITY_HASH, build_request, &send_time);
+        serde_json::from_slice(tokio::time::timeout_at(deadline, response).await.ok()?.ok()?.body()).ok()
+    }
+
+    async fn look_up_route(self, node: Arc<Node>, start_time: Instant) {
+        let location = self.fetch_location(&node, start_time + LOOKUP_TIMEOUT).await;
+        let (shared, next_lookup_time) = (&self.client.shared, Some(start_time + MIN_LOOKUP_INTERVAL));
+        let mut routes = shared.routes.write();
+        routes.get_table_mut(&self.key).get_route_mut(self.key.hash).next_lookup_time = next_lookup_time;
+        let Some(location) = location else { return };
+        let Some((first_hash, last_hash)) = location.parse_hash_range() else { return };
+        let Some(owner) = routes.register_node(&location.url) else { return };
+        let standby = location.standby_url.and_then(|url| routes.register_node(&url));
+        let table = routes.get_table_mut(&self.key);
+        let has_moved = !table.get_route(self.key.hash).is_owner(&owner);
+        let route =
+            Route { first_hash, owner: Some(owner), standby, epoch: location.epoch, next_lookup_time };
+        table.insert_route(route, last_hash);
+        drop(routes);
+        if has_moved {
+            shared.network.changes.send_replace(());
+        }
+    }
+}

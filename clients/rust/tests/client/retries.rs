@@ -1,0 +1,102 @@
+//! Retries, their budget, and outcomes.
+
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use pindb_client::{Client, ClientConfig, ErrorKind, Idempotency, Outcome, SqlValue, Statement};
+
+use crate::scripted_node::{Reply, connect, reserve_closed_port, start_node, wait_until};
+
+#[tokio::test]
+async fn every_attempt_of_a_call_has_the_same_key() {
+    let replies =
+        [Reply::Error(503, "unknown"), Reply::None, Reply::Error(429, "not_applied"), Reply::Success];
+    let node = start_node(&replies).await;
+    let client = Client::new(ClientConfig::new([&node.url], "token")).unwrap();
+    let entity = client.get_entity("Flight", "a/b ü?").unwrap();
+    assert_eq!(entity.call::<u32>("hold", ()).await.unwrap(), 7);
+    entity.call::<u32>("hold", ()).await.unwrap();
+    entity.read::<u32>("get", ()).await.unwrap();
+    let requests = node.requests.lock();
+    let keys: Vec<_> = requests.iter().map(|request| request.headers.get("idempotency-key")).collect();
+    assert!(keys[0].is_some() && keys[..4].iter().all(|key| *key == keys[0]));
+    assert_ne!(keys[4], keys[0]);
+    assert_eq!(keys[5], None);
+    assert_eq!(requests[0].uri.path(), "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
+}
+
+#[tokio::test]
+async fn the_outcome_covers_all_attempts() {
+    for (first_reply, expected) in [
+        (Reply::Error(503, "not_applied"), Outcome::NotApplied),
+        (Reply::Error(504, "unknown"), Outcome::Unknown),
+        (Reply::ProxyError, Outcome::Unknown),
+    ] {
+        let node = start_node(&[first_reply, Reply::Error(422, "not_applied")]).await;
+        let error = connect(&node.url).call::<u32>("hold", ()).await.unwrap_err();
+        assert_eq!((error.kind, error.outcome), (ErrorKind::Application, expected));
+        assert_eq!(error.exception.unwrap()["name"], "SoldOutError");
+        assert_eq!(node.requests.lock().len(), 2);
+        assert_eq!(node.requests.lock()[0].headers["idempotency-key"], error.idempotency_key.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_request_without_a_key_stops_at_an_unknown_outcome() {
+    let node =
+        start_node(&[Reply::Error(503, "not_applied"), Reply::Error(503, "unknown"), Reply::Success]).await;
+    let error =
+        connect(&node.url).call_with_options::<u32>("hold", (), &Idempotency::None.into()).await.unwrap_err();
+    assert_eq!((error.outcome, node.requests.lock().len()), (Outcome::Unknown, 2));
+}
+
+#[tokio::test]
+async fn an_outage_causes_few_retries_and_fails_no_call() {
+    const CALL_COUNT: usize = 3000;
+    let (node, start_time) = (start_node(&[Reply::Error(503, "not_applied")]).await, Instant::now());
+    let entity = connect(&node.url);
+    let end_outage = async {
+        wait_until(|| node.count_requests() >= CALL_COUNT).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        *node.replies.lock() = vec![Reply::Success];
+        let budget = 100 + CALL_COUNT / 10 + (10.0 * start_time.elapsed().as_secs_f64()) as usize;
+        assert!(node.count_requests() <= CALL_COUNT + budget + 1, "{}", node.count_requests());
+    };
+    tokio::join!(try_join_all((0..CALL_COUNT).map(|_| entity.call::<u32>("hold", ()))), end_outage)
+        .0
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_wait_gives_up_on_an_unreachable_cluster() {
+    let (url, _socket) = reserve_closed_port();
+    let config = ClientConfig::new([url], "token");
+    let client =
+        Client::new(ClientConfig { waits_for_connection: false, timeout: Duration::MAX, ..config }).unwrap();
+    let error = client.get_entity("Flight", "a").unwrap().call::<u32>("hold", ()).await.unwrap_err();
+    assert_eq!((error.kind, error.outcome), (ErrorKind::Connection, Outcome::NotApplied));
+}
+
+#[test]
+fn names_that_a_url_would_change_are_refused() {
+    let client = Client::new(ClientConfig::new(["http://127.0.0.1:1"], "token")).unwrap();
+    for name in ["", ".", ".."] {
+        assert_eq!(client.get_entity("Flight", name).err().unwrap().kind, ErrorKind::InvalidRequest);
+    }
+}
+
+#[test]
+fn sql_values_are_exact_or_refused() {
+    let values: Vec<SqlValue> = vec![
+        i64::MIN.into(),
+        1.0.into(),
+        "1".into(),
+        vec![0, 255].into(),
+        SqlValue::Null,
+        f64::NEG_INFINITY.into(),
+    ];
+    let text = serde_json::to_string(&values).unwrap();
+    assert_eq!(text, r#"[-9223372036854775808,1.0,"1",{"$base64":"AP8="},null,{"$float":"-Infinity"}]"#);
+    assert_eq!(serde_json::from_str::<Vec<SqlValue>>(&text).unwrap(), values);
+    assert!(Statement::encode_request(&[Statement::new("SELECT ?").bind(f64::NAN)]).is_err());
+}

@@ -1,0 +1,159 @@
+//! A server that answers as a test prescribes, and can be paused.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::request::Parts;
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use parking_lot::Mutex;
+use pindb_client::{Client, ClientConfig, Entity};
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
+
+pub const STREAM_LIMIT: u32 = 200;
+
+#[derive(Clone)]
+pub enum Reply {
+    Success,
+    Forwarded { owner_url: String },
+    Error(u16, &'static str),
+    ProxyError,
+    None,
+}
+
+pub struct ScriptedNode {
+    pub url: String,
+    /// The calls so far, without the requests for routes.
+    pub requests: Mutex<Vec<Parts>>,
+    /// The replies to the next calls. The last one is repeated.
+    pub replies: Mutex<Vec<Reply>>,
+    /// The bodies of `/v1/routes` and of any entity's location, which are not found while they are `None`.
+    pub routes: Mutex<Option<Value>>,
+    location: Mutex<Option<Value>>,
+    /// A paused node accepts connections, as its kernel would, but reads and writes nothing.
+    pub is_paused: watch::Sender<bool>,
+}
+
+impl ScriptedNode {
+    pub fn count_requests(&self) -> usize {
+        self.requests.lock().len()
+    }
+
+    /// Serves a table with one partition.
+    pub fn set_route(&self, owner_url: &str, standby_url: &str) {
+        *self.routes.lock() = Some(json!({"urls": [owner_url, standby_url], "partitions": [["0", 0, 1]]}));
+    }
+
+    /// Locates every entity in one partition.
+    pub fn set_location(&self, owner_url: &str) {
+        let partition = format!("0-0-{:x}", u64::MAX);
+        *self.location.lock() =
+            Some(json!({"owner": "a", "url": owner_url, "epoch": 2, "relays": [], "partition": partition}));
+    }
+
+    async fn respond(&self, request: Parts) -> Response {
+        if request.method.is_safe() {
+            let body = if request.uri.path().ends_with("/location") { &self.location } else { &self.routes };
+            return body.lock().clone().map(Json).ok_or(StatusCode::NOT_FOUND).into_response();
+        }
+        self.requests.lock().push(request);
+        let reply = match &mut *self.replies.lock() {
+            replies if replies.len() > 1 => replies.remove(0),
+            replies => replies[0].clone(),
+        };
+        let success = Json(json!({"result": 7, "sequence": 1}));
+        match reply {
+            Reply::Success => success.into_response(),
+            Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
+            Reply::Error(status, outcome) => {
+                let exception = json!({"name": "SoldOutError"});
+                let error =
+                    json!({"code": "scripted", "message": "", "outcome": outcome, "exception": exception});
+                (StatusCode::from_u16(status).unwrap(), Json(json!({"error": error}))).into_response()
+            }
+            Reply::ProxyError => (StatusCode::BAD_GATEWAY, "<html>").into_response(),
+            Reply::None => std::future::pending().await,
+        }
+    }
+}
+
+pub async fn start_node(replies: &[Reply]) -> Arc<ScriptedNode> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http2().max_concurrent_streams(STREAM_LIMIT).max_pending_accept_reset_streams(4096);
+    start_server(replies, builder).await
+}
+
+pub async fn start_http1_node(replies: &[Reply]) -> Arc<ScriptedNode> {
+    start_server(replies, Builder::new(TokioExecutor::new()).http1_only()).await
+}
+
+async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc<ScriptedNode> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = Arc::new(ScriptedNode {
+        url: format!("http://{}", listener.local_addr().unwrap()),
+        requests: Mutex::default(),
+        replies: Mutex::new(replies.to_vec()),
+        routes: Mutex::default(),
+        location: Mutex::default(),
+        is_paused: watch::Sender::new(false),
+    });
+    let server = node.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (node, builder, mut pauses) = (server.clone(), builder.clone(), server.is_paused.subscribe());
+            socket.set_nodelay(true).unwrap();
+            let service = service_fn(move |request: Request<Incoming>| {
+                let node = node.clone();
+                async move { Ok::<_, Infallible>(node.respond(request.into_parts().0).await) }
+            });
+            tokio::spawn(async move {
+                let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
+                while pauses.wait_for(|is_paused| !is_paused).await.is_ok() {
+                    tokio::select! {
+                        biased;
+                        _ = pauses.changed() => {}
+                        _ = &mut connection => return,
+                    }
+                }
+            });
+        }
+    });
+    node
+}
+
+/// Returns the URL of a port that refuses connections for as long as the socket exists.
+pub fn reserve_closed_port() -> (String, TcpSocket) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    (format!("http://{}", socket.local_addr().unwrap()), socket)
+}
+
+/// Returns a client that never sends a copy because of `attempt_timeout`, so that tests see the other mechanisms.
+pub fn create_client(url: &str) -> Client {
+    Client::new(ClientConfig {
+        attempt_timeout: Duration::from_hours(1),
+        ..ClientConfig::new([url], "token")
+    })
+    .unwrap()
+}
+
+pub fn connect(url: &str) -> Entity {
+    create_client(url).get_entity("Flight", "a/b ü?").unwrap()
+}
+
+pub async fn wait_until(predicate: impl Fn() -> bool) {
+    let poll = async {
+        while !predicate() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), poll).await.unwrap();
+}
