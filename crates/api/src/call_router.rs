@@ -73,8 +73,9 @@ impl CallRouter {
         let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
             if let Some(responder) = responder {
                 let (router, ready_time) = (receiver.clone(), Instant::now());
-                receiver.context.tasks.spawn(async move {
-                    let origin = RequestOrigin { read_delay: ready_time.elapsed(), busy_entity_signal: None };
+                // The request stays on the event loop of its connection.
+                tokio::spawn(async move {
+                    let origin = RequestOrigin { read_delay: ready_time.elapsed() };
                     responder(origin.attach_to(router.answer_forwarded_request(payload)).await);
                 });
             }

@@ -16,7 +16,7 @@ pub struct HttpConfig {
     /// The total size of the requests in progress, past which new ones get 429.
     pub max_buffered_mib: usize,
     /// Past this rate of `overloaded` responses, the connections that get them are paused, and may be closed. 0 selects
-    /// 2,000 per core, and at most 25,000 per `node.io_threads`.
+    /// 2,000 per core.
     pub max_refusals_per_second: u32,
     /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files.
     pub max_connections: usize,

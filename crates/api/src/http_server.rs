@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderName, HeaderValue, Method, Request, Uri, Version};
 use axum::response::{IntoResponse, Response};
@@ -16,8 +16,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use pindb_executor::{TaskScope, start_runtime_thread};
-use pindb_runtime::ErrorCode;
+use pindb_executor::count_cores;
+use pindb_runtime::{ErrorCode, RequestOrigin};
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
@@ -31,21 +31,14 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use self::backpressure::Backpressure;
-use self::connection_threads::{ConnectionState, ConnectionThreads};
-use self::movable_socket::MovableSocket;
-use self::polling_thread::PollingThread;
 use self::refusals::RefusalObserver;
 use self::throttled_socket::ThrottledSocket;
 use crate::SecurityConfig;
 use crate::draining_body::DrainingBody;
-use crate::http_threads::HttpThreads;
 use crate::node::Node;
 use crate::routes::{LoggedError, call_method, parse_timeout_ms, split_call_path};
 
 mod backpressure;
-mod connection_threads;
-mod movable_socket;
-mod polling_thread;
 mod refusals;
 mod throttled_socket;
 mod wake_timer;
@@ -57,9 +50,8 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 /// Replaces `http.idle_timeout_ms` while connections are refused.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// A refusal costs about 25 µs. These are a twentieth of a core, and most of one HTTP thread.
+/// A refusal costs about 25 µs. These are a twentieth of a core.
 const REFUSALS_PER_CORE_SECOND: usize = 2_000;
-const REFUSALS_PER_THREAD_SECOND: usize = 25_000;
 
 pub struct HttpServer {
     router: Router,
@@ -69,8 +61,6 @@ pub struct HttpServer {
     connections: TaskTracker,
     max_connections: usize,
     connection_refused: Notify,
-    connection_threads: ConnectionThreads,
-    polling_thread: Option<Arc<PollingThread>>,
     backpressure: Arc<Backpressure>,
     shutdown: CancellationToken,
 }
@@ -108,10 +98,8 @@ pub fn create_tls_acceptor(
 
 /// Returns refusals per second.
 fn compute_refusal_budget(node: &Node) -> u32 {
-    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
     match node.http_config.max_refusals_per_second {
-        0 => (node.host_config.get_worker_count() * REFUSALS_PER_CORE_SECOND)
-            .min(thread_count * REFUSALS_PER_THREAD_SECOND) as u32,
+        0 => (count_cores() * REFUSALS_PER_CORE_SECOND) as u32,
         budget => budget,
     }
 }
@@ -123,8 +111,6 @@ impl HttpServer {
         router: Router,
         node: Arc<Node>,
     ) -> std::io::Result<Arc<Self>> {
-        let can_poll = node.runtime.is_some() && node.host_config.get_polling_worker_count() > 0;
-        let polling_thread = can_poll.then(|| PollingThread::start(&TaskScope::new())).transpose()?;
         let idle_timeout = Duration::from_millis(node.http_config.idle_timeout_ms);
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
@@ -153,8 +139,6 @@ impl HttpServer {
             tls_acceptor,
             builder,
             connections,
-            connection_threads: ConnectionThreads::new(),
-            polling_thread,
             backpressure,
             shutdown,
         });
@@ -170,57 +154,41 @@ impl HttpServer {
     }
 
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut threads = HttpThreads::new(|tasks| start_runtime_thread("http", tasks));
         while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
-            if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket, &mut threads)) {
+            if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket)) {
                 tracing::warn!(%error, "cannot accept a client connection");
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
         }
     }
 
-    fn start_connection(
-        self: &Arc<Self>,
-        socket: TcpStream,
-        threads: &mut HttpThreads,
-    ) -> std::io::Result<()> {
+    fn start_connection(self: &Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
         if self.connections.len() >= self.max_connections {
             metrics::counter!("pindb_http_refused_connections_total").increment(1);
             self.connection_refused.notify_waiters();
             return Ok(());
         }
-        let runtime = threads.select_runtime()?;
-        let (server, thread_reference) = (self.clone(), runtime.clone());
         let observer = RefusalObserver::new(self.backpressure.clone(), rand::random());
-        if self.backpressure.has_paused_connections() {
-            observer.report_overload();
-        }
-        let state = ConnectionState::new(observer, self.polling_thread.clone());
-        let connection = self.clone().serve_socket(socket.into_std()?, state.clone()).map(drop).boxed();
-        let connection = state.observer.wake_timer.time_wake_ups(connection).boxed();
-        let serve = async move {
-            server.connection_threads.run_connection(connection, state).await;
-            drop(thread_reference);
-        };
-        self.connections.spawn_on(serve, &runtime);
+        let connection = self.clone().serve_socket(socket.into_std()?, observer.clone()).boxed();
+        let connection = observer.wake_timer.time_wake_ups(connection);
+        self.node.context.tasks.select_call_scope().spawn(self.connections.track_future(connection));
         Ok(())
     }
 
     async fn serve_socket(
         self: Arc<Self>,
         socket: std::net::TcpStream,
-        state: Arc<ConnectionState>,
+        observer: Arc<RefusalObserver>,
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let socket =
-            ThrottledSocket::new(MovableSocket::new(socket, state.has_moved.clone()), state.observer.clone());
+        let socket = ThrottledSocket::new(socket, observer.clone());
         let read_timeout = Duration::from_millis(self.node.http_config.read_timeout_ms);
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, read_timeout, &state).await,
+            None => self.serve_connection(socket, read_timeout, &observer).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), read_timeout, &state).await;
+                self.serve_connection(Box::new(stream), read_timeout, &observer).await;
             }
         }
         Ok(())
@@ -239,24 +207,20 @@ impl HttpServer {
     fn serve_request(
         &self,
         request: Request<hyper::body::Incoming>,
-        state: Arc<ConnectionState>,
+        observer: Arc<RefusalObserver>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-        let ready_time = state.observer.wake_timer.get_current_poll().ready_time;
-        let is_call = request.method() == Method::POST && uri.path().starts_with("/v1/entities/");
-        state.observer.request_count.fetch_add(1, Ordering::Relaxed);
-        state.observer.is_sequential.store(request.version() < Version::HTTP_2, Ordering::Relaxed);
-        state.polling.record_request(request.body().size_hint().exact().filter(|_| is_call));
+        let ready_time = observer.wake_timer.get_current_poll().ready_time;
+        observer.request_count.fetch_add(1, Ordering::Relaxed);
+        observer.is_sequential.store(request.version() < Version::HTTP_2, Ordering::Relaxed);
         let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
         let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.http_config.default_timeout_ms));
         let handler = self.route_request(DrainingBody::wrap_request(request).map(Body::new));
         async move {
-            let observer = &state.observer;
-            let mut response = observer.describe_origin(ready_time.elapsed()).attach_to(handler).await;
+            let mut response = RequestOrigin { read_delay: ready_time.elapsed() }.attach_to(handler).await;
             let error = response.extensions_mut().remove::<LoggedError>();
             let error_code =
                 error.inspect(|error| error.write_log(&request_id, uri.path())).map(|error| error.0.code);
-            state.polling.record_response(response.body().size_hint().exact());
             response.headers_mut().insert(REQUEST_ID, request_id);
             if error_code == Some(ErrorCode::Overloaded) {
                 drop((uri, std::mem::take(response.extensions_mut())));
@@ -270,11 +234,11 @@ impl HttpServer {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         read_timeout: Duration,
-        state: &Arc<ConnectionState>,
+        observer: &Arc<RefusalObserver>,
     ) {
-        let service = hyper::service::service_fn(|request| self.serve_request(request, state.clone()));
+        let service = hyper::service::service_fn(|request| self.serve_request(request, observer.clone()));
         let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-        let count_requests = || state.observer.request_count.load(Ordering::Relaxed);
+        let count_requests = || observer.request_count.load(Ordering::Relaxed);
         let first_request_timeout = async {
             tokio::time::sleep(read_timeout).await;
             count_requests() > 0

@@ -7,7 +7,6 @@ mod config;
 mod deployments;
 mod draining_body;
 mod http_server;
-mod http_threads;
 mod metric_catalog;
 mod metric_history;
 mod node;

@@ -7,7 +7,7 @@ use axum::Router;
 use metrics_exporter_prometheus::PrometheusHandle;
 use pindb_archive::Archive;
 use pindb_cluster::Cluster;
-use pindb_runtime::{HostConfig, Runtime};
+use pindb_runtime::Runtime;
 use pindb_transport::NodeContext;
 use tokio::sync::Semaphore;
 
@@ -22,7 +22,6 @@ pub type FaultReloader = Box<dyn Fn() -> anyhow::Result<()> + Send + Sync>;
 
 pub struct NodeOptions {
     pub http_config: HttpConfig,
-    pub host_config: HostConfig,
     pub context: NodeContext,
     pub url: Arc<str>,
     pub archive: Archive,
@@ -37,7 +36,6 @@ pub struct NodeOptions {
 
 pub struct Node {
     pub(crate) http_config: HttpConfig,
-    pub(crate) host_config: HostConfig,
     pub context: NodeContext,
     /// The URL that clients are given for this node.
     pub(crate) url: Arc<str>,
@@ -64,7 +62,6 @@ impl Node {
     pub fn start(options: NodeOptions) -> (Arc<Self>, Router) {
         let NodeOptions {
             http_config,
-            host_config,
             context,
             url,
             archive,
@@ -89,7 +86,6 @@ impl Node {
             owner_proxy,
             runtime,
             http_config,
-            host_config,
             context,
             url,
             archive,

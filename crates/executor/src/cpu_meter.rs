@@ -6,6 +6,11 @@ use pindb_protocol::CpuUsage;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
+/// The cores that the process may use, by its affinity and its cgroup's quota.
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, Into::into)
+}
+
 /// Cumulative times in seconds.
 #[derive(Clone, Copy, Default)]
 struct CpuTimes {

@@ -1,17 +1,21 @@
-//! Threads, tasks, timers, and the injected clock and randomness.
+//! Event loops, the scheduler, tasks, timers, and the injected clock and randomness.
 
 mod background_runtime;
 mod cpu_meter;
 mod environment;
 mod runtime_thread;
+mod scheduler;
 mod seeded_environment;
 mod task_scope;
 mod time_slice;
 mod timer;
 
-pub use cpu_meter::CpuMeter;
+pub use cpu_meter::{CpuMeter, count_cores};
 pub use environment::{Environment, SystemEnvironment};
-pub use runtime_thread::{start_runtime_thread, start_runtime_thread_with};
+pub use scheduler::{
+    Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, is_in_slice, release_processor,
+    yield_if_long,
+};
 pub use seeded_environment::SeededEnvironment;
 pub use task_scope::TaskScope;
 pub use time_slice::lengthen_time_slice;

@@ -6,26 +6,24 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::TaskScope;
 
-/// Starts a single-threaded tokio runtime that runs until `tasks` is cancelled. Its tasks wake each other
-/// without a system call, and never wait for those of another runtime.
-pub fn start_runtime_thread(name: &str, tasks: &TaskScope) -> io::Result<Handle> {
-    start_runtime_thread_with(name, tasks, |builder| builder)
-}
+/// Slices and blocking work run SQLite and QuickJS, which can recurse past the default of 2 MiB.
+pub(crate) const THREAD_STACK_BYTES: usize = 8 << 20;
 
-/// Like [`start_runtime_thread`], with further settings from `configure`.
-pub fn start_runtime_thread_with(
-    name: &str,
-    tasks: &TaskScope,
-    configure: impl FnOnce(&mut Builder) -> &mut Builder,
-) -> io::Result<Handle> {
-    // Tasks that another thread wakes together, such as the calls of one batch, all run before the connection
-    // that they wake in turn. It then sends their output with one system call.
-    let runtime = configure(&mut Builder::new_current_thread())
+/// Builds a single-threaded runtime, whose tasks wake each other without a system call.
+pub(crate) fn build_event_loop() -> io::Result<Runtime> {
+    // Tasks that are woken together from outside the runtime, such as the calls of one batch, all run before the
+    // connection that they wake in turn. It then sends their output with one system call.
+    Builder::new_current_thread()
         .global_queue_interval(1)
         .thread_name("blocking")
+        .thread_stack_size(THREAD_STACK_BYTES)
         .enable_all()
-        .build()?;
-    run_until_cancelled(runtime, name, tasks)
+        .build()
+}
+
+/// Starts an event loop on a thread of its own, which runs until `tasks` is cancelled.
+pub(crate) fn start_runtime_thread(name: &str, tasks: &TaskScope) -> io::Result<Handle> {
+    run_until_cancelled(build_event_loop()?, name, tasks)
 }
 
 impl TaskScope {

@@ -1,14 +1,16 @@
 //! Groups of tasks that stop together.
 
+use std::iter::Cycle;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::background_runtime::{has_low_priority, start_background_runtime};
-use crate::start_runtime_thread;
+use crate::runtime_thread::start_runtime_thread;
 
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
 pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
@@ -17,7 +19,8 @@ pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
 #[derive(Clone)]
 pub struct TaskScope {
     runtime: Handle,
-    replication_runtime: Handle,
+    lease_runtime: Handle,
+    call_loops: Arc<Mutex<Cycle<std::vec::IntoIter<Handle>>>>,
     background_runtime: Handle,
     cancellation: CancellationToken,
     is_single_threaded: bool,
@@ -30,7 +33,8 @@ impl TaskScope {
     pub fn new() -> Self {
         Self {
             runtime: Handle::current(),
-            replication_runtime: Handle::current(),
+            lease_runtime: Handle::current(),
+            call_loops: Arc::new(Mutex::new(vec![Handle::current()].into_iter().cycle())),
             background_runtime: Handle::current(),
             cancellation: CancellationToken::new(),
             is_single_threaded: false,
@@ -43,15 +47,27 @@ impl TaskScope {
         Self { is_single_threaded: true, ..Self::new() }
     }
 
-    /// Gives replication a thread of its own, so that appends and heartbeats never wait for other tasks.
-    pub fn with_replication_thread(self) -> std::io::Result<Self> {
-        Ok(Self { replication_runtime: start_runtime_thread("replication", &self)?, ..self })
+    /// Gives leases a thread of their own, so that heartbeats never wait for calls.
+    pub fn with_lease_thread(self) -> std::io::Result<Self> {
+        Ok(Self { lease_runtime: start_runtime_thread("lease", &self)?, ..self })
     }
 
-    /// The same scope, spawning on the replication thread if there is one. Its tasks must be brief.
+    /// The same scope, spawning on the lease thread if there is one. Its tasks must be brief.
     #[must_use]
-    pub fn to_replication_scope(&self) -> Self {
-        self.to_runtime_scope(self.replication_runtime.clone())
+    pub fn to_lease_scope(&self) -> Self {
+        self.to_runtime_scope(self.lease_runtime.clone())
+    }
+
+    /// Sets the event loops that serve connections with calls. `event_loops` must not be empty.
+    #[must_use]
+    pub fn with_call_loops(self, event_loops: Vec<Handle>) -> Self {
+        Self { call_loops: Arc::new(Mutex::new(event_loops.into_iter().cycle())), ..self }
+    }
+
+    /// The same scope, spawning on the next of the event loops for calls.
+    #[must_use]
+    pub fn select_call_scope(&self) -> Self {
+        self.to_runtime_scope(self.call_loops.lock().next().expect("there is an event loop for calls"))
     }
 
     /// Gives bulk work threads of its own, with a low CPU priority.

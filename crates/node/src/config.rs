@@ -55,7 +55,8 @@ pub struct ProcessConfig {
     pub advertise_url: Option<String>,
     /// The `host:port` that nodes are given, if it is not `advertise_host` with the port of `peer_listen`.
     pub peer_advertise_address: Option<String>,
-    /// The threads for network I/O. 0 selects a number from the core count.
+    /// The event loops, which serve connections and run short turns. If there are several, the first serves
+    /// replication instead of clients. 0 selects a number from the core count.
     pub io_threads: usize,
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::bail;
+use pindb_executor::{Scheduler, count_cores, is_in_slice};
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -12,12 +13,8 @@ use crate::NodeConfig;
 use crate::data_directory::lock_data_directory;
 use crate::startup::start_node;
 
-const MAX_DEFAULT_IO_THREADS: usize = 4;
-/// Blocking threads run a deployment's migrations, and SQLite can recurse past the default of 2 MiB.
-const THREAD_STACK_BYTES: usize = 8 << 20;
+const MAX_DEFAULT_CALL_LOOPS: usize = 4;
 const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The runtime catches the panics of entity code, which runs on threads with this name prefix.
-const ENTITY_THREAD_PREFIX: &str = "entity";
 
 /// Runs a node until SIGTERM or SIGINT, then hands its partitions off. Call it once per process, outside of
 /// an async runtime.
@@ -29,23 +26,18 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     abort_on_panic();
     crate::allocator::start_purge_thread(&config)?;
     crate::disable_huge_pages();
-    let thread_count = match config.node.io_threads {
-        0 => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_IO_THREADS),
-        thread_count => thread_count,
+    let loop_count = match (config.node.io_threads, count_cores()) {
+        (0, ..=2) => 1,
+        (0, core_count) => 1 + (core_count / 2).min(MAX_DEFAULT_CALL_LOOPS),
+        (loop_count, _) => loop_count,
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("io")
-        .thread_stack_size(THREAD_STACK_BYTES)
-        .enable_all()
-        .build()?;
-    let result = runtime.block_on(serve_until_signal(config, native_application));
-    runtime.shutdown_background();
-    result
+    let scheduler = Scheduler::start(config.host.get_scheduler_config(loop_count))?;
+    scheduler.list_event_loops()[0].block_on(serve_until_signal(config, scheduler, native_application))
 }
 
 async fn serve_until_signal(
     config: NodeConfig,
+    scheduler: Arc<Scheduler>,
     native_application: Option<Arc<dyn Application>>,
 ) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -56,7 +48,7 @@ async fn serve_until_signal(
         }
     };
     let (node, server) = tokio::select! {
-        started = start_node(config, native_application) => started?,
+        started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
     tokio::select! {
@@ -77,11 +69,12 @@ async fn serve_until_signal(
 }
 
 /// A crash is a fault that the protocol tolerates. A node that runs on with a broken invariant is not.
+/// Within a slice, the runtime catches the panics of entity code, and the scheduler aborts on any other.
 fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        if !std::thread::current().name().is_some_and(|name| name.starts_with(ENTITY_THREAD_PREFIX)) {
+        if !is_in_slice() {
             std::process::abort();
         }
     }));

@@ -11,7 +11,7 @@ use pindb_api::{
 };
 use pindb_archive::{Archive, ArchiveError};
 use pindb_cluster::{Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers};
-use pindb_executor::{Environment, SystemEnvironment, TaskScope};
+use pindb_executor::{Environment, Scheduler, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost};
 use pindb_relay::LocalDisk;
 use pindb_replication::RelayService;
@@ -29,9 +29,14 @@ const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) async fn start_node(
     config: NodeConfig,
+    scheduler: Arc<Scheduler>,
     native_application: Option<Arc<dyn Application>>,
 ) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
-    let tasks = TaskScope::new().with_replication_thread()?.with_background_threads()?;
+    let mut event_loops = scheduler.list_event_loops();
+    // The first loop serves replication. If there are others, a flood of calls cannot delay it.
+    let call_loops = event_loops.split_off(usize::from(event_loops.len() > 1));
+    let tasks =
+        TaskScope::new().with_call_loops(call_loops).with_lease_thread()?.with_background_threads()?;
     let metrics = install_recorder(&tasks)?;
     let crash_reporter = CrashReporter::install_handler()?;
     let system_environment = Arc::new(SystemEnvironment::default());
@@ -108,8 +113,9 @@ pub(crate) async fn start_node(
         };
         relay = Some(wait_for_object_store(start_relay).await.context("cannot start the relay")?);
     }
-    let runtime = has_role(Role::Host)
-        .then(|| Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone()));
+    let runtime = has_role(Role::Host).then(|| {
+        Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone(), scheduler)
+    });
     let runtime = runtime.transpose().context("cannot start the host")?;
     let deployments = Arc::new(Deployments::new(
         context.clone(),
@@ -152,7 +158,6 @@ pub(crate) async fn start_node(
     context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers));
     let (node, routes) = Node::start(NodeOptions {
         http_config: config.http,
-        host_config: config.host,
         context,
         url,
         archive,

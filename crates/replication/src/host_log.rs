@@ -1,6 +1,6 @@
 //! Connects [`LogWriter`] to the network and the archive.
 //!
-//! An append changes threads once: the log's task forms and sends its batch. The task of the connection that
+//! The log's task, on the first event loop, forms and sends an append's batch. The task of the connection that
 //! delivers the third acknowledgement runs its callback.
 
 use std::sync::{Arc, Weak};
@@ -49,6 +49,8 @@ pub struct HostLog {
     completions: ActionQueue<Action>,
     other_actions: ActionQueue<Action>,
     wakeup: Arc<Wakeup>,
+    /// Served by the lease thread, so that a busy event loop delays no heartbeat.
+    heartbeat_wakeup: Arc<Wakeup>,
     pub(crate) lease: ReadLease,
     /// Lets one stalled request at a time probe the object store.
     pub(crate) store_probe_permit: Semaphore,
@@ -84,6 +86,7 @@ impl HostLog {
             completions: ActionQueue::new(),
             other_actions: ActionQueue::new(),
             wakeup: Arc::default(),
+            heartbeat_wakeup: Arc::default(),
             store_probe_permit: Semaphore::new(1),
             lease: ReadLease::new(&*context.environment),
             ensemble: watch::Sender::new(manifest.ensemble),
@@ -93,11 +96,10 @@ impl HostLog {
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
         });
-        log.node_context.tasks.to_replication_scope().spawn(run_timeouts(
-            Arc::downgrade(&log),
-            log.wakeup.clone(),
-            log.context.environment.clone(),
-        ));
+        let tasks = &log.node_context.tasks;
+        for (tasks, wakeup) in [(tasks, &log.wakeup), (&tasks.to_lease_scope(), &log.heartbeat_wakeup)] {
+            tasks.spawn(run_timeouts(Arc::downgrade(&log), wakeup.clone(), log.context.environment.clone()));
+        }
         log.context.tasks.spawn(sample_log(log.clone(), Duration::from_millis(manifest.lease_period_ms)));
 
         // The caller learns of an early end in the same way as of a later one.
@@ -171,11 +173,12 @@ impl HostLog {
         self.lease.set_end(writer.get_lease_end());
         self.completions.push_actions(completions);
         self.other_actions.push_actions(other_actions);
-        let timeout = writer.poll_timeout();
+        let (timeout, heartbeat_time) = (writer.poll_timeout(), writer.get_heartbeat_time());
         drop(writer);
         self.completions.execute_actions(|action| self.execute_action(action));
         self.other_actions.execute_actions(|action| self.execute_action(action));
-        self.wakeup.schedule_at(timeout);
+        self.wakeup.schedule_at(timeout.filter(|_| timeout != heartbeat_time));
+        self.heartbeat_wakeup.schedule_at(heartbeat_time);
     }
 
     fn execute_action(self: &Arc<Self>, action: Action) {
@@ -236,6 +239,7 @@ async fn run_timeouts(log: Weak<HostLog>, wakeup: Arc<Wakeup>, environment: Arc<
 impl Drop for HostLog {
     fn drop(&mut self) {
         self.wakeup.schedule_now();
+        self.heartbeat_wakeup.schedule_now();
     }
 }
 

@@ -110,7 +110,7 @@ impl RelayService {
         register_service(&relay.context, Service::Relay, &relay, Relay::handle_relay_message);
         register_service(&relay.context, Service::Recovery, &relay, Relay::handle_recovery_request);
         register_service(&relay.context, Service::Probe, &relay, Relay::handle_probe_request);
-        tasks.to_replication_scope().spawn(relay.clone().run_timeouts());
+        tasks.to_lease_scope().spawn(relay.clone().run_timeouts());
         tasks.spawn(relay.clone().run_ticks());
         Ok(Self { relay })
     }

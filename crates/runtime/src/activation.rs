@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use pindb_executor::Group;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
 use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -67,40 +68,16 @@ pub(crate) enum Restore {
     Prefetched(CachedCopy, OwnedSemaphorePermit),
 }
 
-/// Counts a new partition's entities towards the number of workers for activations, until it is dropped.
-struct InheritedEntities {
-    host: Arc<Host>,
-    count: isize,
-}
-
-impl InheritedEntities {
-    fn new(partition: &Partition) -> Self {
-        let mut count = 0;
-        partition.owned.source.visit_entities(&mut |_, _| count += 1);
-        partition.host.pool.add_inherited_entities(count);
-        Self { host: partition.host.clone(), count }
-    }
-}
-
-impl Drop for InheritedEntities {
-    fn drop(&mut self) {
-        self.host.pool.add_inherited_entities(-self.count);
-    }
-}
-
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
-    let _inherited_entities = InheritedEntities::new(&partition);
     _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
     partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
-    while partition.owned.source.is_in_bulk_restore() {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
 }
 
 fn is_competing_with_calls(host: &Host) -> bool {
     let idle_cores = host.cpu_usage.lock().idle_cores;
-    idle_cores < MIN_PREFETCH_IDLE_CORES && host.pool.count_waiting_activations() >= BUSY_JOB_COUNT
+    idle_cores < MIN_PREFETCH_IDLE_CORES
+        && host.scheduler.count_waiting_tasks(Group::Activation) >= BUSY_JOB_COUNT
 }
 
 async fn install_entities(partition: Arc<Partition>) {

@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
+use pindb_executor::Group;
+
 use crate::overload::{Backlog, OverloadDetector};
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode, RequestOrigin};
@@ -97,7 +99,6 @@ impl AdmissionPermit {
         {
             return Err(permit.create_refusal(OVERLOAD_MESSAGE));
         }
-        RequestOrigin::report_entity_load(entity_requests);
         Ok(permit)
     }
 
@@ -113,9 +114,16 @@ impl AdmissionPermit {
             && (!self.is_in_bulk_restore() || queue_time >= self.timeout - self.timeout / QUEUE_TIME_DIVISOR)
     }
 
+    /// Counts the waiting tasks that go before a new one, and all but activations.
+    fn count_waiting_tasks(&self) -> (usize, usize) {
+        let scheduler = &self.slot.get_host().scheduler;
+        let new_task_count = scheduler.count_waiting_tasks(Group::Short);
+        (new_task_count, new_task_count + scheduler.count_waiting_tasks(Group::Busy))
+    }
+
     /// Entities take turns, so each of the `queued_count` requests before this one may wait for all waiting tasks.
     fn has_long_wait(&self, queued_count: u32) -> bool {
-        let (new_task_count, task_count) = self.slot.get_host().pool.count_waiting_tasks();
+        let (new_task_count, task_count) = self.count_waiting_tasks();
         new_task_count + queued_count as usize * (task_count + 1) >= LONG_WAIT_TURN_COUNT
     }
 
@@ -132,7 +140,7 @@ impl AdmissionPermit {
         // With few others in the queues, the request has waited for one long turn, and refusing it would gain nothing.
         let host = self.slot.get_host();
         if self.slot.load.queued_count.load(Relaxed) < LIGHT_ENTITY_REQUEST_COUNT
-            && host.pool.count_waiting_tasks().1 < LIGHT_ENTITY_REQUEST_COUNT as usize
+            && self.count_waiting_tasks().1 < LIGHT_ENTITY_REQUEST_COUNT as usize
         {
             return Ok(());
         }

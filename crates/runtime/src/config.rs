@@ -1,5 +1,6 @@
 //! The `host` section of a node's configuration.
 
+use pindb_executor::{SchedulerConfig, count_cores};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,13 +14,12 @@ pub struct HostConfig {
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
     pub max_response_mib: u64,
-    /// Threads that run short turns at the same time. 0 selects the number of cores.
+    /// Threads that run long turns, and the backlog of the event loops. 0 selects the number of cores that no event
+    /// loop for calls uses.
     pub worker_threads: usize,
-    /// Threads in all, including those in long turns and those that wait for pages.
+    /// Long turns that may wait for a worker, each on a thread of its own. Past that, the newest gets 429. As many
+    /// turns may wait for pages.
     pub max_threads: usize,
-    /// Workers that stay awake between calls while the host gets over 1,000 a second, which lowers latency. Each then
-    /// occupies a core, so at most a quarter of `worker_threads` do. If any do, so does one HTTP thread.
-    pub max_polling_threads: usize,
     /// Idle in-memory instances that are kept for later calls.
     pub max_cached_instances: usize,
     /// Confirms every read with the relays instead of the lease. Reads then depend on no clock, but each costs a
@@ -70,16 +70,14 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
-    pub fn get_worker_count(&self) -> usize {
-        match self.worker_threads {
-            0 => std::thread::available_parallelism().map_or(1, Into::into),
+    /// With more than one of `loop_count` event loops, the first serves no calls and needs only part of a core.
+    pub fn get_scheduler_config(&self, loop_count: usize) -> SchedulerConfig {
+        let call_loop_count = loop_count - usize::from(loop_count > 1);
+        let worker_count = match self.worker_threads {
+            0 => count_cores().saturating_sub(call_loop_count).max(1),
             worker_count => worker_count,
-        }
-    }
-
-    pub fn get_polling_worker_count(&self) -> usize {
-        const CORES_PER_POLLING_WORKER: usize = 4;
-        self.max_polling_threads.min(self.get_worker_count() / CORES_PER_POLLING_WORKER)
+        };
+        SchedulerConfig { loop_count, worker_count, max_waiting_slices: self.max_threads.max(1) }
     }
 }
 
@@ -92,7 +90,6 @@ impl Default for HostConfig {
             max_response_mib: 32,
             worker_threads: 0,
             max_threads: 512,
-            max_polling_threads: 2,
             max_cached_instances: 128,
             quorum_reads: false,
             default_timeout_ms: 30_000,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pindb_executor::{Environment, TaskScope};
+use pindb_executor::{Environment, Scheduler, TaskScope};
 use pindb_protocol::CpuUsage;
 use pindb_storage::Storage;
 
@@ -15,7 +15,6 @@ use crate::admission::HostLoad;
 use crate::application::{Class, Deployment};
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
-use crate::scheduler::WorkerPool;
 use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response};
 
 /// Delivers an entity's calls to other entities, wherever they are.
@@ -26,7 +25,7 @@ pub trait Router: Send + Sync + 'static {
 pub(crate) struct Host {
     pub config: HostConfig,
     pub storage: Storage,
-    pub pool: Arc<WorkerPool>,
+    pub scheduler: Arc<Scheduler>,
     pub environment: Arc<dyn Environment>,
     pub get_cluster_version: Box<dyn Fn() -> pindb_protocol::ProtocolVersion + Send + Sync>,
     pub tasks: TaskScope,

@@ -3,8 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use pindb_executor::{SliceProgress, release_processor, yield_if_long};
+use pindb_storage::BlockingObserver;
+
+use crate::admission::create_overload_error;
 use crate::partition::Partition;
-use crate::{CallError, ErrorCode, scheduler};
+use crate::{CallError, ErrorCode};
 
 struct Limits {
     partition: Arc<Partition>,
@@ -34,7 +38,7 @@ impl Interrupt {
     pub fn should_stop(&self) -> bool {
         if self.0.reason.get().is_none()
             && let Some(limits) = &self.0.limits
-            && let Some(cpu_time) = scheduler::yield_if_long()
+            && let Some(SliceProgress { cpu_time, is_evicted }) = yield_if_long()
         {
             if cpu_time > limits.cpu_time {
                 let message =
@@ -44,6 +48,8 @@ impl Interrupt {
                 self.stop(CallError::deadline_exceeded());
             } else if limits.partition.is_closed() {
                 self.stop(CallError::not_owner());
+            } else if is_evicted {
+                self.stop(create_overload_error("the host has more long turns than host.max_threads"));
             }
         }
         self.0.reason.get().is_some()
@@ -59,5 +65,20 @@ impl Interrupt {
 
     pub(crate) fn get_reason(&self) -> Option<&CallError> {
         self.0.reason.get()
+    }
+}
+
+/// Lets other work run while a turn waits for a page or copies many.
+pub(crate) struct PageFaultObserver;
+
+impl BlockingObserver for PageFaultObserver {
+    fn begin_blocking(&self) {
+        release_processor();
+    }
+
+    fn end_blocking(&self) {}
+
+    fn yield_during_bulk_work(&self) {
+        yield_if_long();
     }
 }

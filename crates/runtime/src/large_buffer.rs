@@ -6,8 +6,7 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-
-use crate::scheduler::{WorkerPool, yield_if_long};
+use pindb_executor::{Group, Scheduler, yield_if_long};
 
 const MIN_LARGE_BUFFER_BYTES: usize = 8 << 20;
 /// A multiple of every page size.
@@ -15,7 +14,7 @@ const RELEASE_STEP_BYTES: usize = 512 << 10;
 
 struct LargeBuffer {
     bytes: Bytes,
-    pool: Arc<WorkerPool>,
+    scheduler: Arc<Scheduler>,
 }
 
 impl AsRef<[u8]> for LargeBuffer {
@@ -27,7 +26,7 @@ impl AsRef<[u8]> for LargeBuffer {
 impl Drop for LargeBuffer {
     fn drop(&mut self) {
         if let Ok(buffer) = std::mem::take(&mut self.bytes).try_into_mut() {
-            self.pool.submit_closure(|| release_in_steps(buffer));
+            self.scheduler.submit_closure(Group::Maintenance, || release_in_steps(buffer));
         }
     }
 }
@@ -42,12 +41,12 @@ fn release_in_steps(mut buffer: BytesMut) {
     }
 }
 
-/// Returns the same bytes. If they are large, a worker of `pool` will free them.
-pub(crate) fn defer_large_release(bytes: Bytes, pool: &Arc<WorkerPool>) -> Bytes {
+/// Returns the same bytes. If they are large, a task of `scheduler` will free them.
+pub(crate) fn defer_large_release(bytes: Bytes, scheduler: &Arc<Scheduler>) -> Bytes {
     if bytes.len() < MIN_LARGE_BUFFER_BYTES {
         return bytes;
     }
-    Bytes::from_owner(LargeBuffer { bytes, pool: pool.clone() })
+    Bytes::from_owner(LargeBuffer { bytes, scheduler: scheduler.clone() })
 }
 
 #[cfg(test)]
@@ -56,11 +55,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_buffer_with_another_reference_keeps_its_content() {
-        let (pool, original) =
-            (WorkerPool::start(1, 1, 0).unwrap(), Bytes::from(vec![7; MIN_LARGE_BUFFER_BYTES]));
-        assert!(defer_large_release(original.clone(), &pool) == original);
-        pool.run_closure(|| ()).await;
+        let (scheduler, original) = (
+            Scheduler::start(crate::HostConfig::default().get_scheduler_config(0)).unwrap(),
+            Bytes::from(vec![7; MIN_LARGE_BUFFER_BYTES]),
+        );
+        assert!(defer_large_release(original.clone(), &scheduler) == original);
+        scheduler.run_closure(|| ()).await;
         assert!(original.iter().all(|byte| *byte == 7));
-        pool.stop();
+        scheduler.stop();
     }
 }

@@ -42,7 +42,6 @@ mod reservation;
 mod responder;
 mod running_job;
 mod runtime;
-mod scheduler;
 mod slot;
 mod sql;
 mod state;
@@ -75,7 +74,6 @@ pub use request_origin::RequestOrigin;
 pub use running_job::RunningJob;
 pub use runtime::Runtime;
 pub use rusqlite;
-pub use scheduler::yield_core;
 pub use sql::{
     DeclaredTransaction, SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse,
     SqlValue, StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,

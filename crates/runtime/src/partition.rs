@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use pindb_executor::TaskScope;
+use pindb_executor::{Group, TaskScope, yield_if_long};
 use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
@@ -132,13 +132,14 @@ impl Partition {
         let slots = std::mem::take(&mut self.table.lock().slots);
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
         let idle_entities = self.idle_entities.take_all();
-        self.host.pool.submit_closure(move || {
+        self.host.scheduler.submit_closure(Group::Short, move || {
             drop(idle_entities);
             for slot in slots.values() {
                 if is_discarded {
                     slot.gate.lock().fail();
                 }
                 slot.release_state();
+                yield_if_long();
             }
         });
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
+use pindb_executor::Scheduler;
 use pindb_protocol::{
     CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
 };
@@ -19,9 +20,9 @@ use crate::gate::ReadPolicy;
 use crate::host::Host;
 use crate::host_metrics::HostMetrics;
 use crate::idempotency::check_key_length;
+use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
-use crate::scheduler::{PageFaultObserver, WorkerPool};
 use crate::slot::Slot;
 use crate::{
     Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
@@ -37,7 +38,12 @@ pub struct Runtime {
 
 impl Runtime {
     /// `cache_directory` holds spilled pages. Nothing in it is read after a restart.
-    pub fn start(config: HostConfig, cache_directory: &Path, context: NodeContext) -> io::Result<Arc<Self>> {
+    pub fn start(
+        config: HostConfig,
+        cache_directory: &Path,
+        context: NodeContext,
+        scheduler: Arc<Scheduler>,
+    ) -> io::Result<Arc<Self>> {
         let peers = context.network.accepted_peers().clone();
         let get_cluster_version = move || peers.get_cluster_version();
         Self::start_with_environment(
@@ -46,6 +52,7 @@ impl Runtime {
             context.environment,
             &context.tasks,
             get_cluster_version,
+            scheduler,
         )
     }
 
@@ -55,6 +62,7 @@ impl Runtime {
         environment: Arc<dyn pindb_executor::Environment>,
         tasks: &pindb_executor::TaskScope,
         get_cluster_version: impl Fn() -> pindb_protocol::ProtocolVersion + Send + Sync + 'static,
+        scheduler: Arc<Scheduler>,
     ) -> io::Result<Arc<Self>> {
         let clock = environment.clone();
         let storage_config = StorageConfig {
@@ -67,11 +75,7 @@ impl Runtime {
         };
         let host = Arc::new(Host {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
-            pool: WorkerPool::start(
-                config.get_worker_count(),
-                config.max_threads,
-                config.get_polling_worker_count(),
-            )?,
+            scheduler,
             config,
             environment,
             get_cluster_version: Box::new(get_cluster_version),
@@ -238,6 +242,6 @@ impl Drop for Runtime {
         self.discard_matching(|_| true);
         self.host.instances.remove_closed_slots();
         self.host.tasks.cancel();
-        self.host.pool.stop();
+        self.host.scheduler.stop();
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pindb_executor::{Group, SLICE_DURATION, Task};
 use pindb_protocol::EntityKey;
 use tokio::task::JoinHandle;
 
@@ -19,14 +20,15 @@ use crate::job::Job;
 use crate::partition::Partition;
 use crate::responder::{CallResult, Responder};
 use crate::running_job::RunningJob;
-use crate::scheduler::{SLICE_DURATION, Task};
 use crate::state::EntityState;
 
 #[derive(Default)]
 struct Inbox {
     jobs: VecDeque<Job>,
-    /// Whether the slot is in the pool's queue or on a worker.
+    /// Whether the slot is in the scheduler's queue or running.
     is_scheduled: bool,
+    /// Whether the slot's next slice belongs to a queued [`ActivationTask`].
+    is_awaiting_activation: bool,
 }
 
 pub(crate) struct Slot {
@@ -116,17 +118,20 @@ impl Slot {
         let mut inbox = self.inbox.lock();
         inbox.jobs.push_back(job);
         if !std::mem::replace(&mut inbox.is_scheduled, true) {
-            drop(inbox);
-            let pool = &self.get_host().pool;
-            if !self.has_run.load(Ordering::Relaxed) && self.partition.owned.source.is_in_bulk_restore() {
-                pool.submit_activation(self.clone());
-            } else {
-                pool.submit(self.clone());
-            }
-        } else if inbox.jobs.len() == BUSY_JOB_COUNT && !self.has_run.load(Ordering::Relaxed) {
+            inbox.is_awaiting_activation =
+                !self.has_run.load(Ordering::Relaxed) && self.partition.owned.source.is_in_bulk_restore();
+        } else if inbox.is_awaiting_activation && inbox.jobs.len() >= BUSY_JOB_COUNT {
             // A busy entity's backlog would grow for as long as thousands of cold entities take.
-            drop(inbox);
-            self.get_host().pool.promote_activation(self.clone());
+            inbox.is_awaiting_activation = false;
+        } else {
+            return;
+        }
+        let is_activation = inbox.is_awaiting_activation;
+        drop(inbox);
+        if is_activation {
+            self.get_host().scheduler.submit(Group::Activation, Arc::new(ActivationTask(self.clone())));
+        } else {
+            self.get_host().scheduler.submit(Group::Short, self.clone());
         }
     }
 
@@ -154,8 +159,22 @@ impl Slot {
     }
 }
 
+/// Runs a slot's first slice, unless the slot has been promoted to another group.
+struct ActivationTask(Arc<Slot>);
+
+impl Task for ActivationTask {
+    fn run_slice(self: Arc<Self>, start_time: tokio::time::Instant) -> bool {
+        let is_due = std::mem::take(&mut self.0.inbox.lock().is_awaiting_activation);
+        if is_due && self.0.clone().run_slice(start_time) {
+            self.0.get_host().scheduler.submit(Group::Busy, self.0.clone());
+        }
+        false
+    }
+}
+
 impl Task for Slot {
-    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
+    fn run_slice(self: Arc<Self>, start_time: tokio::time::Instant) -> bool {
+        let start_time = start_time.into_std();
         let mut state = self.state.lock();
         while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.pop_job(&state, start_time)) {
             let running_job = RunningJob { key: &self.key, is_sql: job.is_sql() };

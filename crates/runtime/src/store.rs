@@ -84,7 +84,7 @@ impl StoredEntity {
             partition: owned.partition,
             epoch: owned.epoch,
             metadata,
-            deltas: defer_large_release(commit.deltas, &host.pool),
+            deltas: defer_large_release(commit.deltas, &host.scheduler),
         };
         let (token, confirmed_slot) = (slot.partition.begin_commit()?, slot.clone());
         let on_confirmed = Box::new(move |result| {
@@ -268,7 +268,7 @@ impl<'a> Store<'a> {
             None => prepared.unwrap_or(PreparedCommit { deltas: Default::default(), page_count, checksum }),
         };
         if !events.is_empty() {
-            let page_deltas = defer_large_release(commit.deltas, &self.slot.get_host().pool);
+            let page_deltas = defer_large_release(commit.deltas, &self.slot.get_host().scheduler);
             commit.deltas = prepend_events(events.as_bytes(), &page_deltas);
         }
         let result = claim()

@@ -155,8 +155,9 @@ impl Handshaker {
 
     fn prepare_socket(&self, socket: TcpStream, lane: Lane) -> io::Result<(TcpStream, TaskScope)> {
         let tasks = match lane {
-            Lane::Log | Lane::Lease => self.tasks.to_replication_scope(),
-            Lane::Control | Lane::Calls | Lane::Bulk => self.tasks.clone(),
+            Lane::Lease => self.tasks.to_lease_scope(),
+            Lane::Calls => self.tasks.select_call_scope(),
+            Lane::Control | Lane::Log | Lane::Bulk => self.tasks.clone(),
         };
         let socket = configure_socket(socket)?.into_std()?;
         let _guard = tasks.get_runtime().enter();

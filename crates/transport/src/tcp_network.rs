@@ -193,7 +193,7 @@ impl TcpNetwork {
             batch_interval_us: Arc::default(),
         });
         let batch_interval_us = network.batch_interval_us.clone();
-        network.tasks.to_replication_scope().spawn(cpu_pressure::monitor_cpu_pressure(move |interval| {
+        network.tasks.to_lease_scope().spawn(cpu_pressure::monitor_cpu_pressure(move |interval| {
             batch_interval_us.store(interval.as_micros() as u64, Ordering::Relaxed);
         }));
         if let Some(listener) = listener {

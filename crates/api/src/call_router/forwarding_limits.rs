@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_protocol::{EntityKey, NodeId};
-use pindb_runtime::{CallError, RequestOrigin, create_overload_error};
+use pindb_runtime::{CallError, create_overload_error};
 use tokio::time::Instant;
 
 /// Enough to keep an entity busy across a long round trip.
@@ -63,7 +63,6 @@ impl Window {
             return Err(create_overload_error("the entity or its host has too many waiting requests"));
         }
         state.peak_request_count = state.peak_request_count.max(request_count + 1);
-        RequestOrigin::report_entity_load(request_count);
         Ok(self.clone())
     }
 

@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use pindb_runtime::RequestOrigin;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::backpressure::{Backpressure, MAX_PAUSE_DURATION};
@@ -40,7 +38,6 @@ pub(super) struct RefusalObserver {
     pub is_sequential: AtomicBool,
     /// Tells the socket to stop reading.
     pub should_pause: AtomicBool,
-    overload: Arc<Notify>,
     /// Each waiting refusal holds a reference.
     waiting_refusals: Arc<()>,
     /// Random, so that the connections' batches of refusals are spread over time.
@@ -56,29 +53,14 @@ impl RefusalObserver {
             request_count: 0.into(),
             is_sequential: false.into(),
             should_pause: false.into(),
-            overload: Arc::default(),
+
             waiting_refusals: Arc::default(),
             batch_origin: Instant::now() + REFUSAL_BATCH_INTERVAL.mul_f64(phase),
         })
     }
 
-    pub fn describe_origin(&self, read_delay: Duration) -> RequestOrigin {
-        RequestOrigin { read_delay, busy_entity_signal: Some(self.overload.clone()) }
-    }
-
-    pub fn report_overload(&self) {
-        self.overload.notify_one();
-    }
-
-    /// Returns once a request has been refused, though the refusal may still be delayed, or once the runtime has set
-    /// its `busy_entity_signal`.
-    pub async fn wait_for_overload(&self) {
-        self.overload.notified().await;
-    }
-
     /// Waits until a refusal is due, which is by `latest_time`.
     pub async fn delay_refusal(&self, latest_time: Instant) {
-        self.report_overload();
         let _references = (self.backpressure.waiting_refusals.clone(), self.waiting_refusals.clone());
         let (now, waiting_count) = (Instant::now(), count_references(&self.backpressure.waiting_refusals));
         let is_large = count_references(&self.waiting_refusals) > waiting_count / LARGE_CONNECTION_DIVISOR;

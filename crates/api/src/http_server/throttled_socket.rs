@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 
 use super::backpressure::MAX_PAUSE_DURATION;
-use super::movable_socket::MovableSocket;
 use super::refusals::RefusalObserver;
 use super::wake_timer::TimedPoll;
 
@@ -51,7 +51,7 @@ enum Probe {
 }
 
 pub(super) struct ThrottledSocket {
-    socket: MovableSocket,
+    socket: TcpStream,
     observer: Arc<RefusalObserver>,
     pause: Option<BoxFuture<'static, bool>>,
     /// Since when every read has left input in the socket.
@@ -61,7 +61,7 @@ pub(super) struct ThrottledSocket {
 }
 
 impl ThrottledSocket {
-    pub fn new(socket: MovableSocket, observer: Arc<RefusalObserver>) -> Self {
+    pub fn new(socket: TcpStream, observer: Arc<RefusalObserver>) -> Self {
         Self {
             socket,
             observer,
@@ -108,7 +108,6 @@ impl ThrottledSocket {
                 (0, true) | (PROBE_TURN_COUNT, false) => Probe::Finished,
                 (_, true) => Probe::Waiting(tokio::time::sleep(PROBE_WAIT_DURATION).boxed()),
                 (_, false) => {
-                    self.observer.report_overload();
                     remaining_bytes = PROBE_TURN_BYTES;
                     Probe::Reading { turn_count: turn_count + 1 }
                 }
@@ -122,7 +121,7 @@ impl ThrottledSocket {
         ready!(end.poll_unpin(context));
         self.probe = Probe::Finished;
         if self.observer.backpressure.has_paused_connections()
-            && self.socket.count_unread_bytes()? >= OVERLOAD_UNREAD_BYTES
+            && rustix::io::ioctl_fionread(&self.socket)? >= OVERLOAD_UNREAD_BYTES
         {
             self.observer.should_pause.store(true, Relaxed);
         }
@@ -215,7 +214,7 @@ mod tests {
         client.write_all(&[0; INPUT_BYTES]).await.unwrap();
         let server = listener.accept().await.unwrap().0;
         while server.peek(&mut [0; INPUT_BYTES]).await.unwrap() < INPUT_BYTES {}
-        ThrottledSocket::new(MovableSocket::new(server, Arc::default()), observer.clone())
+        ThrottledSocket::new(server, observer.clone())
     }
 
     /// Returns the bytes that one poll reads.

@@ -302,6 +302,11 @@ impl<T> LogWriter<T> {
         Some(times.into_iter().flatten().fold(self.next_heartbeat_time, Duration::min))
     }
 
+    /// The part of `poll_timeout` that the lease depends on.
+    pub fn get_heartbeat_time(&self) -> Option<Duration> {
+        (self.state != State::Ended).then_some(self.next_heartbeat_time)
+    }
+
     fn advance_commit_index(&mut self, now: Duration) {
         let quorum_index = self.membership.get_quorum_value(|member| member.durable_index);
         while self.commit_index < quorum_index {

@@ -47,12 +47,13 @@ impl Runtime {
         });
         confirmation.await?;
         let (export, metadata) = export_receiver.await.expect("the export is sent before the response");
-        let export = self.host.pool.run_closure(move || export.prepare_file()).await?;
+        let export = self.host.scheduler.run_closure(move || export.prepare_file()).await?;
         let size_bytes = export.get_size_bytes();
-        let chunks = stream::try_unfold((export, self.host.pool.clone()), async |(mut export, pool)| {
-            let (chunk, export) = pool.run_closure(move || (export.read_chunk(), export)).await;
-            Ok(chunk?.map(|chunk| (chunk, (export, pool))))
-        });
+        let chunks =
+            stream::try_unfold((export, self.host.scheduler.clone()), async |(mut export, scheduler)| {
+                let (chunk, export) = scheduler.run_closure(move || (export.read_chunk(), export)).await;
+                Ok(chunk?.map(|chunk| (chunk, (export, scheduler))))
+            });
         Ok(DatabaseExport { metadata, size_bytes, chunks: chunks.boxed() })
     }
 }

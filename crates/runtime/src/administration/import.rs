@@ -128,7 +128,7 @@ impl Runtime {
         let mut hasher = Xxh3Default::new();
         while let Some(chunk) = chunks.try_next().await? {
             hasher.update(&chunk);
-            import = self.host.pool.run_closure(move || import.write(&chunk).map(|()| import)).await?;
+            import = self.host.scheduler.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
@@ -183,7 +183,7 @@ impl Runtime {
     ) -> Result<Response, CallError> {
         let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
         let prepare = move || load_database(&storage, &class);
-        let source = match self.host.pool.run_closure(prepare).await {
+        let source = match self.host.scheduler.run_closure(prepare).await {
             Err(error) if options.fingerprint.is_none() => return Err(error),
             source => source,
         };

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use memory_log::MemoryLog;
 pub use memory_source::MemorySource;
-use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_executor::{Scheduler, SystemEnvironment, TaskScope};
 use pindb_protocol::{
     CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup,
 };
@@ -61,12 +61,14 @@ impl TestHost {
     pub fn start_with_config(application: Arc<dyn Application>, config: HostConfig) -> Self {
         let cache_directory = TempDir::new().expect("cannot create the cache directory");
         let environment = Arc::new(SystemEnvironment::default());
+        let scheduler = Scheduler::start(config.get_scheduler_config(0)).expect("cannot start the scheduler");
         let runtime = Runtime::start_with_environment(
             config,
             cache_directory.path(),
             environment.clone(),
             &TaskScope::new(),
             || pindb_protocol::ProtocolVersion::CURRENT,
+            scheduler,
         )
         .expect("cannot start the runtime");
         runtime.set_application(application);

@@ -1,0 +1,207 @@
+//! Runs a node's event loops, and synchronous tasks between their I/O.
+//!
+//! A *processor* is the right to run: either an event loop, which also serves sockets and timers, or a worker, which
+//! does not. A task runs in short slices, at first on the loop that submitted it, so a call is read, run and answered
+//! by one thread. Workers join only while a backlog lasts.
+//!
+//! A slice keeps its thread, because SQLite and QuickJS are on that thread's stack. If it blocks or runs long, its
+//! processor moves to a spare thread instead. Long slices then take turns on the workers. The watchdog does the same
+//! for a slice that reaches no yield point. journal/event-loop.md compares this with coroutines.
+
+mod preemption;
+mod processors;
+mod run_queue;
+mod threads;
+mod watchdog;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub use self::preemption::{SliceProgress, is_in_slice, release_processor, yield_if_long};
+use self::processors::{Processors, ThreadHandle};
+pub use self::run_queue::Group;
+use self::run_queue::RunQueue;
+use crate::TaskScope;
+use crate::runtime_thread::build_event_loop;
+
+/// A task returns at its first opportunity after running for this long.
+pub const SLICE_DURATION: Duration = Duration::from_micros(250);
+/// A slice that has run for this long leaves its event loop, and a backlog that has lasted this long gets another
+/// processor. Both cost a thread's wake-up and cold caches, which is a few percent of this time.
+const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
+
+pub trait Task: Send + Sync + 'static {
+    /// Runs one slice and returns whether work remains. A panic that leaves it aborts the process.
+    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool;
+}
+
+struct ClosureTask<F>(Mutex<Option<F>>);
+
+impl<F: FnOnce() + Send + 'static> Task for ClosureTask<F> {
+    fn run_slice(self: Arc<Self>, _: Instant) -> bool {
+        self.0.lock().take().expect("a closure runs once")();
+        false
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SchedulerConfig {
+    pub loop_count: usize,
+    /// At least 1.
+    pub worker_count: usize,
+    /// The slices that may be suspended or blocked at once. Each occupies a thread.
+    pub max_waiting_slices: usize,
+}
+
+struct State {
+    queue: RunQueue<Arc<dyn Task>, Arc<ThreadHandle>>,
+    processors: Processors,
+    /// For each event loop, whether it will look at `queue` again without being notified.
+    is_loop_awake: Vec<bool>,
+    /// The slices that have no processor: they are suspended, blocked, evicted or stalled.
+    waiting_slice_count: usize,
+    /// Suspended slices that were removed from `queue`, until their threads have noticed.
+    evicted_threads: Vec<Arc<ThreadHandle>>,
+    last_slice_id: u64,
+    starting_thread_count: usize,
+    is_watchdog_parked: bool,
+    is_stopped: bool,
+}
+
+pub struct Scheduler {
+    config: SchedulerConfig,
+    state: Mutex<State>,
+    /// Empty in a simulation, whose one event loop is a task.
+    runtimes: Vec<Runtime>,
+    loop_wakeups: Vec<Notify>,
+    watchdog_wakeup: Condvar,
+}
+
+impl Scheduler {
+    pub fn start(config: SchedulerConfig) -> io::Result<Arc<Self>> {
+        let runtimes = (0..config.loop_count).map(|_| build_event_loop()).collect::<io::Result<_>>()?;
+        let scheduler = Self::new(config, runtimes);
+        let watched = scheduler.clone();
+        std::thread::Builder::new().name("watchdog".into()).spawn(move || watched.run_watchdog())?;
+        Ok(scheduler)
+    }
+
+    /// Starts a scheduler without threads, for a deterministic simulation. Each slice runs to its end in a task of
+    /// `tasks`, so it must not block.
+    pub fn start_simulated(tasks: &TaskScope) -> Arc<Self> {
+        let scheduler =
+            Self::new(SchedulerConfig { loop_count: 1, worker_count: 0, max_waiting_slices: 1 }, Vec::new());
+        tasks.spawn(scheduler.clone().run_simulated_loop());
+        scheduler
+    }
+
+    fn new(config: SchedulerConfig, runtimes: Vec<Runtime>) -> Arc<Self> {
+        let state = State {
+            queue: RunQueue::default(),
+            processors: Processors::new(config.loop_count, config.worker_count),
+            is_loop_awake: vec![false; config.loop_count],
+            waiting_slice_count: 0,
+            evicted_threads: Vec::new(),
+            last_slice_id: 0,
+            starting_thread_count: 0,
+            is_watchdog_parked: false,
+            is_stopped: false,
+        };
+        let loop_wakeups = (0..config.loop_count).map(|_| Notify::new()).collect();
+        Arc::new(Self {
+            config,
+            state: Mutex::new(state),
+            runtimes,
+            loop_wakeups,
+            watchdog_wakeup: Condvar::new(),
+        })
+    }
+
+    pub fn list_event_loops(&self) -> Vec<Handle> {
+        self.runtimes.iter().map(|runtime| runtime.handle().clone()).collect()
+    }
+
+    pub fn submit(&self, group: Group, task: Arc<dyn Task>) {
+        let mut state = self.state.lock();
+        state.queue.push_task(group, task);
+        match threads::get_current_loop(self) {
+            Some(index) => self.wake_loop(&mut state, index),
+            None => self.wake_any_processor(&mut state),
+        }
+    }
+
+    pub fn submit_closure(&self, group: Group, closure: impl FnOnce() + Send + 'static) {
+        self.submit(group, Arc::new(ClosureTask(Mutex::new(Some(closure)))));
+    }
+
+    /// Runs one step of a long request. `closure` should call [`yield_if_long`].
+    pub async fn run_closure<T: Send + 'static>(&self, closure: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.submit_closure(Group::Busy, move || _ = sender.send(closure()));
+        receiver.await.expect("the scheduler runs every task")
+    }
+
+    pub fn count_waiting_tasks(&self, group: Group) -> usize {
+        self.state.lock().queue.count_tasks(group)
+    }
+
+    /// Makes the watchdog and each worker's thread exit once they have nothing to do. Event loops go on.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.processors.wake_spare_threads();
+        self.watchdog_wakeup.notify_one();
+    }
+
+    fn is_loop(&self, processor_index: usize) -> bool {
+        processor_index < self.config.loop_count
+    }
+
+    /// Suspended slices can be evicted, so only the other waiting slices keep new ones from starting.
+    fn can_start_slice(&self, state: &State) -> bool {
+        state.waiting_slice_count < self.config.max_waiting_slices
+            || state.waiting_slice_count - state.queue.count_suspended() < self.config.max_waiting_slices
+    }
+
+    fn wake_loop(&self, state: &mut State, index: usize) {
+        if !std::mem::replace(&mut state.is_loop_awake[index], true) {
+            self.loop_wakeups[index].notify_one();
+        }
+    }
+
+    /// Ensures that some processor looks at the queue soon. The first loop is chosen last, since it serves replication.
+    fn wake_any_processor(&self, state: &mut State) {
+        match self.config.loop_count {
+            0 => self.add_processor(state),
+            _ if state.is_loop_awake.contains(&true) => {}
+            loop_count => self.wake_loop(state, 1 % loop_count),
+        }
+    }
+
+    /// Brings one more processor to the waiting tasks, if one is idle.
+    fn add_processor(&self, state: &mut State) {
+        if let Some(index) = state.processors.find_idle_worker() {
+            self.assign_other_thread(state, index);
+        } else if let Some(index) = (1..self.config.loop_count).find(|index| !state.is_loop_awake[*index]) {
+            self.wake_loop(state, index);
+        } else if self.config.loop_count == 1 {
+            self.wake_loop(state, 0);
+        }
+    }
+
+    /// A thread inherits the priority of its creator, so only the watchdog creates threads.
+    fn assign_other_thread(&self, state: &mut State, processor_index: usize) {
+        if !state.processors.assign_spare_thread(processor_index) {
+            self.watchdog_wakeup.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

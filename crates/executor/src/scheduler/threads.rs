@@ -1,0 +1,189 @@
+//! What a thread does with the processor that it holds.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use tokio::time::Instant;
+
+use super::processors::ThreadHandle;
+use super::run_queue::QueueIndex;
+use super::{Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemption};
+
+const SPARE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+thread_local! {
+    /// The scheduler and the index of the event loop whose asynchronous tasks this thread is running.
+    static CURRENT_LOOP: Cell<Option<(*const Scheduler, usize)>> = const { Cell::new(None) };
+}
+
+pub(super) fn get_current_loop(scheduler: &Scheduler) -> Option<usize> {
+    CURRENT_LOOP.get().and_then(|(current, index)| std::ptr::eq(current, scheduler).then_some(index))
+}
+
+impl Scheduler {
+    pub(super) fn run_thread(self: Arc<Self>) {
+        let thread = Arc::new(ThreadHandle::default());
+        preemption::register_thread(self.clone(), thread.clone());
+        let mut state = self.state.lock();
+        state.starting_thread_count -= 1;
+        while let Some(index) = self.wait_for_processor(&mut state, &thread) {
+            if self.is_loop(index) {
+                self.run_loop(&mut state, &thread, index);
+            } else {
+                self.run_worker(&mut state, &thread, index);
+            }
+        }
+    }
+
+    fn wait_for_processor(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        thread: &Arc<ThreadHandle>,
+    ) -> Option<usize> {
+        if state.processors.find_processor(thread).is_none() {
+            state.processors.add_thread(thread.clone());
+        }
+        if state.processors.find_processor(thread).is_none() {
+            if !state.is_stopped {
+                thread.wakeup.wait_for(state, SPARE_THREAD_TIMEOUT);
+            }
+            state.processors.remove_spare_thread(thread);
+        }
+        state.processors.find_processor(thread)
+    }
+
+    /// Alternates between slices and I/O until a slice loses the processor.
+    fn run_loop(&self, state: &mut MutexGuard<'_, State>, thread: &Arc<ThreadHandle>, index: usize) {
+        let (mut now, mut quantum) = (Instant::now(), SLICE_DURATION);
+        let mut backlog_time = now;
+        // The loop's previous thread has kept its sockets waiting, so I/O comes first.
+        state.is_loop_awake[index] = true;
+        loop {
+            let has_backlog = state.is_loop_awake[index];
+            MutexGuard::unlocked(state, || self.run_asynchronous_tasks(index, has_backlog));
+            let io_start_time = std::mem::replace(&mut now, Instant::now());
+            if has_backlog {
+                // Slices get two thirds of a saturated loop, so that it does not read requests faster than it runs them.
+                quantum = (2 * (now - io_start_time)).clamp(SLICE_DURATION, 2 * LONG_SLICE_DURATION);
+            } else {
+                backlog_time = now;
+            }
+            let end_time = now + std::mem::replace(&mut quantum, SLICE_DURATION);
+            while now < end_time {
+                let can_start_slice = self.can_start_slice(state);
+                let Some(queue_index) = state.queue.select_queue(can_start_slice, false) else { break };
+                now = self.run_slice(state, thread, index, queue_index, now, &mut backlog_time);
+                if state.processors.find_processor(thread) != Some(index) {
+                    return;
+                }
+            }
+            state.is_loop_awake[index] = state.queue.has_tasks() && self.can_start_slice(state);
+            self.share_backlog(state, now, &mut backlog_time);
+        }
+    }
+
+    /// Returns when a task has been submitted or, with `has_backlog`, once the ready sockets have been served. The
+    /// runtime is not entered while slices run, which is what lets another thread take it over.
+    fn run_asynchronous_tasks(&self, index: usize, has_backlog: bool) {
+        CURRENT_LOOP.set(Some((self, index)));
+        self.runtimes[index].block_on(async {
+            if has_backlog {
+                // The first yield ends with a poll of the sockets, and the second runs the tasks that the poll woke.
+                tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+            } else {
+                self.loop_wakeups[index].notified().await;
+            }
+        });
+        CURRENT_LOOP.set(None);
+    }
+
+    /// Runs slices until there are none, or the processor goes to another thread.
+    fn run_worker(&self, state: &mut MutexGuard<'_, State>, thread: &Arc<ThreadHandle>, index: usize) {
+        let mut now = Instant::now();
+        let mut backlog_time = now;
+        while state.processors.find_processor(thread) == Some(index) {
+            let can_start_slice = self.can_start_slice(state);
+            match state.queue.select_queue(can_start_slice, true) {
+                None => state.processors.set_idle(index),
+                Some(level) if level.is_level() => {
+                    let suspended_thread = state.queue.pop_suspended(level);
+                    state.processors.assign_thread(index, suspended_thread);
+                    if state.queue.has_tasks() {
+                        self.wake_any_processor(state);
+                    }
+                }
+                Some(group) => now = self.run_slice(state, thread, index, group, now, &mut backlog_time),
+            }
+        }
+    }
+
+    /// Adds a processor each time that tasks have waited for the caller for `LONG_SLICE_DURATION`.
+    fn share_backlog(&self, state: &mut State, now: Instant, backlog_time: &mut Instant) {
+        if now - *backlog_time >= LONG_SLICE_DURATION && state.queue.has_tasks() {
+            *backlog_time = now;
+            self.add_processor(state);
+        }
+    }
+
+    /// Runs one slice of the first task of `queue_index`, and returns its end time. Afterwards `thread` may hold
+    /// another processor, or none.
+    fn run_slice(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        thread: &Arc<ThreadHandle>,
+        processor_index: usize,
+        queue_index: QueueIndex,
+        start_time: Instant,
+        backlog_time: &mut Instant,
+    ) -> Instant {
+        let task = state.queue.pop_task(queue_index);
+        self.share_backlog(state, start_time, backlog_time);
+        state.processors.set_progress_time(processor_index, Some(start_time));
+        state.last_slice_id += 1;
+        if std::mem::take(&mut state.is_watchdog_parked) {
+            self.watchdog_wakeup.notify_one();
+        }
+        preemption::begin_slice(state.last_slice_id, queue_index, start_time);
+        let (unfinished_task, end_time) = MutexGuard::unlocked(state, || {
+            let run_task = AssertUnwindSafe(|| task.clone().run_slice(start_time).then_some(task));
+            (catch_unwind(run_task).unwrap_or_else(|_| std::process::abort()), Instant::now())
+        });
+        let (charged_index, charged_time) = preemption::end_slice();
+        if let Some(task) = unfinished_task {
+            state.queue.push_task(Group::Busy, task);
+        }
+        if let Some(index) = state.processors.find_processor(thread) {
+            state.queue.charge_time(charged_index, end_time - charged_time);
+            state.processors.set_progress_time(index, None);
+        } else {
+            state.waiting_slice_count -= 1;
+            if state.queue.has_tasks() {
+                self.wake_any_processor(state);
+            }
+        }
+        end_time
+    }
+
+    pub(super) async fn run_simulated_loop(self: Arc<Self>) {
+        let pop_task = || {
+            let mut state = self.state.lock();
+            state.is_loop_awake[0] = state.queue.has_tasks();
+            let index = state.queue.select_queue(true, false)?;
+            state.queue.charge_time(index, SLICE_DURATION);
+            Some(state.queue.pop_task(index))
+        };
+        loop {
+            self.loop_wakeups[0].notified().await;
+            while let Some(task) = pop_task() {
+                if task.clone().run_slice(Instant::now()) {
+                    self.submit(Group::Busy, task);
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
