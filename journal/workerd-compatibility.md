@@ -10,7 +10,8 @@ ignored its time zone.
 
 `api-surface.test.ts` takes the list of members from workerd by reflection, so it does not depend on what pindb has. It
 calls each method with 463 argument lists, and accepts an equal value or an exception. An absent function counts as an
-exception, because calling it throws and packages test for it. An absent data property does not.
+exception, because calling it throws and packages test for it. An absent data property does not. Of 183,457 calls that
+have a value on workerd, 182,623 have the same value on pindb, and the others throw.
 
 Reflection found, among others, `RegExp.$1`, the zone name in `Date.prototype.toString`, and `storage.put` with an array as
 its key. It cannot find an order of events, so `compatibility.test.ts` records traces. Those found the worst fault: 30
@@ -42,7 +43,7 @@ ICU4X selects patterns by semantic skeleton and has other CLDR data than V8. It 
 that the file does not hold. An isolate parses only the locales that it uses. This also removed `icu_experimental`, whose
 data has 30 MB of source.
 
-Zone names agreed only in English, and throw elsewhere. The test omits `Europe/London`: this workerd calls its winter time
+Zone names differed in French, so they throw outside three English locales. The test omits `Europe/London`: this workerd calls its winter time
 `GMT+00:00` where CLDR and pindb have `Greenwich Mean Time`.
 
 ## Exceptions

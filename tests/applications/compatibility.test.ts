@@ -69,7 +69,7 @@ for (const mode of ["hibernation", "listeners"]) {
       else client.socket.send(ending);
       const events = await waitUntil("the close handler has run", async () => {
         const events = await platform.callMethod<string[]>(entity, "listEvents");
-        return events.at(-1)?.startsWith('["closed"') && events;
+        return events.at(-1)?.startsWith('["closed"') ? events : undefined;
       });
       other.socket.terminate();
       return [...events, client.socket.protocol, client.headers["set-cookie"], await client.closure];
