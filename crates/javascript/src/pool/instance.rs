@@ -178,9 +178,11 @@ impl Instance {
             if self.is_counted_as_busy {
                 entry.busy_count -= 1;
                 entry.has_discarded_code = true;
-                // Any turn rejects the promises of this instance that other instances wait for.
-                let neighbor_id =
-                    entry.instances.keys().next_back().filter(|_| entry.busy_count > 0).copied();
+            }
+            // Any turn rejects the promises of closed instances that others wait for. If the chosen instance leaves
+            // before its turn, this chooses another.
+            if entry.has_discarded_code && entry.busy_count > 0 {
+                let neighbor_id = entry.instances.keys().next_back().copied();
                 actions.wakers.extend(neighbor_id.and_then(|instance_id| entry.request_turn(instance_id)));
             }
             self.pool.update_entry(table, isolate_id, actions);
