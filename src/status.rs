@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pindb_client::Method;
-use pindb_cluster::{FailoverEvent, HostLoad, NodeState, NodeStatus, PinTarget};
+use pindb_cluster::{FailoverEvent, HostLoad, NodeState, NodeStatus, PinTarget, StandbyStatus};
 use pindb_protocol::NodeId;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -28,6 +28,9 @@ pub struct ClusterStatus {
     unowned_partition_count: usize,
     pub nodes: Vec<NodeStatus>,
     loads: BTreeMap<NodeId, HostLoad>,
+    /// A node of version 0.2.0 omits it.
+    #[serde(default)]
+    standbys: BTreeMap<NodeId, StandbyStatus>,
     pins: Vec<Pin>,
     failovers: Vec<FailoverEvent>,
 }
@@ -87,6 +90,9 @@ pub fn print_summary(status: &ClusterStatus) {
             "If this lasts more than a few seconds, check the object store and run `pindb recovery list`."
         );
     }
+    let ready_count: usize = status.standbys.values().map(|standbys| standbys.ready_partition_count).sum();
+    let lag_ms = status.standbys.values().map(|standbys| standbys.lag_ms).max().unwrap_or(0);
+    println!("Standbys:   {ready_count} of {partition_count} ready, at most {lag_ms} ms behind");
 }
 
 fn print_nodes(status: &ClusterStatus) {
@@ -99,13 +105,17 @@ fn print_nodes(status: &ClusterStatus) {
             format_value(&json!(node.state)),
             roles.join(","),
             node.partition_count.to_string(),
+            status
+                .standbys
+                .get(&node.id)
+                .map_or("-".into(), |standbys| standbys.ready_partition_count.to_string()),
             status.loads.get(&node.id).map_or("-".into(), |load| format!("{:.0}", load.calls_per_second)),
             node.relayed_log_count.to_string(),
             node.relays.iter().map(NodeId::as_str).collect::<Vec<_>>().join(" "),
         ]
     });
     print_section(
-        ["NODE", "SITE", "STATE", "ROLES", "PARTITIONS", "CALLS/S", "RELAYED LOGS", "RELAYS"],
+        ["NODE", "SITE", "STATE", "ROLES", "PARTITIONS", "WITH STANDBY", "CALLS/S", "RELAYED LOGS", "RELAYS"],
         rows.collect(),
     );
 }

@@ -54,6 +54,8 @@ macro_rules! define_catalog {
 
 define_catalog! {
     Counter pindb_archive_chunk_reads_total: "Chunks of large databases that were read on demand.";
+    Gauge pindb_archive_disk_cache_bytes: "Copies of archived data on the local disk, bounded by archive.disk_cache_mib.";
+    Counter pindb_archive_disk_cache_failures_total: "Reads of the disk cache that failed, and went to the object store.";
     Counter pindb_archive_job_failures_total{kind}: "Failed archive maintenance jobs. Each is retried.";
     Counter pindb_archive_jobs_total{kind}: "Finished archive maintenance jobs.";
     Histogram pindb_archive_restore_phase_seconds{phase}: "The duration of a phase of a partition's restore.";
@@ -142,6 +144,13 @@ define_catalog! {
     Counter pindb_relay_written_bytes_total: "Bytes that were written to this relay's files.";
 
     Counter pindb_sqlite_connections_opened_total: "SQLite connections that were opened.";
+
+    Counter pindb_standby_downloaded_bytes_total: "Bytes that this host read from the archive as a standby.";
+    Counter pindb_standby_failures_total: "Failed attempts of this host to catch up as a standby. Each is retried.";
+    Gauge pindb_standby_followed_partitions: "Partitions of other hosts of which this host keeps a copy.";
+    Gauge pindb_standby_lag_seconds: "The longest time for which a standby of this host's partitions has been behind the archive.";
+    Counter pindb_standby_prepared_restores_total: "Busy entities that this host took over with their pages ready.";
+    Gauge pindb_standby_ready_partitions: "This host's partitions that have a ready standby.";
 
     Counter process_cpu_seconds_total: "The process's user and system CPU time.";
     Gauge process_open_fds: "Open file descriptors.";

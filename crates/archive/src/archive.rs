@@ -1,15 +1,16 @@
 //! One node's handle on the object store.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use pindb_executor::{Environment, TaskScope};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
+use crate::disk_cache::DiskCache;
 use crate::error::{ArchiveError, Result};
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
@@ -27,7 +28,7 @@ const PREFETCH_GROUP_COUNT: usize = 16;
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) shared: Arc<SharedState>,
-    is_background: bool,
+    pub(crate) is_background: bool,
 }
 
 /// A pool of connections to the object store, with the threads that serve them.
@@ -60,6 +61,12 @@ pub(crate) struct SharedState {
     pub manifests: ManifestCache,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
+    /// Only a host has one.
+    pub disk_cache: OnceLock<Arc<DiskCache>>,
+    /// No paced download into the disk cache starts before this monotonic time.
+    pub next_download_time: parking_lot::Mutex<Duration>,
+    /// Notified when the view of any open partition has changed.
+    pub view_changed: Notify,
     /// Limits the threads that decode data for restores.
     pub decode_permits: Arc<Semaphore>,
     /// Limits the groups of prefetched entities in memory, over all partitions.
@@ -107,6 +114,9 @@ impl Archive {
             manifests: ManifestCache::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
+            disk_cache: OnceLock::new(),
+            next_download_time: Default::default(),
+            view_changed: Notify::new(),
             decode_permits: Arc::new(Semaphore::new(DECODE_THREAD_COUNT)),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
@@ -143,6 +153,11 @@ impl Archive {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
+    }
+
+    /// The threads that serve the object store's connections, and on which work on indexes belongs.
+    pub fn get_runtime(&self) -> &tokio::runtime::Handle {
+        self.shared.tasks.get_runtime()
     }
 
     pub fn config(&self) -> &ArchiveConfig {

@@ -19,6 +19,10 @@ pub struct ArchiveConfig {
     pub merge_segment_count: usize,
     /// The memory for compressed data that restores share. It is freed when they end.
     pub read_cache_mib: u64,
+    /// Local disk for the partitions of which this host is the standby. The cache also leaves 3 GiB of the disk free.
+    pub disk_cache_mib: u64,
+    /// The rate at which this host downloads those partitions, unless a move or a failover waits for them.
+    pub standby_download_mib_per_second: u64,
 }
 
 impl Default for ArchiveConfig {
@@ -31,6 +35,8 @@ impl Default for ArchiveConfig {
             checkpoint_age_seconds: 1800,
             merge_segment_count: 6,
             read_cache_mib: 256,
+            disk_cache_mib: 32 << 10,
+            standby_download_mib_per_second: 32,
         }
     }
 }

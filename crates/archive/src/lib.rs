@@ -1,20 +1,29 @@
 //! Manifests, segments, checkpoints, restore and garbage collection in the object store.
 
+#![expect(
+    clippy::mutable_key_type,
+    reason = "the order of `BlockAddress` ignores its entry in the disk cache"
+)]
+
 mod archive;
 mod config;
 mod copy;
+mod disk_cache;
 mod error;
 mod format;
 mod maintenance;
 mod partition_archive;
 mod restore;
+mod standby;
 mod store;
 mod verification;
 
 pub use archive::Archive;
 pub use config::ArchiveConfig;
+pub use disk_cache::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 pub use error::{ArchiveError, UpdateError};
 pub use partition_archive::PartitionArchive;
 pub use restore::history::RestoreTarget;
+pub use standby::{CatchUpMode, PartitionStandby};
 pub use store::connection::{ObjectStoreConfig, connect_object_store};
 pub use verification::VerificationReport;

@@ -1,11 +1,13 @@
 //! The archived state of a partition that this node owns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{
@@ -16,14 +18,18 @@ use pindb_protocol::{
 use crate::Archive;
 use crate::error::Result;
 use crate::maintenance::maintain_partition;
-
-use crate::restore::reader::PartitionReader;
+use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::view::LogSource;
+use crate::standby::{PartitionStandby, PreparedRestore};
 use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 
 /// For this long after a partition is opened, most of its entities are expected to be restored.
 const BULK_RESTORE_PERIOD: Duration = Duration::from_secs(10);
+/// A former standby serves first calls from its disk cache, and leaves them the CPU for this long.
+const STANDBY_PREFETCH_DELAY: Duration = Duration::from_secs(10);
+/// Prepared pages that no restore has taken within this time are dropped.
+const PREPARED_RESTORE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Follows the segments that this process records, and checkpoints, compacts and collects the partition's
 /// garbage until it is stopped or dropped.
@@ -31,6 +37,9 @@ pub struct PartitionArchive {
     reader: Arc<PartitionReader>,
     maintenance: TaskScope,
     bulk_restore_end_time: Duration,
+    /// Whether this host was the partition's standby, and had its data.
+    was_seeded: bool,
+    prepared_restores: Arc<Mutex<BTreeMap<EntityKey, PreparedRestore>>>,
 }
 
 impl Archive {
@@ -41,9 +50,22 @@ impl Archive {
         manifest: &PartitionManifest,
         known_logs: &[LogManifest],
     ) -> Result<Arc<PartitionArchive>> {
+        self.open_partition_with_standby(manifest, known_logs, None).await
+    }
+
+    /// Like `open_partition`, and uses whatever this host's `standby` of the partition has that matches `manifest` (S3).
+    pub async fn open_partition_with_standby(
+        &self,
+        manifest: &PartitionManifest,
+        known_logs: &[LogManifest],
+        standby: Option<&PartitionStandby>,
+    ) -> Result<Arc<PartitionArchive>> {
         let start_time = self.get_monotonic_time();
-        let partition =
-            PartitionArchive::new(PartitionReader::open(self, manifest, LogSource::Known(known_logs)).await?);
+        let (index, standby) =
+            standby.and_then(|standby| Some((standby.copy_index(manifest)?, standby))).unzip();
+        let index = index.unwrap_or_else(|| ReaderState::new(manifest.partition));
+        let reader = PartitionReader::open_from(index, self, manifest, LogSource::Known(known_logs)).await?;
+        let partition = PartitionArchive::new(reader, standby);
         self.record_phase("open", manifest.partition, start_time);
         if let Ownership::Owned { log_id, .. } = manifest.ownership
             && let Some(log) = self.get_known_log(log_id)
@@ -70,6 +92,11 @@ impl Archive {
         })
     }
 
+    /// Returns once an open partition has seen a new segment or layer since the previous call returned.
+    pub async fn wait_for_new_objects(&self) {
+        self.shared.view_changed.notified().await;
+    }
+
     fn record_phase(&self, phase: &'static str, partition: PartitionId, start_time: Duration) {
         let duration = self.get_monotonic_time().saturating_sub(start_time);
         metrics::histogram!("pindb_archive_restore_phase_seconds", "phase" => phase).record(duration);
@@ -78,14 +105,38 @@ impl Archive {
 }
 
 impl PartitionArchive {
-    fn new(reader: Arc<PartitionReader>) -> Self {
+    fn new(reader: Arc<PartitionReader>, standby: Option<&PartitionStandby>) -> Self {
         let period =
             if reader.state.read().entities.is_empty() { Duration::ZERO } else { BULK_RESTORE_PERIOD };
+        let maintenance = reader.archive.shared.tasks.child();
+        let restores = standby.map(|standby| standby.take_prepared_entities(&reader)).unwrap_or_default();
+        let prepared_restores = Arc::new(Mutex::new(restores));
+        let expiring = prepared_restores.clone();
+        maintenance.spawn(async move {
+            tokio::time::sleep(PREPARED_RESTORE_LIFETIME).await;
+            expiring.lock().clear();
+        });
         Self {
-            maintenance: reader.archive.shared.tasks.child(),
+            maintenance,
+            prepared_restores,
+            was_seeded: standby.is_some_and(PartitionStandby::is_seeded),
             bulk_restore_end_time: reader.archive.get_monotonic_time() + period,
             reader,
         }
+    }
+
+    /// The partition manifest as this owner last recorded or read it.
+    pub fn get_manifest(&self) -> PartitionManifest {
+        self.reader.get_view().manifest.body.clone()
+    }
+
+    /// Yields the entity from the pages that were prepared for it, unless it was written since the takeover.
+    fn restore_prepared_entity(&self, key: &EntityKey) -> Option<BoxFuture<'static, Option<RestoredEntity>>> {
+        let (restore, reader) = (self.prepared_restores.lock().get(key)?.clone(), self.reader.clone());
+        let is_current = move |entity: &RestoredEntity| {
+            reader.state.read().get_entity(&entity.key).metadata == entity.metadata
+        };
+        Some(restore.map(|entity| entity.filter(is_current)).boxed())
     }
 
     /// Entities whose first commit is not archived yet are not counted.
@@ -118,7 +169,13 @@ impl PartitionSource for PartitionArchive {
         let (reader, keys) = (self.reader.clone(), [key.clone()]);
         let archive = &self.reader.archive;
         let mode = if self.is_in_bulk_restore() { ReadMode::Requested } else { ReadMode::Direct };
+        let prepared_restore = self.restore_prepared_entity(key);
         let restore = archive.spawn_operation(limit_restore_time(async move {
+            if let Some(prepared_restore) = prepared_restore
+                && let Some(entity) = prepared_restore.await
+            {
+                return Ok(entity);
+            }
             reader.restore_entities(&keys, mode).await?.remove(0)
         }));
         Box::pin(restore.err_into())
@@ -129,20 +186,33 @@ impl PartitionSource for PartitionArchive {
     }
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
-        Some(self.reader.restore_cached_entity(key)?.map_err(Into::into))
+        match self.restore_prepared_entity(key) {
+            Some(prepared_restore) => prepared_restore.now_or_never()?.map(Ok),
+            None => Some(self.reader.restore_cached_entity(key)?.map_err(Into::into)),
+        }
+    }
+
+    fn get_prefetch_delay(&self) -> Duration {
+        if self.was_seeded { STANDBY_PREFETCH_DELAY } else { Duration::ZERO }
     }
 
     fn prefetch_entities(
         &self,
         is_needed: EntityFilter,
     ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
-        self.maintenance.to_background_scope().spawn(self.reader.clone().fill_read_cache());
+        if !self.was_seeded {
+            self.maintenance.to_background_scope().spawn(self.reader.clone().fill_read_cache());
+        }
         let (reader, start_time) = (self.reader.clone(), self.reader.archive.get_monotonic_time());
         let end = stream::once(async move {
             reader.archive.record_phase("prefetch", reader.partition, start_time);
             reader.release_read_cache().await;
             stream::empty()
         });
-        self.reader.clone().stream_entities(is_needed).chain(end.flatten()).err_into().boxed()
+        let prepared_keys = Vec::from_iter(self.prepared_restores.lock().keys().cloned());
+        let restores = prepared_keys.iter().filter(|key| is_needed(key)).map(|key| self.restore_entity(key));
+        let prepared = stream::FuturesUnordered::from_iter(restores);
+        let is_needed = Arc::new(move |key: &EntityKey| !prepared_keys.contains(key) && is_needed(key));
+        prepared.chain(self.reader.clone().stream_entities(is_needed).chain(end.flatten()).err_into()).boxed()
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use pindb_protocol::{EntityKey, PlacementGroup};
+use pindb_protocol::{EntityKey, NodeId, PlacementGroup};
 
 use crate::Cluster;
 use crate::directory::Directory;
+use crate::node_record::NodeRecord;
 use crate::routing_table::RouteEntry;
 
 /// The route of a hash range that ends where the next one starts.
@@ -16,9 +17,8 @@ pub struct ClientRoute {
     pub standby_url: Option<Arc<str>>,
 }
 
-/// The URL of the host that is the first choice to succeed the owner of `entry`. No partition has one yet.
-fn find_standby_url(_directory: &Directory, _entry: &RouteEntry) -> Option<Arc<str>> {
-    None
+fn find_standby<'a>(directory: &'a Directory, entry: &RouteEntry) -> Option<&'a Arc<NodeRecord>> {
+    directory.find_standby(entry.log_id()?, entry.partition)
 }
 
 impl Cluster {
@@ -30,15 +30,15 @@ impl Cluster {
             .map(|entry| ClientRoute {
                 first_hash: entry.partition.first_hash,
                 owner_url: directory.get_owner(&entry).map(|owner| owner.url.clone()),
-                standby_url: find_standby_url(&directory, &entry),
+                standby_url: find_standby(&directory, &entry).map(|standby| standby.url.clone()),
             })
             .collect()
     }
 
-    /// The URL of the standby of the partition that contains `key`, from memory.
-    pub fn get_standby_url(&self, key: &EntityKey) -> Option<Arc<str>> {
+    /// The id and the URL of the standby of the partition that contains `key`, from memory.
+    pub fn get_standby(&self, key: &EntityKey) -> Option<(NodeId, Arc<str>)> {
         let directory = self.membership.read_directory();
         let entry = directory.routes().find_entry(key.placement_group(), key.partition_hash())?;
-        find_standby_url(&directory, &entry)
+        find_standby(&directory, &entry).map(|standby| (standby.node_id().clone(), standby.url.clone()))
     }
 }

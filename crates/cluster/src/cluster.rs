@@ -29,6 +29,7 @@ use crate::placement::rebalance::run_rebalancer;
 use crate::retry::retry_until_success;
 use crate::routing::RecentLookups;
 use crate::service::register_service;
+use crate::standby::follower::{Followers, expire_followers};
 use crate::status::update_gauges;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
@@ -56,6 +57,7 @@ pub struct Cluster {
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
+    pub(crate) followers: Followers,
     pub(crate) reported_sizes: ReportedSizes,
     pub(crate) reservations: Mutex<Reservations>,
     pub(crate) recent_lookups: RecentLookups,
@@ -76,6 +78,7 @@ impl Cluster {
             owned_log: RwLock::default(),
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
+            followers: Followers::default(),
             reported_sizes: ReportedSizes::default(),
             reservations: Mutex::default(),
             recent_lookups: RecentLookups::default(),
@@ -139,6 +142,7 @@ impl Cluster {
                 run_host(cluster, host, registration).await
             });
         }
+        tasks.spawn(expire_followers(self.clone()));
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));
         self.reload_stored_facts().await;

@@ -26,6 +26,9 @@ pub struct ClusterConfig {
     pub rebalance_interval_ms: u64,
     /// The call rate from which an entity is hot. Hot entities on one host are moved apart.
     pub hot_entity_calls_per_second: f64,
+    /// The number of hosts over which the standbys of this host's partitions are spread. With 0, a successor reads
+    /// all data from the object store after the failure.
+    pub standby_hosts: usize,
     /// The longest time that a node spends on handing off its work before it exits.
     pub shutdown_timeout_ms: u64,
 }
@@ -42,6 +45,7 @@ impl Default for ClusterConfig {
             rebalance_delay_ms: 10_000,
             rebalance_interval_ms: 2_000,
             hot_entity_calls_per_second: 2_000.0,
+            standby_hosts: 8,
             shutdown_timeout_ms: 20_000,
         }
     }

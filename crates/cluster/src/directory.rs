@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use pindb_protocol::{LogId, NodeId, PlacementGroup, SiteId};
+use pindb_protocol::{LogId, NodeId, PartitionId, PlacementGroup, SiteId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, compute_hash};
+use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, StandbyList, compute_hash};
 use crate::node_record::{NodeRecord, NodeState};
 use crate::routing_table::{RouteEntry, RoutingTable};
 
@@ -74,6 +74,9 @@ pub(crate) struct Directory {
     open_log_count: usize,
     versions: BTreeMap<String, u64>,
     pins: Arc<PinList>,
+    /// Each host's latest list, by its id and by the list's log.
+    standby_lists: BTreeMap<NodeId, Arc<StandbyList>>,
+    standby_lists_by_log: FxHashMap<LogId, Arc<StandbyList>>,
     /// The latest events. Several nodes can report one failover.
     failovers: BTreeSet<Arc<FailoverEvent>>,
     site_view: Arc<SiteView>,
@@ -102,6 +105,7 @@ impl Directory {
                     && (self.failovers.len() <= MAX_FAILOVER_EVENTS
                         || self.failovers.pop_first().as_ref() != Some(event))
             }
+            Fact::Standbys(list) => self.insert_standby_list(list),
             Fact::Pins(pins) => {
                 let is_newer = pins.version > self.pins.version;
                 if is_newer {
@@ -148,6 +152,28 @@ impl Directory {
             self.update_node(index, |previous| *previous = entry);
         }
         true
+    }
+
+    fn insert_standby_list(&mut self, list: &Arc<StandbyList>) -> bool {
+        if list.version <= self.get_standby_version(&list.owner) {
+            return false;
+        }
+        if let Some(previous) = self.standby_lists.insert(list.owner.clone(), list.clone()) {
+            self.standby_lists_by_log.remove(&previous.log_id);
+        }
+        self.standby_lists_by_log.insert(list.log_id, list.clone());
+        true
+    }
+
+    pub fn get_standby_version(&self, owner: &NodeId) -> (u64, u64) {
+        self.standby_lists.get(owner).map_or((0, 0), |list| list.version)
+    }
+
+    /// The standby that the writer of `log_id`, open or closed, chose for `partition`, if that host is available.
+    pub fn find_standby(&self, log_id: LogId, partition: PartitionId) -> Option<&Arc<NodeRecord>> {
+        let mut standbys = self.standby_lists_by_log.get(&log_id)?.standbys.iter();
+        let (node_id, _) = standbys.find(|(_, partitions)| partitions.contains(&partition))?;
+        self.get_node(node_id).filter(|entry| entry.is_available_host()).map(|entry| &entry.record)
     }
 
     fn close_log(&mut self, node_id: &NodeId, log_id: LogId) -> bool {
@@ -352,6 +378,7 @@ impl Directory {
             visit(Fact::Version { topic: topic.clone(), version });
         }
         self.failovers.iter().cloned().map(Fact::Failover).for_each(&mut visit);
+        self.standby_lists.values().cloned().map(Fact::Standbys).for_each(&mut visit);
         if self.pins.version > 0 {
             visit(Fact::Pins(self.pins.clone()));
         }

@@ -10,6 +10,7 @@ use pindb_protocol::{EntityKey, Epoch, LogId, NodeId, PartitionId, PlacementGrou
 use serde::{Deserialize, Serialize};
 
 use crate::node_record::NodeRecord;
+use crate::placement::successors::Assignment;
 
 /// Two directories are compared by one digest per bucket of facts.
 pub(crate) const BUCKET_COUNT: usize = 512;
@@ -17,12 +18,33 @@ pub(crate) const BUCKET_COUNT: usize = 512;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Node(Arc<NodeRecord>),
-    LogClosed { node_id: NodeId, log_id: LogId },
-    Group { group: PlacementGroup, root_count: u32 },
+    LogClosed {
+        node_id: NodeId,
+        log_id: LogId,
+    },
+    Group {
+        group: PlacementGroup,
+        root_count: u32,
+    },
     Route(RouteFact),
-    Version { topic: String, version: u64 },
+    Version {
+        topic: String,
+        version: u64,
+    },
     Pins(Arc<PinList>),
     Failover(Arc<FailoverEvent>),
+    /// It needs protocol version 2 on every node.
+    Standbys(Arc<StandbyList>),
+}
+
+/// The standbys of the partitions on one host's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StandbyList {
+    pub owner: NodeId,
+    /// The owner's incarnation, and a number that rises with each of its lists.
+    pub version: (u64, u64),
+    pub log_id: LogId,
+    pub standbys: Assignment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +108,7 @@ impl Fact {
             Self::Route(route) => compute_hash((route.partition.group, route.partition.first_hash)),
             Self::Group { .. } | Self::Version { .. } | Self::Pins(_) => 0,
             Self::Failover(_) => 1,
+            Self::Standbys(list) => compute_hash(&list.owner),
         };
         (hash % BUCKET_COUNT as u64) as usize
     }
@@ -99,6 +122,7 @@ impl Fact {
             Self::Version { topic, version } => compute_hash((4, topic, version)),
             Self::Pins(list) => compute_hash((5, list.version)),
             Self::Failover(event) => compute_hash((6, event)),
+            Self::Standbys(list) => compute_hash((7, &list.owner, list.version)),
         }
     }
 }

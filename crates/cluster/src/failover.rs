@@ -21,7 +21,7 @@ use crate::membership::Membership;
 use crate::messages::{
     Claim, NotAccepting, Notify, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
 };
-use crate::placement::successors::SuccessorPlan;
+use crate::placement::successors::{Assignment, SuccessorPlan};
 
 /// A plan whose log was not closed within this time was a false suspicion.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
@@ -113,13 +113,22 @@ async fn warm_up_successors(cluster: &Cluster, plan: &Plan, log_id: LogId) {
 async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
     let (membership, log_id) = (&cluster.membership, predicted_log.log_id);
     let plan = get_plan(&cluster, &predicted_log.writer.node_id, log_id);
-    warm_up_successors(&cluster, &plan, log_id).await;
     let partitions = membership.read_directory().routes().list_partitions(log_id);
-    let assignment = plan.successors.lock().await.assign_partitions(membership, &partitions).await;
-    for (successor, partitions) in assignment {
-        let request = WarmUpTail { partitions, predicted_log: predicted_log.clone() };
-        send_message(&membership.context, &successor, request);
-    }
+    let send_tail = async |informed: &Assignment| {
+        let assignment = plan.successors.lock().await.assign_partitions(membership, &partitions).await;
+        for (successor, partitions) in &assignment {
+            if informed.get(successor) != Some(partitions) {
+                let request =
+                    WarmUpTail { partitions: partitions.clone(), predicted_log: predicted_log.clone() };
+                send_message(&membership.context, successor, request);
+            }
+        }
+        assignment
+    };
+    // The standbys are told at once. One that does not answer the warm-up is replaced after a timeout.
+    let nobody = Assignment::new();
+    let ((), informed) = futures::join!(warm_up_successors(&cluster, &plan, log_id), send_tail(&nobody));
+    send_tail(&informed).await;
 }
 
 /// Asks successors to claim the partitions of a closed log.

@@ -22,6 +22,7 @@ mod routing;
 mod routing_table;
 mod service;
 mod shutdown;
+mod standby;
 mod status;
 mod versions;
 
@@ -36,4 +37,5 @@ pub use membership::acceptance::{create_accepted_peers, read_boot_version, recor
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use routing::{Route, RouteError};
+pub use standby::StandbyStatus;
 pub use status::{EntityLoad, HostLoad, NodeStatus};

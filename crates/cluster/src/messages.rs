@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_protocol::partition_manifest::PartitionManifest;
 use pindb_protocol::{
-    BatchIndex, BootId, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId,
+    BatchIndex, BootId, EntityKey, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup, SiteId,
     decode_versioned, encode_versioned,
 };
 use pindb_transport::{Lane, NodeContext, RequestError, Service, Voucher};
@@ -15,6 +16,7 @@ use crate::directory::SiteView;
 use crate::fact::Fact;
 use crate::node_record::NodeRecord;
 use crate::placement::partition_sizes::PartitionSizes;
+use crate::standby::StandbyStatus;
 use crate::status::HostLoad;
 
 pub(crate) const MESSAGE_VERSION: u8 = 1;
@@ -69,6 +71,9 @@ define_requests! {
     SynchronizeWithVouchers on Bulk -> Result<(SynchronizeReply, Vec<Voucher>), NotCoordinator>;
     GetTime on Control -> u64;
     GetVouchers on Control -> Vec<Voucher>;
+    UpdateStandby on Control -> Vec<StandbyReport>;
+    PrepareStandby on Control -> Result<bool, NotAccepting>;
+    GetStandbyStatus on Control -> StandbyStatus;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -206,7 +211,42 @@ pub(crate) struct Release {
     pub last_batch: BatchIndex,
 }
 
-/// Asks the successor in a planned move to warm up. The reply follows when it has.
+/// Gives a standby the owner's latest manifests. The reply has a report for each partition, and does not wait for the
+/// standby to catch up. It needs protocol version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UpdateStandby {
+    pub log: Arc<LogManifest>,
+    pub partitions: Vec<Arc<FollowedPartition>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FollowedPartition {
+    /// Without its restore points.
+    pub manifest: PartitionManifest,
+    /// The entities whose pages the standby should keep ready.
+    pub busy_keys: Vec<EntityKey>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct StandbyReport {
+    /// Whether the standby has had all of the partition's data at some point.
+    pub is_seeded: bool,
+    /// How long the standby has been behind the manifests that it was given.
+    pub lag: Duration,
+    /// Whether the standby lacks the CPU time or the disk space to take the partition over.
+    pub is_overloaded: bool,
+}
+
+/// Makes the successor in a planned move a standby. The reply follows within seconds, and says whether it has caught
+/// up. It needs protocol version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PrepareStandby {
+    pub update: UpdateStandby,
+    /// Whether the downloads are exempt from `archive.standby_download_mib_per_second`.
+    pub is_urgent: bool,
+}
+
+/// Takes the place of `PrepareStandby` if either host has protocol version 1. The reply follows the warm-up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrepareMove {
     pub partitions: Vec<PartitionId>,
@@ -226,8 +266,12 @@ pub(crate) struct SetDrained {
     pub is_drained: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GetLoad;
+
+/// It needs protocol version 2.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct GetStandbyStatus;
 
 /// Goes from a host to its relays, on the lane that already has a connection.
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pindb_archive::CatchUpMode;
 use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
 use pindb_transport::{Responder, Service};
 
@@ -13,9 +14,10 @@ use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
 use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
-use crate::ownership::warm_up::{prepare_move, start_tail_warm_up, start_warm_up};
+use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
 use crate::placement::capacity::{get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
+use crate::standby::follower::apply_update;
 
 pub(crate) fn register_service(cluster: &Arc<Cluster>) {
     let weak_cluster = Arc::downgrade(cluster);
@@ -153,6 +155,15 @@ fn handle_request(
                 cluster.get_accepting_log().map(drop).ok_or(NotAccepting),
             );
         })),
+        Request::UpdateStandby(update) => {
+            send_reply::<messages::UpdateStandby>(
+                responder,
+                apply_update(&cluster, update, CatchUpMode::Background),
+            );
+        }
+        Request::PrepareStandby(request) => drop(tasks.spawn(async move {
+            send_reply::<messages::PrepareStandby>(responder, prepare_standby(&cluster, request).await);
+        })),
         Request::Donate(request) => drop(tasks.spawn(async move {
             donate_partitions(&cluster, request).await;
             send_reply::<messages::Donate>(responder, ());
@@ -182,6 +193,9 @@ fn handle_request(
         }
         Request::GetTime(_) => {
             send_reply::<messages::GetTime>(responder, cluster.clock.get_local_wall_time_us())
+        }
+        Request::GetStandbyStatus(_) => {
+            send_reply::<messages::GetStandbyStatus>(responder, cluster.get_standby_status())
         }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }

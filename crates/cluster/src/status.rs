@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pindb_protocol::{NodeId, SiteId};
+use pindb_protocol::{NodeId, ProtocolVersion, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::Cluster;
 use crate::fact::FailoverEvent;
-use crate::messages::{GetLoad, send_request};
+use crate::messages::{GetLoad, GetStandbyStatus, RequestBody, send_request};
 use crate::node_record::{NodeState, Role};
+use crate::{Cluster, StandbyStatus};
 
 const MAX_HOT_ENTITIES: usize = 10;
 const CONCURRENT_LOAD_REQUESTS: usize = 256;
@@ -97,14 +97,28 @@ impl Cluster {
 
     /// Asks every running host for its load. Hosts that do not answer are left out.
     pub async fn collect_loads(&self) -> BTreeMap<NodeId, HostLoad> {
+        self.ask_hosts(GetLoad, ProtocolVersion::V1).await
+    }
+
+    /// Asks every running host about the standbys of its partitions. Hosts that do not answer are left out.
+    pub async fn collect_standby_statuses(&self) -> BTreeMap<NodeId, StandbyStatus> {
+        self.ask_hosts(GetStandbyStatus, ProtocolVersion::V2).await
+    }
+
+    async fn ask_hosts<R: RequestBody + Copy>(
+        &self,
+        request: R,
+        min_version: ProtocolVersion,
+    ) -> BTreeMap<NodeId, R::Reply> {
         let membership = &self.membership;
-        let nodes = self.list_nodes().into_iter();
+        let nodes =
+            self.list_nodes().into_iter().filter(|node| self.get_peer_version(&node.id) >= min_version);
         let hosts: Vec<NodeStatus> =
             nodes.filter(|node| node.state.is_running() && node.partition_count > 0).collect();
         let requests = futures::stream::iter(hosts).map(|host| async move {
             let timeout = membership.get_reply_timeout(&host.id);
-            let load = send_request(&membership.context, &host.id, GetLoad, timeout).await.ok()?;
-            Some((host.id, load))
+            let reply = send_request(&membership.context, &host.id, request, timeout).await.ok()?;
+            Some((host.id, reply))
         });
         requests.buffer_unordered(CONCURRENT_LOAD_REQUESTS).filter_map(std::future::ready).collect().await
     }
@@ -145,6 +159,9 @@ pub(crate) async fn update_gauges(cluster: Arc<Cluster>) {
             (directory.site_view().unreachable_sites.len(), down_count)
         };
         metrics::gauge!("pindb_cluster_owned_partitions").set(owned_count as f64);
+        let StandbyStatus { ready_partition_count, lag_ms } = cluster.get_standby_status();
+        metrics::gauge!("pindb_standby_ready_partitions").set(ready_partition_count as f64);
+        metrics::gauge!("pindb_standby_lag_seconds").set(lag_ms as f64 / 1e3);
         metrics::gauge!("pindb_cluster_unowned_partitions").set(cluster.count_unowned_partitions() as f64);
         metrics::gauge!("pindb_cluster_unreachable_sites").set(unreachable_site_count as f64);
         metrics::gauge!("pindb_cluster_down_site_nodes").set(down_count as f64);

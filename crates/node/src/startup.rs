@@ -9,7 +9,7 @@ use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
     install_recorder, load_quarantine, reencrypt_secrets,
 };
-use pindb_archive::{Archive, ArchiveError};
+use pindb_archive::{Archive, ArchiveError, LocalCacheDisk};
 use pindb_cluster::{Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers};
 use pindb_executor::{Environment, Scheduler, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost};
@@ -112,6 +112,11 @@ pub(crate) async fn start_node(
                 .await?)
         };
         relay = Some(wait_for_object_store(start_relay).await.context("cannot start the relay")?);
+    }
+    if has_role(Role::Host) {
+        LocalCacheDisk::open(&data_directory.join("archive-cache"))
+            .and_then(|disk| archive.attach_disk_cache(disk))
+            .context("cannot open the archive's disk cache")?;
     }
     let runtime = has_role(Role::Host).then(|| {
         Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone(), scheduler)

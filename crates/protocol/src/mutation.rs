@@ -1,4 +1,4 @@
-//! Deliberate violations of the rules R1 to R12, with which the simulation shows that its checks can fail.
+//! Deliberate violations of the rules R1 to R12 and S1 to S3, with which the simulation shows that its checks can fail.
 //!
 //! The `mutations` feature is off by default, because these lose data. Without it `is_active` is constantly false,
 //! and no mutation can be switched on. Turn it on only for that test (journal/simulation.md).
@@ -21,6 +21,9 @@ pub enum Mutation {
     R11AssumeFailedPutApplied,
     R11DeletePendingLayers,
     R12AdmitEverything,
+    S1TrustDiskCache,
+    S2ApplyPredictedTail,
+    S3TrustPreparedPages,
 }
 
 #[cfg(feature = "mutations")]

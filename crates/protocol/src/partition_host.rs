@@ -1,6 +1,7 @@
 //! The interfaces between partition ownership, the archive and the entity runtime.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -29,6 +30,11 @@ pub trait PageSource: Send + Sync + 'static {
     /// Returns `(page_index, page)` for `page_index` (counted from 0) and for any neighbours that the same
     /// requests yield. The future can be polled on any thread, outside of an async runtime too.
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>>;
+
+    /// Whether the pages are on the local disk already, so that fetching them ahead of their use gains nothing.
+    fn is_local(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone)]
@@ -67,6 +73,11 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Whether the partition was opened so recently that most of its entities may be called for the first time.
     fn is_in_bulk_restore(&self) -> bool {
         false
+    }
+
+    /// How long work that no call waits for should be postponed, because restores on demand are fast.
+    fn get_prefetch_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Restores the entities for which `is_needed` holds at their turn, with a few large reads. Each poll of the

@@ -49,7 +49,8 @@ pub(crate) struct CachedCopy {
     key: EntityKey,
     metadata: EntityMetadata,
     database: Database,
-    is_complete: bool,
+    /// Whether some of the pages are not on this host yet.
+    needs_page_in: bool,
 }
 
 impl CachedCopy {
@@ -58,7 +59,7 @@ impl CachedCopy {
             key: restored.key.clone(),
             metadata: restored.metadata,
             database: host.storage.install(restored)?,
-            is_complete: matches!(restored.pages, RestoredPages::Complete(_)),
+            needs_page_in: matches!(&restored.pages, RestoredPages::OnDemand(source) if !source.is_local()),
         })
     }
 }
@@ -70,6 +71,7 @@ pub(crate) enum Restore {
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
+    tokio::time::sleep(partition.owned.source.get_prefetch_delay()).await;
     _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
     partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
 }
@@ -126,6 +128,7 @@ async fn run_queued_restore(slot: Arc<Slot>) {
 }
 
 async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: Database) {
+    tokio::time::sleep(partition.owned.source.get_prefetch_delay()).await;
     let host = partition.host.clone();
     let _permit = host.activation.page_ins.acquire().await;
     let should_continue = move || !partition.is_closed() && partition.host.storage.get_excess_bytes() == 0;
@@ -204,7 +207,7 @@ impl EntityState {
             let message = format!("sequence {sequence} was restored, but {archived_sequence} is archived");
             return Err(CallError::not_applied(ErrorCode::Unavailable, message));
         }
-        if !copy.is_complete {
+        if copy.needs_page_in {
             slot.partition.tasks.spawn(page_in_database(
                 slot.partition.clone(),
                 copy.key,

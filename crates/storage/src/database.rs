@@ -6,9 +6,9 @@ use std::sync::{Arc, Weak};
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::executor::block_on;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use pindb_protocol::page_delta::Page;
 use pindb_protocol::{PageSource, RestoredEntity, RestoredPages};
@@ -217,14 +217,15 @@ impl Database {
     fn fetch_page(&self, page_index: u32) -> Result<Box<Page>> {
         let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
         let source = self.0.source.as_ref().ok_or_else(create_error)?;
-        self.0.fault_count.fetch_add(1, Ordering::Relaxed);
-        self.get_cache().run_blocking(|| {
+        let mut read = source.read_pages(page_index);
+        let pages = (&mut read).now_or_never().unwrap_or_else(|| {
+            self.0.fault_count.fetch_add(1, Ordering::Relaxed);
             metrics::counter!("pindb_cache_page_fetches_total").increment(1);
-            let pages = block_on(source.read_pages(page_index))?;
-            self.store_fetched_pages(&pages);
-            let (_, page) = pages.iter().find(|(index, _)| *index == page_index).ok_or_else(create_error)?;
-            page.to_vec().try_into().map_err(|_| create_error())
-        })
+            self.get_cache().run_blocking(|| block_on(read))
+        })?;
+        self.store_fetched_pages(&pages);
+        let (_, page) = pages.iter().find(|(index, _)| *index == page_index).ok_or_else(create_error)?;
+        page.to_vec().try_into().map_err(|_| create_error())
     }
 
     fn store_fetched_pages(&self, pages: &[(u32, Bytes)]) {

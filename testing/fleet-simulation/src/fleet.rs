@@ -35,6 +35,8 @@ pub struct FleetConfig {
     /// In the default group, and again in the sites' groups.
     pub entities_per_host: usize,
     pub writes_per_host_per_second: u32,
+    /// The setting `cluster.standby_hosts`. These standbys have no disk, and so keep only indexes.
+    pub standby_hosts: usize,
     pub seed: u64,
 }
 
@@ -182,6 +184,7 @@ impl Fleet {
             config: ClusterConfig {
                 initial_hosts: self.config.host_count,
                 initial_site_hosts: self.config.host_count.div_ceil(self.config.site_count),
+                standby_hosts: self.config.standby_hosts,
                 ..ClusterConfig::default()
             },
             log_config: LogConfig::default(),

@@ -154,8 +154,14 @@ async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 
 async fn run_experiment(arguments: Arguments) {
     let Arguments { hosts: host_count, sites: site_count, seed, no_faults } = arguments;
-    let config =
-        FleetConfig { host_count, site_count, entities_per_host: 64, writes_per_host_per_second: 2, seed };
+    let config = FleetConfig {
+        host_count,
+        site_count,
+        entities_per_host: 64,
+        writes_per_host_per_second: 2,
+        standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
+        seed,
+    };
     let mut experiment = Experiment { arguments, fleet: Fleet::start(config).await };
     experiment.run_phase("cold start", wait_until_ready).await;
     sleep(Duration::from_secs(15)).await;

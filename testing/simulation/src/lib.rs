@@ -5,6 +5,7 @@
 
 mod audits;
 mod bucket_copy;
+mod cache_disk;
 pub mod checkers;
 mod clients;
 mod clock;
@@ -21,6 +22,7 @@ mod trace;
 mod world;
 
 pub use bucket_copy::BucketCopy;
+pub use cache_disk::MemoryCacheDisk;
 pub use clients::Traffic;
 pub use host::{CallError, Operation};
 pub use network::NetworkFaults;

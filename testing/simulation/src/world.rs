@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::network::create_network;
 use crate::object_store::StoreConnection;
 use crate::process::{format_node_id, parse_node_index};
-use crate::{NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults, Traffic};
+use crate::{MemoryCacheDisk, NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults, Traffic};
 
 pub(crate) const DISK_CAPACITY_BYTES: u64 = 1 << 34;
 /// How long a cluster without faults may take until every entity accepts a write.
@@ -41,6 +41,8 @@ pub struct World {
     pub(crate) network: Arc<MemoryNetwork>,
     pub(crate) store_contents: Arc<InMemory>,
     machines: Mutex<Vec<Machine>>,
+    /// The disk cache of each node's next process.
+    pub cache_disks: Mutex<Vec<Arc<MemoryCacheDisk>>>,
 }
 
 impl World {
@@ -50,6 +52,7 @@ impl World {
             network: create_network(simulator.clone(), network_faults.clone(), &settings),
             keys: (0..settings.entity_count).map(|index| settings.create_key(index)).collect(),
             traffic: Mutex::new(Some(settings.traffic)),
+            cache_disks: Mutex::new((0..settings.node_count).map(|_| Arc::default()).collect()),
             settings: Arc::new(settings),
             simulator,
             network_faults,
@@ -98,6 +101,7 @@ impl World {
     pub fn replace_disk(&self, node_index: usize, disk: Arc<MemoryDisk>) {
         let machine = &mut self.machines.lock()[node_index];
         (machine.disk, machine.is_damaged) = (disk, true);
+        self.cache_disks.lock()[node_index] = Arc::default();
     }
 
     pub fn corrupt_disk(&self, node_index: usize, generate_random: impl FnMut() -> u64) {
@@ -143,6 +147,7 @@ impl World {
         self.get_process(node_index).kill();
         let mut random = self.simulator.fork_random();
         self.get_disk(node_index).lose_power(|| random.u64(..));
+        self.cache_disks.lock()[node_index].lose_power(&mut random);
     }
 
     /// Kills every process of the node, which never runs again.

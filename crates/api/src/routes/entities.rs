@@ -118,13 +118,15 @@ async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> Ap
         Route::Unknown => unreachable!("wait_for_route returns a known route"),
     };
     let partition = node.cluster.get_partition(&target.key).map(|partition| partition.to_string());
+    let (standby, standby_url) = node.cluster.get_standby(&target.key).unzip();
     Ok(Json(json!({
         "owner": owner,
         "url": url,
         "epoch": epoch,
         "relays": relays,
         "partition": partition,
-        "standby_url": node.cluster.get_standby_url(&target.key),
+        "standby": standby,
+        "standby_url": standby_url,
     })))
 }
 

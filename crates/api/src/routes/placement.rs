@@ -43,7 +43,7 @@ impl From<AdministrationError> for ApiError {
 
 async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Value> {
     let cluster = &node.cluster;
-    let loads = cluster.collect_loads().await;
+    let (loads, standbys) = tokio::join!(cluster.collect_loads(), cluster.collect_standby_statuses());
     let round_trips = cluster.get_site_round_trips().into_iter();
     let round_trips_ms: BTreeMap<_, _> =
         round_trips.map(|(site, time)| (site, time.as_micros() as f64 / 1e3)).collect();
@@ -57,6 +57,7 @@ async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Val
         "unowned_partition_count": cluster.count_unowned_partitions(),
         "nodes": cluster.list_nodes(),
         "loads": loads,
+        "standbys": standbys,
         "round_trips_ms": round_trips_ms,
         "pins": pins,
         "failovers": cluster.list_failovers(),

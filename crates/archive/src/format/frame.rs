@@ -52,12 +52,18 @@ pub(crate) fn append_frame(content: &[u8], output: &mut Vec<u8>) -> usize {
     output.len() - start
 }
 
+pub(crate) fn has_valid_checksum(frame: &[u8]) -> bool {
+    frame
+        .split_last_chunk()
+        .is_some_and(|(checked, checksum)| crc32c::crc32c(checked) == u32::from_le_bytes(*checksum))
+}
+
 pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {
     let report_truncated = || report_malformed("a frame is truncated");
-    let (checked, checksum) = frame.split_last_chunk().ok_or_else(report_truncated)?;
+    let (checked, _) = frame.split_last_chunk::<CHECKSUM_BYTES>().ok_or_else(report_truncated)?;
     let (&[found, ref length @ ..], compressed) =
         checked.split_first_chunk::<HEADER_BYTES>().ok_or_else(report_truncated)?;
-    if crc32c::crc32c(checked) != u32::from_le_bytes(*checksum) {
+    if !has_valid_checksum(frame) {
         return Err(report_malformed("a frame does not match its checksum"));
     }
     if found != FORMAT_VERSION {

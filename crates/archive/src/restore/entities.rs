@@ -17,7 +17,7 @@ use crate::store::read_cache::ReadMode;
 
 const READ_AHEAD_CHUNKS: usize = 8;
 /// A larger database is paged in on demand.
-const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
+pub(crate) const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
 /// Decoding this much takes about as long as one slice of an entity worker.
 const MAX_SYNCHRONOUS_BYTES: u64 = 512 << 10;
 
@@ -49,7 +49,7 @@ impl PartitionReader {
         Ok(self.archive.run_decoder(move || entities.into_iter().map(build_entity).collect()).await)
     }
 
-    /// Restores a small entity on the calling thread, if all of its blocks are in the read cache.
+    /// Restores a small entity on the calling thread, if none of its blocks needs I/O.
     pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
         let (query, metadata) = self.plan_restores(std::slice::from_ref(key)).pop()?;
         let content_bytes: u64 = query.blocks.iter().map(|block| u64::from(block.content_bytes)).sum();
@@ -132,6 +132,7 @@ impl PartitionReader {
         for block in likely_chunks
             .into_iter()
             .flat_map(|chunk| PieceQuery::new(key, chunk..=chunk, &view.layers).blocks)
+            .filter(|block| !block.is_on_disk())
         {
             block.find_extents().for_each(|extent| drop(self.archive.start_shared_read(&extent)));
         }

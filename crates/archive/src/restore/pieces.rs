@@ -9,12 +9,13 @@ use pindb_protocol::EntityKey;
 
 use super::run::{BlockAddress, Run};
 use crate::Archive;
+use crate::disk_cache::DiskAccess;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, decode_block};
 use crate::store::read_cache::{ReadMode, Region, Slices};
 
 /// Transferring a gap of this size takes less time than another request.
-const MAX_GAP_BYTES: u64 = 256 << 10;
+pub(crate) const MAX_GAP_BYTES: u64 = 256 << 10;
 const CONCURRENT_READS: usize = 64;
 
 /// Selects one entity's fragments, and its chunks within `chunks`, from some runs.
@@ -105,15 +106,18 @@ pub(crate) fn collect_addresses<'a>(
     queries.into_iter().flat_map(|query| &query.blocks).cloned().collect()
 }
 
+/// The extents that hold those blocks of `queries` which the disk cache lacks.
 pub(crate) fn collect_extents(queries: impl IntoIterator<Item = PieceQuery>) -> BTreeSet<Region> {
     let mut extents = BTreeSet::new();
     for query in queries {
-        extents.extend(query.blocks.iter().flat_map(BlockAddress::find_extents));
+        extents.extend(
+            query.blocks.iter().filter(|block| !block.is_on_disk()).flat_map(BlockAddress::find_extents),
+        );
     }
     extents
 }
 
-fn extract_frame(address: &BlockAddress, slices: &Slices) -> Vec<Bytes> {
+pub(crate) fn extract_frame(address: &BlockAddress, slices: &Slices) -> Vec<Bytes> {
     let frame = slices.iter().filter_map(|(offset, slice)| {
         let start = address.start.saturating_sub(*offset) as usize;
         let end = slice.len().min(address.end.saturating_sub(*offset) as usize);
@@ -123,9 +127,12 @@ fn extract_frame(address: &BlockAddress, slices: &Slices) -> Vec<Bytes> {
 }
 
 impl Archive {
-    /// Returns the blocks if all of them are in the read cache.
+    /// Returns the blocks if each is in the read cache, or in a part of the disk cache that the kernel has in memory.
     pub(crate) fn get_cached_blocks(&self, addresses: &[BlockAddress]) -> Option<BlockSet> {
         let get_frame = |address: &BlockAddress| {
+            if let Some(frame) = self.read_block_from_disk(address, DiskAccess::NonBlocking) {
+                return Some((address.clone(), vec![frame]));
+            }
             let slices = self.get_cached_range(&address.region, address.start..address.end)?;
             Some((address.clone(), extract_frame(address, &slices)))
         };
@@ -135,13 +142,32 @@ impl Archive {
         })
     }
 
-    /// Fetches blocks, with one read for those that are close together.
+    /// Returns the frames of those `addresses` that the disk cache has.
+    async fn read_blocks_from_disk(
+        &self,
+        addresses: &BTreeSet<BlockAddress>,
+    ) -> BTreeMap<BlockAddress, Vec<Bytes>> {
+        let blocks = Vec::from_iter(addresses.iter().filter(|block| block.is_on_disk()).cloned());
+        if blocks.is_empty() {
+            return BTreeMap::new();
+        }
+        let archive = self.clone();
+        let read_block = move |block| {
+            archive.read_block_from_disk(&block, DiskAccess::Blocking).map(|frame| (block, vec![frame]))
+        };
+        self.get_client().tasks.run_blocking(|| blocks.into_iter().filter_map(read_block).collect()).await
+    }
+
+    /// Fetches blocks from the disk cache, or else from the object store with one read for those that are close together.
     pub(crate) async fn fetch_blocks(
         &self,
         addresses: BTreeSet<BlockAddress>,
         mode: ReadMode,
     ) -> Result<BlockSet> {
-        let groups: Vec<Vec<BlockAddress>> = Vec::from_iter(addresses)
+        let archive = if mode == ReadMode::Prefetch { &self.to_background() } else { self };
+        let mut frames = archive.read_blocks_from_disk(&addresses).await;
+        let missing = addresses.into_iter().filter(|address| !frames.contains_key(address));
+        let groups: Vec<Vec<BlockAddress>> = Vec::from_iter(missing)
             .chunk_by(|left, right| {
                 left.region == right.region
                     && right.start.checked_sub(left.end).is_some_and(|gap| gap <= MAX_GAP_BYTES)
@@ -155,7 +181,6 @@ impl Archive {
                 Ok::<_, ArchiveError>((group, slices))
             })
             .buffer_unordered(CONCURRENT_READS);
-        let mut frames = BTreeMap::new();
         while let Some((group, slices)) = reads.try_next().await? {
             for address in group {
                 let frame = extract_frame(&address, &slices);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::partition_manifest::{LayerId, LayerKind, Ownership, PartitionManifest};
@@ -10,7 +10,7 @@ use pindb_protocol::{EntityKey, EntityMetadata, Epoch, PartitionId, Sequence};
 
 use super::replay::ChunkDeltas;
 use super::stale_reads::retry_stale_read;
-use super::view::{LogSource, View};
+use super::view::{LogSource, View, ViewUpdates};
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::store::manifests::Versioned;
@@ -33,6 +33,7 @@ pub(crate) struct PartitionReader {
     update_lock: tokio::sync::Mutex<()>,
 }
 
+#[derive(Clone)]
 pub(crate) struct ReaderState {
     pub view: Arc<View>,
     pub entities: BTreeMap<EntityKey, ArchivedEntity>,
@@ -51,6 +52,37 @@ pub(crate) struct ArchivedEntity {
 }
 
 impl ReaderState {
+    pub fn new(partition: PartitionId) -> Self {
+        Self { view: Arc::new(View::new(partition)), entities: BTreeMap::new(), overlays: BTreeMap::new() }
+    }
+
+    /// `view` and `updates` are the result of `load_successor` on the current view.
+    pub fn replace_view(&mut self, view: View, updates: ViewUpdates) {
+        let partition = view.manifest.body.partition;
+        for (entities, is_layer) in [(updates.from_layers, true), (updates.from_segments, false)] {
+            for (key, metadata) in entities.into_iter().filter(|(key, _)| partition.contains(key)) {
+                let entity = self.entities.entry(key).or_default();
+                if metadata.sequence > entity.metadata.sequence {
+                    entity.metadata = metadata;
+                }
+                if is_layer && metadata.sequence > entity.layer_sequence {
+                    (entity.layer_sequence, entity.layer_page_count) =
+                        (metadata.sequence, metadata.page_count);
+                }
+            }
+        }
+        self.overlays.retain(|key, (sequence, _)| self.entities[key].layer_sequence < *sequence);
+        for (view, is_obsolete) in [(&*self.view, true), (&view, false)] {
+            let parts = view.iterate_runs().flat_map(|run| &*run.cached_parts);
+            parts.for_each(|part| part.is_obsolete.store(is_obsolete, Ordering::Relaxed));
+        }
+        self.view = Arc::new(view);
+    }
+
+    pub fn get_view_and_entity(&self, key: &EntityKey) -> (Arc<View>, ArchivedEntity) {
+        (self.view.clone(), self.get_entity(key))
+    }
+
     pub fn get_entity(&self, key: &EntityKey) -> ArchivedEntity {
         self.entities.get(key).copied().unwrap_or_default()
     }
@@ -76,17 +108,26 @@ impl PartitionReader {
         manifest: &PartitionManifest,
         source: LogSource<'_>,
     ) -> Result<Arc<Self>> {
+        Self::open_from(ReaderState::new(manifest.partition), archive, manifest, source).await
+    }
+
+    /// Like `open`, but loads only the indexes that `state` lacks. `manifest` must continue the view of `state`.
+    pub async fn open_from(
+        state: ReaderState,
+        archive: &Archive,
+        manifest: &PartitionManifest,
+        source: LogSource<'_>,
+    ) -> Result<Arc<Self>> {
         let PartitionManifest { partition, epoch, .. } = *manifest;
         if matches!(manifest.ownership, Ownership::Split { .. }) {
             return Err(ArchiveError::Invalid(format!("partition {partition} was split")));
         }
-        let view = Arc::new(View::new(partition));
         let reader = Self {
             archive: archive.clone(),
             partition,
             epoch,
             is_snapshot: matches!(source, LogSource::ObjectStore),
-            state: RwLock::new(ReaderState { view, entities: BTreeMap::new(), overlays: BTreeMap::new() }),
+            state: RwLock::new(state),
             changed: tokio::sync::Notify::new(),
             compaction_inputs: Mutex::default(),
             last_suspect_layer: Mutex::default(),
@@ -119,23 +160,9 @@ impl PartitionReader {
         let manifest = manifest.filter(|manifest| manifest.version >= previous.manifest.version);
         let manifest = manifest.unwrap_or_else(|| previous.manifest.clone());
         let (view, updates) = Box::pin(previous.load_successor(&self.archive, manifest, source)).await?;
-
-        let state = &mut *self.state.write();
-        for (entities, is_layer) in [(updates.from_layers, true), (updates.from_segments, false)] {
-            for (key, metadata) in entities.into_iter().filter(|(key, _)| self.partition.contains(key)) {
-                let entity = state.entities.entry(key).or_default();
-                if metadata.sequence > entity.metadata.sequence {
-                    entity.metadata = metadata;
-                }
-                if is_layer && metadata.sequence > entity.layer_sequence {
-                    (entity.layer_sequence, entity.layer_page_count) =
-                        (metadata.sequence, metadata.page_count);
-                }
-            }
-        }
-        state.overlays.retain(|key, (sequence, _)| state.entities[key].layer_sequence < *sequence);
-        state.view = Arc::new(view);
+        self.state.write().replace_view(view, updates);
         self.changed.notify_waiters();
+        self.archive.shared.view_changed.notify_one();
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! A run's index in the compact form that stays in memory, and the reads that load it.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use pindb_protocol::partition_manifest::{LayerReference, LogRange};
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
 
 use crate::Archive;
+use crate::disk_cache::CachedPart;
 use crate::error::{ArchiveError, Result};
 use crate::format::frame::report_malformed;
 use crate::format::paths::{format_layer_path, format_segment_path};
@@ -16,7 +18,7 @@ use crate::format::segment::{Section, SectionHeader, decode_directory, slice_ran
 use crate::store::read_cache::Region;
 
 /// A segment up to this size is read with one request, which saves a serial request for each partition's blocks.
-const MAX_WHOLE_SEGMENT_BYTES: u64 = 512 << 10;
+const MAX_WHOLE_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// The metadata of each entity that has a commit in a run.
 pub(crate) type EntityUpdates = Vec<(EntityKey, EntityMetadata)>;
@@ -99,6 +101,8 @@ pub(crate) struct Run {
     /// The region of each part.
     regions: Arc<[Region]>,
     first_block_offset: u64,
+    /// The entry of each part in the disk cache, which keeps it there.
+    pub cached_parts: Arc<[Arc<CachedPart>]>,
 }
 
 #[derive(Clone)]
@@ -107,13 +111,35 @@ pub(crate) struct LogRun {
     pub run: Run,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug)]
 pub(crate) struct BlockAddress {
     pub region: Region,
     pub start: u64,
     pub end: u64,
     pub content_bytes: u32,
+    pub part: Arc<CachedPart>,
+    pub offset_in_part: u64,
 }
+
+impl Ord for BlockAddress {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (&self.region, self.start).cmp(&(&other.region, other.start))
+    }
+}
+
+impl PartialOrd for BlockAddress {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for BlockAddress {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for BlockAddress {}
 
 impl BlockAddress {
     pub fn find_extents(&self) -> impl Iterator<Item = Region> + '_ {
@@ -136,7 +162,7 @@ impl Run {
             .map(|span| self.locate_block(span.block_index as usize))
     }
 
-    pub fn iterate_blocks(&self) -> impl Iterator<Item = BlockAddress> + '_ {
+    pub fn iterate_blocks(&self) -> impl ExactSizeIterator<Item = BlockAddress> + '_ {
         (0..self.summary.blocks.len()).map(|block_index| self.locate_block(block_index))
     }
 
@@ -149,6 +175,8 @@ impl Run {
             start,
             end: start + u64::from(block.stored_bytes),
             content_bytes: block.content_bytes,
+            part: self.cached_parts[block.part_index as usize].clone(),
+            offset_in_part: offset,
         }
     }
 }
@@ -169,7 +197,7 @@ impl Archive {
                 Box::pin(self.rebuild_summary(parts, block_bytes, error)).await?
             }
         };
-        let regions = (0..)
+        let regions: Arc<[Region]> = (0..)
             .zip(&summary.part_bytes)
             .map(|(part_index, &end)| Region {
                 path: format_layer_path(&layer.id, part_index).into(),
@@ -177,7 +205,8 @@ impl Archive {
                 end,
             })
             .collect();
-        Ok((Run { summary: Arc::new(summary), regions, first_block_offset: 0 }, updates))
+        let cached_parts = regions.iter().map(|region| self.get_cached_part(&region.path)).collect();
+        Ok((Run { summary: Arc::new(summary), regions, first_block_offset: 0, cached_parts }, updates))
     }
 
     pub(crate) async fn read_directory(
@@ -266,9 +295,20 @@ impl Archive {
                 ));
             }
             all_updates.extend(updates);
+            // One batch index never has two payloads (R3). The time and the size tell two encodings of them apart.
+            let SectionHeader { partition, epoch, first_batch, last_batch } = header;
+            let (log_id, time_ms) = (range.log_id, summary.time_ms);
+            let name =
+                format!("{log_id} {partition} {epoch} {first_batch} {last_batch} {time_ms} {block_bytes}");
+            let cached_parts = Arc::new([self.get_cached_part(&name)]);
             runs.push(LogRun {
                 header,
-                run: Run { summary, regions: regions.clone(), first_block_offset: blocks.start },
+                run: Run {
+                    summary,
+                    regions: regions.clone(),
+                    first_block_offset: blocks.start,
+                    cached_parts,
+                },
             });
         }
         Ok((runs, all_updates))

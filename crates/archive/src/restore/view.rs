@@ -43,6 +43,8 @@ pub(crate) enum LogSource<'a> {
     ObjectStore,
     /// From these, or from memory, if such a version covers the range. Otherwise from the object store.
     Known(&'a [LogManifest]),
+    /// Like `Known`, and this manifest is also used for a range that its writer is still appending to.
+    Followed(&'a LogManifest),
 }
 
 impl View {
@@ -54,6 +56,27 @@ impl View {
     /// The layers, then the log runs.
     pub fn iterate_runs(&self) -> impl Iterator<Item = &Run> + Clone {
         self.layers.iter().chain(self.log_runs.iter().map(|log_run| &log_run.run))
+    }
+
+    /// Whether `manifest` is the view's own or a later one, in whose history every run of the view took effect.
+    pub fn is_continued_by(&self, manifest: &PartitionManifest) -> bool {
+        let own = &self.manifest.body;
+        let keeps_run = |LogRun { header, .. }: &LogRun| match manifest
+            .log_ranges
+            .iter()
+            .find(|range| range.epoch == header.epoch)
+        {
+            Some(range) => {
+                range.log_id == self.ranges[&header.epoch].log.log_id
+                    && range.last_batch.is_none_or(|last_batch| header.last_batch <= last_batch)
+            }
+            None => header.epoch < manifest.checkpoint.replay_start.epoch,
+        };
+        own.epoch <= manifest.epoch
+            && own.checkpoint_count <= manifest.checkpoint_count
+            && own.compaction_count <= manifest.compaction_count
+            && own.checkpoint.replay_start <= manifest.checkpoint.replay_start
+            && self.log_runs.iter().all(keeps_run)
     }
 
     /// Builds the view of `manifest`, and reads only the indexes that `self` does not have.
@@ -133,6 +156,13 @@ impl View {
         let covers_range = |log: &LogManifest| {
             log.log_id == range.log_id
                 && range.last_batch.map_or(log.is_closed(), |last| last <= log.archived_index)
+        };
+        let source = match source {
+            LogSource::Followed(log) if log.log_id == range.log_id && range.last_batch.is_none() => {
+                return Ok(Arc::new(log.clone()));
+            }
+            LogSource::Followed(log) => LogSource::Known(std::slice::from_ref(log)),
+            source => source,
         };
         if let LogSource::Known(known_logs) = source {
             let registered = archive.get_known_log(range.log_id);

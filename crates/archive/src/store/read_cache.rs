@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::Archive;
 use crate::error::Result;
+use crate::format::paths::SEGMENT_DIRECTORY;
 
 const EXTENT_BYTES: u64 = 2 << 20;
 /// The multiple of the median latency of a GET for which a call waits for extents alone.
@@ -56,6 +57,10 @@ impl Region {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.end.saturating_sub(self.start)
+    }
+
+    pub fn is_in_segment(&self) -> bool {
+        self.path.starts_with(SEGMENT_DIRECTORY)
     }
 
     /// Whether the region is smaller than a full extent.

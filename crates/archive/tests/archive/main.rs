@@ -13,3 +13,4 @@ mod randomized;
 mod repair;
 mod restore;
 mod s3;
+mod standbys;

@@ -136,6 +136,9 @@ impl ClaimBatch {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
         let start_time = membership.get_time();
+        if let Some(log) = &self.previous_log {
+            cluster.followers.start_takeover(partition, log, start_time);
+        }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
         let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
         let Some(manifest) = monitor_claim(owned, claim).await else {
@@ -225,9 +228,15 @@ impl ClaimBatch {
             .collect()
     }
 
-    /// Reads the last segments while the claim's put is in flight.
+    /// Reads the partition while the claim's put is in flight, unless this host has it as its standby.
     fn start_segment_reads(&self, manifest: PartitionManifest) {
-        self.owned.tasks.spawn(read_partition(self.cluster.archive.clone(), manifest, self.get_known_logs()));
+        if !self.cluster.followers.is_seeded(manifest.partition) {
+            self.owned.tasks.spawn(read_partition(
+                self.cluster.archive.clone(),
+                manifest,
+                self.get_known_logs(),
+            ));
+        }
     }
 
     /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.

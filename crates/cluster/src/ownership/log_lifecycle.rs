@@ -15,6 +15,7 @@ use crate::placement::host_policy::run_host_policy;
 use crate::placement::partition_sizes::report_partition_sizes;
 use crate::placement::relay_selection::DirectorySelector;
 use crate::retry::retry_until_success;
+use crate::standby::feed::feed_standbys;
 
 /// `registration` has the logs and partitions of this node's earlier processes.
 pub(crate) async fn run_host(
@@ -33,6 +34,7 @@ pub(crate) async fn run_host(
         *cluster.owned_log.write() = Some(owned.clone());
         owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone(), previous_registration.take()));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(feed_standbys(cluster.clone(), owned.clone()));
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {

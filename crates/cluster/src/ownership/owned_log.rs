@@ -11,6 +11,8 @@ use pindb_executor::TaskScope;
 use pindb_protocol::{CommitLog, Epoch, LogId, OwnedPartition, PartitionHost, PartitionId};
 use pindb_replication::HostLog;
 
+use crate::standby::feed::StandbyReports;
+
 /// A partition that is not `Serving` is locked: only one task acts on its manifest.
 enum PartitionState {
     Claiming { start_time: Duration },
@@ -44,6 +46,7 @@ pub(crate) struct OwnedLog {
     pub open_timeout_count: AtomicU32,
     /// When an optional move was first postponed since the last timely one.
     pub postponement_time: Mutex<Option<Duration>>,
+    pub standby_reports: Mutex<StandbyReports>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
@@ -56,6 +59,7 @@ impl OwnedLog {
             donation_lock: tokio::sync::Mutex::default(),
             open_timeout_count: AtomicU32::new(0),
             postponement_time: Mutex::default(),
+            standby_reports: Mutex::default(),
             partitions: Mutex::default(),
         }
     }
@@ -111,10 +115,18 @@ impl OwnedLog {
         served.filter(|served| served.claim_time <= time).map(|served| served.partition).collect()
     }
 
+    /// The served partitions, and those that are being claimed or released.
+    pub fn list_held_partitions(&self) -> Vec<PartitionId> {
+        self.partitions.lock().keys().copied().collect()
+    }
+
+    /// Returns `None` unless the partition is being served.
+    pub fn get_source(&self, partition: PartitionId) -> Option<Arc<PartitionArchive>> {
+        Some(self.partitions.lock().get(&partition)?.as_served()?.source.clone())
+    }
+
     pub fn count_entities(&self, partition: PartitionId) -> usize {
-        let source =
-            self.partitions.lock().get(&partition).and_then(|state| Some(state.as_served()?.source.clone()));
-        source.map_or(0, |source| source.count_entities())
+        self.get_source(partition).map_or(0, |source| source.count_entities())
     }
 
     pub fn get_last_claim_time(&self) -> Duration {

@@ -12,18 +12,15 @@ use pindb_protocol::{NodeId, PartitionId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::claim::{build_route_fact, claim_children, start_claims};
+use super::move_preparation::MovePreparation;
 use super::owned_log::{OwnedLog, ServedPartition};
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
-use crate::messages::{Claim, PrepareMove, Release, send_request};
+use crate::messages::{Claim, Release, send_request};
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
 
-/// Each round archives the log, and has the successors read what is new. The second is short, so it leaves little
-/// to upload and to read while calls wait.
-const PREPARATION_ROUND_COUNT: usize = 2;
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that a successor which accepted a partition has to serve it, before others may claim it.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// Partitions whose calls end within this time of each other share their last segment. Otherwise all but the
@@ -46,27 +43,19 @@ pub(crate) enum MoveKind {
 pub(crate) async fn move_partitions(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
-    mut assignment: Assignment,
+    assignment: Assignment,
     kind: MoveKind,
 ) -> Vec<NodeId> {
-    let _guard = cluster.archive.suspend_upload_delay();
-    let mut refusals = Vec::new();
-    let mut round_start_time = Instant::now();
-    for _ in 0..PREPARATION_ROUND_COUNT {
-        round_start_time = Instant::now();
-        if assignment.is_empty() || owned.log.archive_all().await.is_err() {
-            return refusals;
-        }
-        let preparations = assignment.iter().map(|(successor, partitions)| async move {
-            let request = PrepareMove { partitions: partitions.clone() };
-            let reply = send_request(&cluster.membership.context, successor, request, PREPARE_TIMEOUT).await;
-            (!matches!(reply, Ok(Ok(())))).then(|| successor.clone())
-        });
-        refusals.extend(join_all(preparations).await.into_iter().flatten());
-        assignment.retain(|successor, _| !refusals.contains(successor));
+    let mut preparation = MovePreparation { cluster, owned, assignment, refusals: Vec::new() };
+    if kind == MoveKind::Optional {
+        preparation.seed_successors().await;
     }
+    let _guard = cluster.archive.suspend_upload_delay();
+    let round_duration = preparation.catch_up_successors().await;
+    let MovePreparation { assignment, refusals, .. } = preparation;
+    let Some(round_duration) = round_duration else { return refusals };
     let now = cluster.membership.get_time();
-    if round_start_time.elapsed() < MAX_OPTIONAL_ROUND_DURATION {
+    if round_duration < MAX_OPTIONAL_ROUND_DURATION {
         *owned.postponement_time.lock() = None;
     } else if kind == MoveKind::Optional
         && now < *owned.postponement_time.lock().get_or_insert(now) + MAX_POSTPONEMENT

@@ -44,7 +44,8 @@ pub(super) async fn open_or_hand_over(
 ) -> Option<Arc<PartitionArchive>> {
     let (membership, partition) = (&cluster.membership, manifest.partition);
     let attempt_open = || async {
-        match cluster.archive.open_partition(manifest, known_logs).await {
+        let standby = cluster.followers.get_standby(partition);
+        match cluster.archive.open_partition_with_standby(manifest, known_logs, standby.as_deref()).await {
             Err(error) if !error.is_damage() => Err(error),
             result => Ok(result),
         }
@@ -59,6 +60,7 @@ pub(super) async fn open_or_hand_over(
         };
         if let Some(source) = retry_until_success(membership, "open a damaged partition", open_in_time).await
         {
+            cluster.followers.remove_follower(partition);
             return Some(source);
         }
         owned.open_timeout_count.fetch_max(doubling_count + 1, Ordering::Relaxed);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_archive::Archive;
+use pindb_archive::{Archive, CatchUpMode};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{LogManifest, PartitionId};
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
-use crate::messages::{Ping, WarmUpTail, send_request};
+use crate::messages::{NotAccepting, Ping, PrepareStandby, WarmUpTail, send_request};
+use crate::standby::follower::apply_update;
 
 const MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A host warms up one partition per `WARM_UP_INTERVAL`, after a burst. In an overloaded cluster every log is
@@ -78,6 +79,10 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
 async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     let data_read_time = tokio::time::Instant::now() + DATA_READ_DELAY;
     let Some(manifest) = read_manifest(cluster, partition).await else { return };
+    if cluster.followers.is_seeded(partition) {
+        // A standby needs only the manifest's ETag, so that its claim is a single put.
+        return;
+    }
     let Ownership::Owned { node_id, log_id } = &manifest.ownership else { return };
     let is_owner_alive = async {
         let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
@@ -98,10 +103,21 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     }
 }
 
-/// Continues the warm-ups that `start_warm_up` has admitted.
+/// Downloads the tail for the partitions of which this host is the standby, and continues the other warm-ups that
+/// `start_warm_up` has admitted.
 pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, predicted_log }: WarmUpTail) {
     let mut warm = cluster.warm_manifests.lock();
     for partition in partitions {
+        if let Some(standby) = cluster.followers.get_standby(partition).filter(|standby| standby.is_seeded())
+        {
+            let predicted_log = predicted_log.clone();
+            cluster
+                .membership
+                .context
+                .tasks
+                .spawn(async move { standby.download_tail(&predicted_log).await });
+            continue;
+        }
         match warm.manifests.get(&partition) {
             Some((_, Some(manifest))) => {
                 let known_logs = vec![LogManifest::clone(&predicted_log)];
@@ -114,6 +130,31 @@ pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, pre
     }
 }
 
+/// Catches up with the partitions of a planned move. Returns `false` if that is still going on after a timeout.
+pub(crate) async fn prepare_standby(
+    cluster: &Cluster,
+    request: PrepareStandby,
+) -> Result<bool, NotAccepting> {
+    cluster.get_accepting_log().ok_or(NotAccepting)?;
+    let PrepareStandby { update, is_urgent } = request;
+    let partitions = Vec::from_iter(update.partitions.iter().map(|followed| followed.manifest.partition));
+    apply_update(cluster, update, if is_urgent { CatchUpMode::Move } else { CatchUpMode::Background });
+    let preparations = partitions.into_iter().map(async |partition| {
+        let catch_up = cluster.followers.wait_until_finished(partition);
+        if !is_urgent {
+            return catch_up.await;
+        }
+        futures::join!(catch_up, read_manifest(cluster, partition));
+        // The disk cache has no room for the partition.
+        if !cluster.followers.is_seeded(partition) {
+            prepare_move(cluster, &[partition]).await;
+        }
+    });
+    let is_finished = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, join_all(preparations)).await.is_ok();
+    cluster.get_accepting_log().map(|_| is_finished).ok_or(NotAccepting)
+}
+
+/// Reads the partitions of a planned move into the read cache.
 pub(crate) async fn prepare_move(cluster: &Cluster, partitions: &[PartitionId]) {
     let reads = partitions.iter().map(|&partition| async move {
         let read =

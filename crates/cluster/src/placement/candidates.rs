@@ -37,15 +37,14 @@ pub(super) struct Offer {
     pub spare_cores: f64,
 }
 
-/// Lists eligible hosts in the order of preference: the targets of pins, the site of `previous_owner`, then other
-/// sites. Each host starts at its own relative position in every site, so the hosts of a failed site get different
-/// candidates without agreeing on them.
-pub(super) fn list_candidates(
-    directory: &Directory,
+/// Lists eligible hosts in the order of preference: the site of `previous_owner`, then the nearest other sites in
+/// turn. Each host starts at its own relative position in every site, so the hosts of a failed site get different
+/// successors without agreeing on them.
+pub(crate) fn list_nearby_hosts<'a>(
+    directory: &'a Directory,
     previous_owner: &NodeId,
-    partitions: &[PartitionId],
     is_eligible: impl Fn(&NodeRecord) -> bool,
-) -> Vec<Arc<NodeRecord>> {
+) -> Vec<&'a Arc<NodeRecord>> {
     let owner = directory.get_node(previous_owner).map(|entry| &entry.record);
     let is_home = |site: &SiteId| owner.is_some_and(|owner| owner.site == *site);
     let relays =
@@ -77,13 +76,24 @@ pub(super) fn list_candidates(
         }
     }
     ranked_hosts.sort_by_key(|&(rank, _)| rank);
-    let mut hosts: Vec<&Arc<NodeRecord>> = ranked_hosts.into_iter().map(|(_, host)| host).collect();
+    ranked_hosts.into_iter().map(|(_, host)| host).collect()
+}
 
+/// Lists the eligible targets of the pins in `partitions`, and then nearby hosts.
+pub(super) fn list_candidates(
+    directory: &Directory,
+    previous_owner: &NodeId,
+    partitions: &[PartitionId],
+    is_eligible: impl Fn(&NodeRecord) -> bool,
+) -> Vec<Arc<NodeRecord>> {
+    let home_site = directory.get_node(previous_owner).map(|entry| &entry.record.site);
+    let mut hosts = list_nearby_hosts(directory, previous_owner, is_eligible);
     let mut candidates = Vec::new();
     for (_, target) in partitions.iter().filter_map(|partition| directory.pins().find_pin(partition)) {
         candidates.extend(hosts.extract_if(.., |host| target.matches(host)).take(CANDIDATES_PER_PIN));
     }
-    let (home_hosts, other_hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| is_home(&host.site));
+    let (home_hosts, other_hosts): (Vec<_>, Vec<_>) =
+        hosts.into_iter().partition(|host| Some(&host.site) == home_site);
     let (first_home_hosts, last_home_hosts) = home_hosts.split_at(home_hosts.len().min(MAX_HOME_CANDIDATES));
     candidates.extend([first_home_hosts, &other_hosts, last_home_hosts].concat());
     candidates.into_iter().take(MAX_ROUNDS * REQUESTS_PER_ROUND).cloned().collect()

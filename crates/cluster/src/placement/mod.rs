@@ -1,6 +1,6 @@
 //! Decides where partitions and relays belong.
 
-mod candidates;
+pub(crate) mod candidates;
 pub(crate) mod capacity;
 pub(crate) mod host_policy;
 pub(crate) mod partition_sizes;

@@ -1,4 +1,5 @@
-//! Chooses the hosts that take over the partitions of another, so that the slowest of them is done soonest.
+//! Chooses the hosts that take over the partitions of another: their standbys, or else so that the slowest successor
+//! is done soonest.
 //!
 //! See journal/site-loss.md.
 
@@ -72,6 +73,10 @@ impl Candidate {
         Self { site_group: PlacementGroup::for_site(host.site.as_str()), host, spare_cores, assigned: None }
     }
 
+    fn add_partition(&mut self, size: PartitionSize) {
+        self.assigned = Some(self.assigned.unwrap_or_default().add_partition(size));
+    }
+
     /// The time in which the host could call each entity and clear the backlog, if it also got `size`.
     fn estimate_catch_up_seconds(&self, size: PartitionSize) -> f64 {
         let work = self.assigned.unwrap_or_default().add_partition(size);
@@ -119,7 +124,16 @@ impl SuccessorPlan {
         membership: &Membership,
         partitions: &[PartitionId],
     ) -> Assignment {
-        if self.candidates.is_empty() && !partitions.is_empty() {
+        for &partition in partitions {
+            if let Some(standby) = membership.read_directory().find_standby(self.log_id, partition)
+                && !self.excluded_hosts.contains(standby.node_id())
+            {
+                self.successors.entry(partition).or_insert_with(|| standby.node_id().clone());
+            }
+        }
+        if self.candidates.is_empty()
+            && partitions.iter().any(|partition| !self.successors.contains_key(partition))
+        {
             self.find_candidates(membership, partitions).await;
         }
         let pins = membership.read_directory().pins().clone();
@@ -152,6 +166,13 @@ impl SuccessorPlan {
         }
         self.site_group = site.map(|site| PlacementGroup::for_site(site.as_str()));
         self.candidates = offers.into_iter().map(Candidate::new).collect();
+        for (partition, standby) in &self.successors {
+            if let Some(candidate) =
+                self.candidates.iter_mut().find(|candidate| candidate.host.node_id() == standby)
+            {
+                candidate.add_partition(self.sizes.get(partition).copied().unwrap_or_default());
+            }
+        }
     }
 
     /// Places the largest partition first.
@@ -169,7 +190,7 @@ impl SuccessorPlan {
             let is_small = core_seconds < SMALL_PARTITION_FRACTION * mean_core_seconds;
             let Some(index) = self.choose_candidate(partition, size, is_small, pins) else { break };
             let candidate = &mut self.candidates[index];
-            candidate.assigned = Some(candidate.assigned.unwrap_or_default().add_partition(size));
+            candidate.add_partition(size);
             self.successors.insert(partition, candidate.host.node_id().clone());
         }
         let mut assignment = Assignment::new();

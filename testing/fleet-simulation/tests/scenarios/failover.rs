@@ -3,17 +3,55 @@
 use std::time::Duration;
 
 use pindb_cluster::{PinTarget, Role};
-use pindb_fleet_simulation::{Fleet, run_in_virtual_time};
+use pindb_fleet_simulation::{Fleet, FleetConfig, run_in_virtual_time};
+use pindb_protocol::EntityKey;
 use tokio::time::sleep;
 
 use crate::support::{
     assert_within, build_config, has_correct_routes, is_converged, is_every_entity_at_home, list_owned_keys,
-    list_partition_counts, load_home_entities, run_scenario,
+    list_partition_counts, load_home_entities, run_configured_scenario, run_scenario,
 };
 
+fn build_config_without_standbys(host_count: usize, site_count: usize) -> FleetConfig {
+    FleetConfig { standby_hosts: 0, ..build_config(host_count, site_count, 0) }
+}
+
+fn find_standby(fleet: &Fleet, key: &EntityKey) -> Option<usize> {
+    let (node_id, _) = fleet.get_cluster(0).get_standby(key)?;
+    fleet.iter_running_nodes().find(|&index| fleet.get_node_id(index) == node_id)
+}
+
+fn are_standbys_ready(fleet: &Fleet) -> bool {
+    let statuses = fleet.iter_running_nodes().map(|index| fleet.get_cluster(index).get_standby_status());
+    statuses.map(|status| status.ready_partition_count).sum::<usize>()
+        == fleet.get_cluster(0).count_partitions()
+}
+
 #[test]
-fn failover_spreads_partitions_over_the_site() {
+fn standbys_in_other_sites_take_over_after_a_crash_or_a_shutdown() {
     run_scenario(27, 3, async |fleet| {
+        for (host, is_planned) in [(4, false), (7, true)] {
+            assert_within(fleet, 20, "seeding the standbys", are_standbys_ready).await;
+            sleep(Duration::from_secs(1)).await;
+            let keys = list_owned_keys(fleet, host);
+            let standbys = Vec::from_iter(keys.iter().map(|key| find_standby(fleet, key)));
+            assert!(standbys.iter().all(|standby| fleet.get_site(standby.unwrap()) != fleet.get_site(host)));
+            if is_planned {
+                fleet.get_cluster(host).shut_down().await;
+            }
+            fleet.crash_node(host);
+            assert_within(fleet, 2, "the takeover", is_converged).await;
+            assert_eq!(Vec::from_iter(keys.iter().map(|key| fleet.get_owner(key))), standbys);
+            if !is_planned {
+                assert_eq!(list_partition_counts(fleet).iter().filter(|&&count| count == 36).count(), 8);
+            }
+        }
+    });
+}
+
+#[test]
+fn failover_without_standbys_spreads_partitions_over_the_site() {
+    run_configured_scenario(build_config_without_standbys(27, 3), async |fleet| {
         let coordinators = fleet.list_coordinators(0);
         let host = (3..27).find(|index| !coordinators.contains(index)).unwrap();
         fleet.crash_node(host);
@@ -94,15 +132,18 @@ fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
 
 #[test]
 fn failed_site_is_spread_evenly_and_spares_a_busy_host() {
-    run_scenario(48, 8, async |fleet| {
-        load_home_entities(fleet, 0, 3_800.0);
-        sleep(Duration::from_secs(2)).await;
-        (3..48).step_by(8).for_each(|index| fleet.crash_node(index));
-        assert_within(fleet, 2, "the failover", is_converged).await;
-        let counts = list_partition_counts(fleet);
-        // The mean is 36.7.
-        assert!(counts[0] == 32 && counts.iter().all(|&count| count <= 40), "{counts:?}");
-    });
+    // A standby is replaced only after it has been saturated for half a minute.
+    for (config, busy_seconds) in [(build_config_without_standbys(48, 8), 2), (build_config(48, 8, 0), 45)] {
+        run_configured_scenario(config, async |fleet| {
+            load_home_entities(fleet, 0, 3_800.0);
+            sleep(Duration::from_secs(busy_seconds)).await;
+            (3..48).step_by(8).for_each(|index| fleet.crash_node(index));
+            assert_within(fleet, 2, "the failover", is_converged).await;
+            let counts = list_partition_counts(fleet);
+            // The mean is 36.7.
+            assert!(counts[0] == 32 && counts.iter().all(|&count| count <= 40), "{counts:?}");
+        });
+    }
 }
 
 #[test]

@@ -10,14 +10,25 @@ use tokio::time::sleep;
 const SEED_COUNT: u64 = 3;
 
 pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetConfig {
-    FleetConfig { host_count, site_count, entities_per_host: 32, writes_per_host_per_second: 20, seed }
+    FleetConfig {
+        host_count,
+        site_count,
+        entities_per_host: 32,
+        writes_per_host_per_second: 20,
+        standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
+        seed,
+    }
 }
 
 /// Runs `scenario` on a converged fleet, once for each seed.
 pub fn run_scenario(host_count: usize, site_count: usize, scenario: impl AsyncFn(&mut Fleet)) {
+    run_configured_scenario(build_config(host_count, site_count, 0), scenario);
+}
+
+pub fn run_configured_scenario(config: FleetConfig, scenario: impl AsyncFn(&mut Fleet)) {
     for seed in 0..SEED_COUNT {
         run_in_virtual_time(async {
-            let mut fleet = Fleet::start(build_config(host_count, site_count, seed)).await;
+            let mut fleet = Fleet::start(FleetConfig { seed, ..config.clone() }).await;
             assert_within(&fleet, 4, "the cold start", is_converged).await;
             sleep(Duration::from_secs(2)).await;
             scenario(&mut fleet).await;

@@ -1,0 +1,114 @@
+//! Reads blocks from the disk cache, and downloads them into it.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{DiskAccess, Reservation};
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::frame::has_valid_checksum;
+use crate::restore::pieces::{MAX_GAP_BYTES, extract_frame};
+use crate::restore::run::BlockAddress;
+use crate::store::read_cache::ReadMode;
+
+/// The size of one download and of its file, unless a single block is larger.
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+impl BlockAddress {
+    fn get_range_in_part(&self) -> Range<u64> {
+        self.offset_in_part..self.offset_in_part + (self.end - self.start)
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.part.find_file(&self.get_range_in_part()).is_some()
+    }
+}
+
+/// Joins those of `blocks` that are not on the disk into ranges, each of which is one download.
+pub(crate) fn plan_downloads(blocks: impl Iterator<Item = BlockAddress>) -> Vec<BlockAddress> {
+    let mut ranges: Vec<BlockAddress> = Vec::new();
+    for block in blocks.filter(|block| !block.is_on_disk()) {
+        match ranges.last_mut() {
+            Some(range)
+                if range.part.id == block.part.id
+                    && block.start.checked_sub(range.end).is_some_and(|gap| gap <= MAX_GAP_BYTES)
+                    && block.end - range.start <= MAX_FILE_BYTES =>
+            {
+                range.end = block.end;
+            }
+            _ => ranges.push(block),
+        }
+    }
+    ranges
+}
+
+pub(crate) fn convert_disk_error(error: io::Error) -> ArchiveError {
+    ArchiveError::Invalid(format!("the disk cache, bounded by archive.disk_cache_mib, failed: {error}"))
+}
+
+impl Archive {
+    /// Returns the block's frame if the disk cache has it intact.
+    pub(crate) fn read_block_from_disk(&self, block: &BlockAddress, access: DiskAccess) -> Option<Bytes> {
+        let (cache, range) = (self.shared.disk_cache.get()?, block.get_range_in_part());
+        let file_range = block.part.find_file(&range)?;
+        let name = block.part.format_file_name(&file_range);
+        let mut frame = vec![0; (range.end - range.start) as usize];
+        let file = cache.disk.open_file(&name);
+        match file.and_then(|file| file.read_bytes(&mut frame, range.start - file_range.start, access)) {
+            Ok(())
+                if has_valid_checksum(&frame) || pindb_protocol::Mutation::S1TrustDiskCache.is_active() =>
+            {
+                return Some(frame.into());
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => {
+                let error = result.err().unwrap_or_else(|| io::Error::other("a checksum does not match"));
+                tracing::warn!(file = name, %error, "deleting an unreadable file from the disk cache");
+                metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
+                cache.remove_files(&block.part, |file| *file == file_range);
+            }
+        }
+        None
+    }
+
+    /// Downloads a result of `plan_downloads`. On a background handle, downloads share a limit on their rate.
+    pub(crate) async fn download_to_disk(&self, range: BlockAddress) -> Result<()> {
+        let Some(cache) = self.shared.disk_cache.get() else { return Ok(()) };
+        let (tasks, size_bytes) = (&self.get_client().tasks, range.end - range.start);
+        let mut reservation = Reservation::new(cache);
+        let reserve = move || reservation.grow_to(size_bytes).map(|()| reservation);
+        let reservation = tasks.run_blocking(reserve).await.map_err(convert_disk_error)?;
+        if self.get_cached_range(&range.region, range.start..range.end).is_none() {
+            self.pace_download(size_bytes).await;
+        }
+        // A takeover's first calls need the same segments, and share these reads through the read cache.
+        let is_shared = !self.is_background && range.region.is_in_segment();
+        let mode = if is_shared { ReadMode::Requested } else { ReadMode::Direct };
+        let slices = self.read_data_range(&range.region, range.start..range.end, mode).await?;
+        let write_file = move || match &extract_frame(&range, &slices)[..] {
+            [content] => reservation.write_file(&range.part, range.offset_in_part, content),
+            slices => reservation.write_file(&range.part, range.offset_in_part, &slices.concat()),
+        };
+        tasks.run_blocking(write_file).await.map_err(convert_disk_error)
+    }
+
+    /// On a background handle, waits until `archive.standby_download_mib_per_second` allows `size_bytes` more.
+    pub(crate) async fn pace_download(&self, size_bytes: u64) {
+        metrics::counter!("pindb_standby_downloaded_bytes_total").increment(size_bytes);
+        if !self.is_background || size_bytes == 0 {
+            return;
+        }
+        let bytes_per_second = self.config().standby_download_mib_per_second.max(1) as f64 * 1_048_576.0;
+        let now = self.get_monotonic_time();
+        let delay = {
+            let mut next_time = self.shared.next_download_time.lock();
+            let start_time = now.max(*next_time);
+            *next_time = start_time + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second);
+            start_time - now
+        };
+        tokio::time::sleep(delay).await;
+    }
+}

@@ -1,0 +1,230 @@
+//! The copy of a partition that its likely successor keeps, so that a failover moves no data.
+//!
+//! A standby is only a cache, and writes no object (S1). It has the partition's index in memory, its blocks in the
+//! disk cache, and the pages of its busy entities in files. All of that comes from recorded layers and segments (S2).
+
+mod downloads;
+mod page_file;
+mod prepared_entity;
+mod takeover;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::{Mutex, RwLock};
+use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::{EntityKey, LogManifest, Mutation, PartitionId};
+
+use self::page_file::PageFile;
+use self::prepared_entity::PreparedEntity;
+pub(crate) use self::takeover::PreparedRestore;
+use crate::Archive;
+use crate::disk_cache::{convert_disk_error, plan_downloads};
+use crate::error::{ArchiveError, Result};
+use crate::restore::reader::ReaderState;
+use crate::restore::run::LogRun;
+use crate::restore::view::LogSource;
+use crate::store::manifests::Versioned;
+
+/// An entity's pages stay prepared for this long after it was last reported as busy.
+const PREPARED_ENTITY_LIFETIME: Duration = Duration::from_secs(300);
+/// Each prepared entity holds a file descriptor.
+const MAX_PREPARED_ENTITIES: usize = 12;
+
+/// Why a standby catches up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CatchUpMode {
+    /// Nothing waits. Downloads are paced, and all work has a low priority.
+    Background,
+    /// A planned move waits, while the owner still serves. The rest of large databases that are not busy is left out.
+    Move,
+    /// Calls wait. Only new segments are read.
+    Takeover,
+}
+
+pub struct PartitionStandby {
+    archive: Archive,
+    partition: PartitionId,
+    index: RwLock<ReaderState>,
+    /// Each entity with the time at which it was last reported as busy.
+    prepared_entities: Mutex<BTreeMap<EntityKey, (Arc<PreparedEntity>, Duration)>>,
+    is_seeded: AtomicBool,
+    has_disk_failed: AtomicBool,
+}
+
+impl PartitionStandby {
+    pub fn new(archive: &Archive, partition: PartitionId) -> Self {
+        Self {
+            archive: archive.clone(),
+            partition,
+            index: RwLock::new(ReaderState::new(partition)),
+            prepared_entities: Mutex::default(),
+            is_seeded: AtomicBool::new(false),
+            has_disk_failed: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether the standby has had all that first calls need at some point, and its disk has not failed since.
+    pub fn is_seeded(&self) -> bool {
+        self.is_seeded.load(Relaxed)
+    }
+
+    /// Whether the latest catch-up ended because the disk cache is full or failing.
+    pub fn has_disk_failed(&self) -> bool {
+        self.has_disk_failed.load(Relaxed)
+    }
+
+    /// Advances the standby to `manifest` and to `log`, the manifest of the owner's log. The object store must have
+    /// held both (S2). Returns `false` if it stopped between two downloads because `should_stop` held. A later call
+    /// continues the work of one that was stopped, failed or dropped.
+    pub async fn catch_up(
+        &self,
+        manifest: &PartitionManifest,
+        log: &LogManifest,
+        busy_keys: &[EntityKey],
+        mode: CatchUpMode,
+        should_stop: &(dyn Fn() -> bool + Sync),
+    ) -> Result<bool> {
+        let archive = &if mode == CatchUpMode::Background {
+            self.archive.to_background()
+        } else {
+            self.archive.clone()
+        };
+        self.advance_index(archive, manifest, log).await?;
+        let result = self.copy_data(archive, busy_keys, mode, should_stop).await;
+        self.has_disk_failed.store(matches!(result, Err(ArchiveError::Invalid(_))), Relaxed);
+        if self.has_disk_failed() {
+            self.is_seeded.store(false, Relaxed);
+        }
+        result
+    }
+
+    async fn copy_data(
+        &self,
+        archive: &Archive,
+        busy_keys: &[EntityKey],
+        mode: CatchUpMode,
+        should_stop: &(dyn Fn() -> bool + Sync),
+    ) -> Result<bool> {
+        let view = self.index.read().view.clone();
+        download_log_runs(archive, &view.log_runs).await?;
+        if mode == CatchUpMode::Takeover {
+            return self.advance_prepared_entities(archive, mode).await.map(|()| true);
+        }
+        self.select_prepared_entities(archive, busy_keys).await?;
+        self.advance_prepared_entities(archive, mode).await?;
+        let prepared_keys = Vec::from_iter(self.prepared_entities.lock().keys().cloned());
+        let downloads = self.index.read().plan_layer_downloads(|key| prepared_keys.contains(key));
+        if !archive.download_ranges(downloads.initial, should_stop).await? {
+            return Ok(false);
+        }
+        self.is_seeded.store(true, Relaxed);
+        Ok(mode == CatchUpMode::Move || archive.download_ranges(downloads.remaining, should_stop).await?)
+    }
+
+    /// Manifests can arrive out of order, so each of the two replaces the one in the index only if it is not older.
+    async fn advance_index(
+        &self,
+        archive: &Archive,
+        manifest: &PartitionManifest,
+        log: &LogManifest,
+    ) -> Result<()> {
+        loop {
+            let previous = self.index.read().view.clone();
+            let manifest = match previous.is_continued_by(manifest) {
+                true => manifest,
+                false if manifest.epoch <= previous.manifest.body.epoch => &previous.manifest.body,
+                // An operator has put back an earlier copy of a manifest.
+                false => {
+                    *self.index.write() = ReaderState::new(self.partition);
+                    self.prepared_entities.lock().clear();
+                    continue;
+                }
+            };
+            let loaded_log = previous.ranges.get(&manifest.epoch).map(|range| &*range.log);
+            let log = loaded_log
+                .filter(|loaded| loaded.log_id != log.log_id || loaded.archived_index > log.archived_index)
+                .unwrap_or(log);
+            let manifest = Versioned { version: 0, body: manifest.clone() };
+            let (view, updates) =
+                Box::pin(previous.load_successor(archive, manifest, LogSource::Followed(log))).await?;
+            let mut index = self.index.write();
+            if Arc::ptr_eq(&index.view, &previous) {
+                index.replace_view(view, updates);
+                return Ok(());
+            }
+        }
+    }
+
+    async fn select_prepared_entities(&self, archive: &Archive, busy_keys: &[EntityKey]) -> Result<()> {
+        let (now, Some(cache)) = (archive.get_monotonic_time(), archive.shared.disk_cache.get()) else {
+            return Ok(());
+        };
+        self.prepared_entities.lock().retain(|key, (_, busy_time)| {
+            if busy_keys.contains(key) {
+                *busy_time = now;
+            }
+            now < *busy_time + PREPARED_ENTITY_LIFETIME
+        });
+        for key in busy_keys {
+            let is_new = {
+                let entities = self.prepared_entities.lock();
+                entities.len() < MAX_PREPARED_ENTITIES && !entities.contains_key(key)
+            };
+            if is_new {
+                let cache = cache.clone();
+                let file = archive.get_client().tasks.run_blocking(move || PageFile::create(&cache)).await;
+                let entity = PreparedEntity::new(key.clone(), file.map_err(convert_disk_error)?);
+                self.prepared_entities.lock().insert(key.clone(), (Arc::new(entity), now));
+            }
+        }
+        Ok(())
+    }
+
+    async fn advance_prepared_entities(&self, archive: &Archive, mode: CatchUpMode) -> Result<()> {
+        let mut entities =
+            Vec::from_iter(self.prepared_entities.lock().values().map(|entry| entry.0.clone()));
+        entities.retain(|entity| mode != CatchUpMode::Takeover || entity.is_seeded.load(Relaxed));
+        for entity in entities {
+            let (view, target) = self.index.read().get_view_and_entity(&entity.key);
+            let mut result = entity.catch_up(archive, &view, target).await;
+            if result.is_ok() && mode != CatchUpMode::Takeover {
+                result = entity.write_deltas(archive).await;
+            }
+            match result {
+                Ok(()) | Err(ArchiveError::Unavailable(_) | ArchiveError::NotFound(_)) => result?,
+                Err(error) => {
+                    tracing::warn!(entity = %entity.key, %error, "dropping an entity's prepared pages");
+                    self.prepared_entities.lock().remove(&entity.key);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Downloads the segments with which a recovery is expected to close the owner's log. The index and the prepared
+    /// pages do not change, since the recovery may end the log earlier (S2).
+    pub async fn download_tail(&self, predicted_log: &LogManifest) -> Result<()> {
+        let (archive, view) = (&self.archive, &self.index.read().view.clone());
+        if Mutation::S2ApplyPredictedTail.is_active() {
+            return self.advance_index(archive, &view.manifest.body, predicted_log).await;
+        }
+        let range = view.manifest.body.get_replay_ranges().last();
+        let Some(range) = range.filter(|range| range.log_id == predicted_log.log_id) else { return Ok(()) };
+        let loaded_index = view.ranges[&range.epoch].log.archived_index;
+        let segments = predicted_log.segments.iter().filter(|segment| segment.last_batch > loaded_index);
+        let downloads = segments.map(|segment| async move {
+            let (runs, _) = Box::pin(archive.load_log_runs(&range, segment, &view.log_runs)).await?;
+            download_log_runs(archive, &runs).await
+        });
+        try_join_all(downloads).await.map(drop)
+    }
+}
+
+async fn download_log_runs(archive: &Archive, runs: &[LogRun]) -> Result<()> {
+    let ranges = plan_downloads(runs.iter().flat_map(|log_run| log_run.run.iterate_blocks()));
+    archive.download_ranges(ranges, &|| false).await.map(drop)
+}

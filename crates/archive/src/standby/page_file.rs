@@ -1,0 +1,110 @@
+//! One database as a file of pages in the disk cache, with the checksum of each page in memory.
+//!
+//! New deltas are first only listed in memory, and a read applies them to the page from the file. A takeover therefore
+//! does no I/O for the pages that the log's tail changed. `write_next_chunk` moves listed deltas into the file,
+//! which changes nothing that a reader sees.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pindb_protocol::PAGE_BYTES;
+use pindb_protocol::page_delta::{Page, compute_page_checksum, iterate_deltas};
+
+use crate::disk_cache::{CacheFile, DiskAccess, DiskCache, Reservation};
+use crate::format::block::CHUNK_PAGES;
+
+pub(super) struct PageFile {
+    file: Box<dyn CacheFile>,
+    reservation: Reservation,
+    /// The checksum of each page after its last delta.
+    checksums: Vec<u64>,
+    /// For each chunk, the deltas that `file` lacks, oldest first.
+    unwritten_deltas: BTreeMap<u32, Vec<Bytes>>,
+}
+
+fn get_file_offset(page_index: u32) -> u64 {
+    u64::from(page_index) * PAGE_BYTES as u64
+}
+
+impl PageFile {
+    pub fn create(cache: &Arc<DiskCache>) -> io::Result<Self> {
+        Ok(Self {
+            file: cache.create_temporary_file()?,
+            reservation: Reservation::new(cache),
+            checksums: Vec::new(),
+            unwritten_deltas: BTreeMap::new(),
+        })
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        self.checksums.len() as u32
+    }
+
+    pub fn compute_checksum(&self) -> u64 {
+        self.checksums.iter().fold(0, |sum, checksum| sum ^ checksum)
+    }
+
+    /// Adds `(chunk_index, deltas)`, oldest first, of commits after which the database has `page_count` pages.
+    pub fn add_deltas(&mut self, chunks: Vec<(u32, Bytes)>, page_count: u32) -> io::Result<()> {
+        self.checksums.resize(page_count as usize, 0);
+        for (chunk_index, deltas) in chunks {
+            for delta in iterate_deltas(&deltas) {
+                let delta = delta.map_err(io::Error::other)?;
+                if let Some(checksum) = self.checksums.get_mut(delta.page_index as usize) {
+                    *checksum = delta.checksum;
+                }
+            }
+            self.unwritten_deltas.entry(chunk_index).or_default().push(deltas);
+        }
+        Ok(())
+    }
+
+    /// Reads a page, and verifies it against the checksum of its last delta.
+    pub fn read_page(&self, page_index: u32, page: &mut Page, access: DiskAccess) -> io::Result<()> {
+        let versions = self.unwritten_deltas.get(&(page_index / CHUNK_PAGES)).into_iter().flatten();
+        let deltas = versions.flat_map(|deltas| iterate_deltas(deltas)).flatten();
+        let mut deltas = deltas.filter(|delta| delta.page_index == page_index).peekable();
+        if deltas.peek().is_none_or(|first| !first.has_zero_base) {
+            self.file.read_bytes(page, get_file_offset(page_index), access)?;
+        }
+        deltas.try_for_each(|delta| delta.apply_unverified(page)).map_err(io::Error::other)?;
+        self.verify_page(page_index, page)
+    }
+
+    fn verify_page(&self, page_index: u32, page: &Page) -> io::Result<()> {
+        if self.checksums.get(page_index as usize) != Some(&compute_page_checksum(page_index, page)) {
+            return Err(io::Error::other(format!("prepared page {page_index} does not match its checksum")));
+        }
+        Ok(())
+    }
+
+    /// Writes the unwritten deltas of one chunk to the file, using the `CHUNK_PAGES` of `buffer`. Returns `false` if
+    /// there were none. After an error, the chunk's pages can fail their checksums.
+    pub fn write_next_chunk(&mut self, buffer: &mut [Page]) -> io::Result<bool> {
+        let page_count = self.get_page_count();
+        self.reservation.grow_to(get_file_offset(page_count))?;
+        let Some((chunk_index, versions)) = self.unwritten_deltas.pop_first() else { return Ok(false) };
+        let mut is_changed = [false; CHUNK_PAGES as usize];
+        let deltas = versions.iter().flat_map(|deltas| iterate_deltas(deltas)).flatten();
+        for delta in deltas.filter(|delta| delta.page_index < page_count) {
+            let index = (delta.page_index % CHUNK_PAGES) as usize;
+            if !std::mem::replace(&mut is_changed[index], true) && !delta.has_zero_base {
+                let offset = get_file_offset(delta.page_index);
+                self.file.read_bytes(&mut buffer[index], offset, DiskAccess::Blocking)?;
+            }
+            delta.apply_unverified(&mut buffer[index]).map_err(io::Error::other)?;
+        }
+        let changed_indexes = Vec::from_iter((0..CHUNK_PAGES).filter(|&index| is_changed[index as usize]));
+        for run in changed_indexes.chunk_by(|left, right| left + 1 == *right) {
+            let first_page = chunk_index * CHUNK_PAGES + run[0];
+            let pages = &buffer[run[0] as usize..][..run.len()];
+            (first_page..)
+                .zip(pages)
+                .try_for_each(|(page_index, page)| self.verify_page(page_index, page))?;
+            self.file.write_bytes(pages.as_flattened(), get_file_offset(first_page))?;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeps the pages of one busy entity at the latest recorded commit, so that a takeover replays only the log's tail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use pindb_protocol::page_delta::ZERO_PAGE;
+use pindb_protocol::partition_manifest::LogPosition;
+use pindb_protocol::{EntityKey, EntityMetadata};
+
+use super::page_file::PageFile;
+use crate::Archive;
+use crate::disk_cache::convert_disk_error;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::{CHUNK_PAGES, Piece};
+use crate::restore::pieces::{PieceQuery, collect_addresses};
+use crate::restore::reader::ArchivedEntity;
+use crate::restore::replay::{Replay, check_totals};
+use crate::restore::run::LogRun;
+use crate::restore::view::View;
+use crate::store::read_cache::ReadMode;
+
+/// One step reads this many chunks from the layers, which is 8 MiB of pages.
+const CHUNKS_PER_STEP: u32 = 32;
+/// One step reads this many blocks from segments, which is up to 32 MiB of deltas.
+const BLOCKS_PER_STEP: usize = 256;
+
+pub(super) struct PreparedEntity {
+    pub key: EntityKey,
+    pub pages: Arc<Mutex<PageFile>>,
+    /// Whether `pages` has held the whole database at some commit.
+    pub is_seeded: AtomicBool,
+    progress: tokio::sync::Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Every page has at least this commit. Some have later ones if a catch-up from layers was interrupted.
+    metadata: EntityMetadata,
+    /// Runs that start before this position hold nothing of a later commit.
+    position: LogPosition,
+}
+
+fn get_start_position(run: &LogRun) -> LogPosition {
+    LogPosition { epoch: run.header.epoch, batch: run.header.first_batch }
+}
+
+impl PreparedEntity {
+    pub fn new(key: EntityKey, pages: PageFile) -> Self {
+        let pages = Arc::new(Mutex::new(pages));
+        Self { key, pages, is_seeded: AtomicBool::new(false), progress: Default::default() }
+    }
+
+    /// Advances the pages to `target`, the entity's index entry in `view`, and checks that they match its sequence,
+    /// page count and checksum (S3). The future may be dropped at any point, and a later call continues its work.
+    pub async fn catch_up(&self, archive: &Archive, view: &View, target: ArchivedEntity) -> Result<()> {
+        let mut progress = self.progress.lock().await;
+        if progress.metadata.sequence < target.layer_sequence {
+            progress.metadata = self.apply_layers(archive, view, progress.metadata).await?;
+        }
+        if progress.metadata.sequence < target.metadata.sequence {
+            self.apply_log_runs(archive, view, &mut progress).await?;
+        }
+        Replay::resume(&self.key, progress.metadata).check_metadata(&target.metadata)?;
+        let pages = self.pages.lock();
+        check_totals(&self.key, &target.metadata, pages.get_page_count(), pages.compute_checksum())?;
+        self.is_seeded.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Applies the layers that end after `current`, and returns the metadata after the last. The first of them may
+    /// start before `current`: a layer holds the final value of every byte that changed within it.
+    async fn apply_layers(
+        &self,
+        archive: &Archive,
+        view: &View,
+        current: EntityMetadata,
+    ) -> Result<EntityMetadata> {
+        let (key, mut layers, mut newest) = (&self.key, Vec::new(), None);
+        for layer in view.layers.iter().rev() {
+            match read_pieces(archive, PieceQuery::new(key, 0..=0, [layer])).await?.first() {
+                Some(piece) if piece.metadata.sequence <= current.sequence => break,
+                Some(piece) => {
+                    newest.get_or_insert(piece.metadata);
+                    layers.insert(0, layer);
+                }
+                None => {}
+            }
+        }
+        let metadata = newest.ok_or_else(|| ArchiveError::from_damage(key, "no layer has its chunk 0"))?;
+        let steps: BTreeSet<u32> = (layers.iter().flat_map(|layer| layer.summary.find_spans(key)))
+            .flat_map(|span| span.first_chunk / CHUNKS_PER_STEP..=span.last_chunk / CHUNKS_PER_STEP)
+            .collect();
+        for first_chunk in steps.into_iter().map(|step| step * CHUNKS_PER_STEP) {
+            let chunks = first_chunk..=first_chunk + (CHUNKS_PER_STEP - 1);
+            let pieces = read_pieces(archive, PieceQuery::new(key, chunks, layers.clone())).await?;
+            let deltas = pieces.into_iter().map(|piece| (piece.get_chunk_index().unwrap_or(0), piece.data));
+            self.pages
+                .lock()
+                .add_deltas(deltas.collect(), metadata.page_count)
+                .map_err(convert_disk_error)?;
+            self.write_deltas(archive).await?;
+        }
+        Ok(metadata)
+    }
+
+    async fn apply_log_runs(&self, archive: &Archive, view: &View, progress: &mut Progress) -> Result<()> {
+        let key = &self.key;
+        let first_index = view.log_runs.partition_point(|run| get_start_position(run) < progress.position);
+        let runs = &view.log_runs[first_index..];
+        let blocks = PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run)).blocks;
+        let mut replay = Replay::resume(key, progress.metadata);
+        for (step_index, blocks) in blocks.chunks(BLOCKS_PER_STEP).enumerate() {
+            if step_index > 0 {
+                self.write_deltas(archive).await?;
+            }
+            let query = PieceQuery { key: key.clone(), chunks: 0..=0, blocks: blocks.into() };
+            let pieces = read_pieces(archive, query).await?;
+            let merge_commits = move || {
+                replay.add_pieces(pieces)?;
+                replay.take_chunk_deltas().map(|deltas| (replay, deltas))
+            };
+            let deltas;
+            (replay, deltas) = archive.get_client().tasks.run_blocking(merge_commits).await?;
+            self.pages.lock().add_deltas(deltas, replay.metadata.page_count).map_err(convert_disk_error)?;
+            progress.metadata = replay.metadata;
+        }
+        // The fragments of an incomplete commit are read again next time (S2). If its epoch ends first, the next
+        // epoch's first commit has the same sequence and replaces it.
+        let next_commit = (key.clone(), progress.metadata.sequence.next());
+        let starting_run =
+            runs.iter().rfind(|log_run| log_run.run.summary.started_commits.contains(&next_commit));
+        let end = runs
+            .last()
+            .map(|last| LogPosition { epoch: last.header.epoch, batch: last.header.last_batch.next() });
+        progress.position = starting_run.map(get_start_position).or(end).unwrap_or(progress.position);
+        Ok(())
+    }
+
+    /// Moves the deltas that are in memory into the file. The work stops after one chunk if the future is dropped,
+    /// so that a thread of low priority does not hold the lock while a new owner's calls need it.
+    pub async fn write_deltas(&self, archive: &Archive) -> Result<()> {
+        let (pages, caller) = (self.pages.clone(), Arc::new(()));
+        let weak_caller = Arc::downgrade(&caller);
+        let write_chunks = move || {
+            let mut buffer = vec![ZERO_PAGE; CHUNK_PAGES as usize];
+            while weak_caller.strong_count() > 0 && pages.lock().write_next_chunk(&mut buffer)? {}
+            Ok(())
+        };
+        archive.get_client().tasks.run_blocking(write_chunks).await.map_err(convert_disk_error)
+    }
+}
+
+async fn read_pieces(archive: &Archive, query: PieceQuery) -> Result<Vec<Piece>> {
+    let missing_blocks = query.blocks.iter().filter(|block| !block.is_on_disk());
+    let missing_bytes = missing_blocks.map(|block| block.end - block.start).sum();
+    archive.pace_download(missing_bytes).await;
+    let mut blocks = archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
+    archive.get_client().tasks.run_blocking(move || blocks.take_pieces(&query)).await
+}

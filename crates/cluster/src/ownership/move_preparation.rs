@@ -1,0 +1,82 @@
+//! Makes the successors of a planned move standbys, and lets them catch up while the owner still serves.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
+use tokio::time::Instant;
+
+use super::owned_log::OwnedLog;
+use crate::Cluster;
+use crate::messages::{PrepareMove, PrepareStandby, send_request};
+use crate::placement::successors::Assignment;
+use crate::standby::feed::build_update;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each of the two phases starts no round after this time. The successor restores what it still lacks then.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(super) struct MovePreparation<'a> {
+    pub cluster: &'a Cluster,
+    pub owned: &'a OwnedLog,
+    pub assignment: Assignment,
+    /// The successors that were removed from `assignment` because they did not accept.
+    pub refusals: Vec<NodeId>,
+}
+
+impl MovePreparation<'_> {
+    /// Lets the successors download the partitions at their usual pace and priority.
+    pub async fn seed_successors(&mut self) {
+        let deadline = Instant::now() + PHASE_TIMEOUT;
+        while !self.send_requests(false).await && Instant::now() < deadline {}
+    }
+
+    /// Archives the log and has the successors read what is new, in rounds. The last round is short, so it leaves
+    /// little to upload and to read while calls wait. Returns its duration, or `None` if there is nothing to move.
+    pub async fn catch_up_successors(&mut self) -> Option<Duration> {
+        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, false);
+        while !self.assignment.is_empty() {
+            let start_time = Instant::now();
+            self.owned.log.archive_all().await.ok()?;
+            let is_caught_up = self.send_requests(true).await;
+            if std::mem::replace(&mut was_caught_up, is_caught_up) || Instant::now() >= deadline {
+                return Some(start_time.elapsed());
+            }
+        }
+        None
+    }
+
+    /// Returns whether every successor that accepts has caught up.
+    async fn send_requests(&mut self, is_urgent: bool) -> bool {
+        let requests = self
+            .assignment
+            .iter()
+            .map(|(successor, partitions)| self.ask_successor(successor, partitions, is_urgent));
+        let replies = join_all(requests).await;
+        let refusals = self.assignment.keys().zip(&replies).filter(|(_, reply)| reply.is_none());
+        self.refusals.extend(refusals.map(|(successor, _)| successor.clone()));
+        self.assignment.retain(|successor, _| !self.refusals.contains(successor));
+        !replies.contains(&Some(false))
+    }
+
+    /// Returns whether the successor has caught up, or `None` if it does not accept.
+    async fn ask_successor(
+        &self,
+        successor: &NodeId,
+        partitions: &[PartitionId],
+        is_urgent: bool,
+    ) -> Option<bool> {
+        let context = &self.cluster.membership.context;
+        if self.cluster.get_peer_version(successor) < ProtocolVersion::V2 {
+            let request = PrepareMove { partitions: partitions.into() };
+            return send_request(context, successor, request, REQUEST_TIMEOUT)
+                .await
+                .ok()?
+                .ok()
+                .map(|()| true);
+        }
+        let request =
+            PrepareStandby { update: build_update(self.cluster, self.owned, partitions)?, is_urgent };
+        send_request(context, successor, request, REQUEST_TIMEOUT).await.ok()?.ok()
+    }
+}
