@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pindb_client::{Entity, Method};
-use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until, write_application};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -147,7 +147,8 @@ async fn entity_move_pins_one_entity() {
     workload.stop().await;
 
     let expected_pins = json!([{ "class": "Counter", "name": names[0], "target": { "site": site } }]);
-    let cluster = cluster.restart(Signal::TERM, &[]).await;
+    let application = write_application(APPLICATION);
+    let cluster = cluster.restart(Signal::TERM, &[application.path().to_str().unwrap()]).await;
     wait_until("the pin is loaded", async || {
         (get_status(&cluster).await["pins"] == expected_pins).then_some(())
     })

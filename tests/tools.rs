@@ -81,7 +81,9 @@ async fn run_local_benchmark(arguments: &str) -> Report {
 #[tokio::test]
 async fn bench_verifies_forwarded_holds_over_tls() {
     let arguments = "--forward=all --set=security.client_tls=always --entities=20 --hot-rate=100 --cold-rate=20 --holds-only --duration=1";
-    assert!(run_local_benchmark(arguments).await.verification.verified_write_count > 0);
+    let report = run_local_benchmark(&format!("{arguments} --cold-skew=1 --floor-rate=0")).await;
+    assert!(report.verification.verified_write_count > 0);
+    assert!(report.find_stream("floor").is_none() && report.idle_floor_ms.is_some());
 }
 
 #[tokio::test]
