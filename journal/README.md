@@ -9,6 +9,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 |---|---|---|
 | Replication | [log-batching](log-batching.md) | When the log forms a batch |
 | | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
+| | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
 | | [relay-disk-log](relay-disk-log.md) | How a relay writes, and tells a torn write from corruption |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |

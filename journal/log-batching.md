@@ -52,3 +52,21 @@ round robin and two quanta of the budget remain, so the order matters only where
 
 Fragments went out every 500 µs even with no small commit to protect. They now wait for a third of the window, up to
 256 KiB. For 1 MB writes that cut the relays' flusher wake-ups from 2,290 to 1,660 a second at a higher rate, and left the median at 19 ms.
+
+## One rule instead of four
+
+The interval had four sources: a byte rate, a second rate for light commits, a linger for queued calls, and up to 25 ms from
+`/proc/stat`. The first had its threshold at "about 4,000 seat holds a second", just above the peak case, so at peak the log sent a
+batch every 250 µs. On a 2-core machine the last one then swung between nothing and several milliseconds.
+
+Batches are now spaced by a fixed fraction of the latency that a commit has anyway: the smoothed quorum round trip plus its call's queue
+time. A shortage anywhere on the path (the host's CPU, its network, a relay's CPU or disk) lengthens the round trip, so the rule needs
+no reading of `/proc`, and it runs unchanged in the simulation. Forwarded calls share a packet per event loop iteration instead.
+
+| Option | Result |
+|---|---|
+| A budget of CPU time, from the measured time of a batch's five writes | Not built. Most of a batch's cost is on the relays and in the kernel's receive path, which the host cannot measure. |
+| An eighth of the latency: 1.3 ms at a 10 ms round trip | Five fault tests require a steady load to stay within 11 ms, and failed. We kept their limit. |
+| A twelfth: 0.86 ms | Chosen. At 20,000 commits/s in virtual time it sends under 1,250 batches a second. |
+
+The estimate first started at zero and rose slowly, so a new log sent too many batches. It now starts at its first sample.

@@ -116,7 +116,6 @@ define_catalog! {
     Counter pindb_log_ensemble_changes_total: "Changes of this host's relays.";
     Gauge pindb_log_free_bytes: "What this host can still commit before the archive must catch up.";
     Gauge pindb_log_healthy_relays: "This host's responsive relays. Writes stop below 3.";
-    Gauge pindb_log_min_batch_interval_seconds: "The time between batches that a lack of CPU time imposes.";
     Gauge pindb_log_queued_bytes: "Commits that wait for a batch.";
     Counter pindb_log_throttled_commits_total: "Commits whose responses were delayed because of the archive backlog.";
     Counter pindb_log_refusals_total{reason}: "Refused commits, by reason: backlog, no_quorum, too_large or ended.";

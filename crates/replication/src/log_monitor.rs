@@ -29,9 +29,6 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
         offsets_ms.truncate(sample_count - 1);
         offsets_ms.push_front(measure_clock_offset_ms(&*log.context.environment));
         log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
-        let min_batch_interval = log.context.network.get_batch_interval();
-        log.writer.lock().set_min_batch_interval(min_batch_interval);
-        metrics::gauge!("pindb_log_min_batch_interval_seconds").set(min_batch_interval);
         let status = log.writer.lock().get_status();
         metrics::gauge!("pindb_log_queued_bytes").set(status.queued_bytes as f64);
         metrics::gauge!("pindb_log_unarchived_bytes").set(status.unarchived_bytes as f64);

@@ -94,11 +94,6 @@ pub trait Network: Send + Sync + 'static {
         self.send(recipient, service, lane, payload);
     }
 
-    /// How long a sender should collect data into one message. It is zero unless this node lacks CPU time.
-    fn get_batch_interval(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// Queues a message at once. The future yields its reply.
     fn request(
         &self,

@@ -27,8 +27,6 @@ use crate::{
 };
 use pindb_executor::TaskScope;
 
-mod cpu_pressure;
-
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -57,7 +55,6 @@ pub struct TcpNetwork {
     next_request_id: AtomicU64,
     /// The connection on which each peer last began to send.
     incoming_links: RwLock<HashMap<(NodeId, Lane), Weak<Link>>>,
-    batch_interval_us: Arc<AtomicU64>,
 }
 
 struct Peer {
@@ -190,12 +187,7 @@ impl TcpNetwork {
             handlers: RwLock::default(),
             next_request_id: AtomicU64::new(1),
             incoming_links: RwLock::default(),
-            batch_interval_us: Arc::default(),
         });
-        let batch_interval_us = network.batch_interval_us.clone();
-        network.tasks.to_lease_scope().spawn(cpu_pressure::monitor_cpu_pressure(move |interval| {
-            batch_interval_us.store(interval.as_micros() as u64, Ordering::Relaxed);
-        }));
         if let Some(listener) = listener {
             network.tasks.spawn(network.clone().accept_connections(listener));
         }
@@ -323,7 +315,7 @@ impl TcpNetwork {
             node_id: node_id.clone(),
             address: address.clone(),
             conditions: self.conditions.clone().filter(|_| *node_id != self.node_id),
-            queue: SendQueue::new((lane == Lane::Calls).then(|| self.batch_interval_us.clone())),
+            queue: SendQueue::new(lane == Lane::Calls),
             pending_requests: Mutex::default(),
             was_used: AtomicBool::new(true),
             has_dropped_frame: AtomicBool::new(false),
@@ -360,10 +352,6 @@ impl Network for TcpNetwork {
             Some(link) => link.send_frame(Frame { kind: FrameKind::Message { service }, payload }),
             None => self.send(recipient, service, lane, payload),
         }
-    }
-
-    fn get_batch_interval(&self) -> Duration {
-        Duration::from_micros(self.batch_interval_us.load(Ordering::Relaxed))
     }
 
     fn request(

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use super::member::Member;
-use super::pacing::QueuedCommit;
 use super::{LogWriter, State};
 use crate::{AppendRefusal, LogEnded, LogRecord, Mutation};
 
@@ -54,13 +53,7 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        let commit = QueuedCommit {
-            byte_count: commit_bytes,
-            unconfirmed_bytes: self.queue.get_unconfirmed_bytes(&record.key),
-            queue_time,
-            is_first: self.queue.get_queued_bytes() == 0,
-        };
-        self.pacer.count_commit(now, commit);
+        self.pacer.count_commit(queue_time);
         // Delaying a small commit would not shrink a backlog of large ones.
         let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
         let throttled_bytes = entity_bytes - if is_small { held_bytes.fragments } else { 0 };

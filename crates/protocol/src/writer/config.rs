@@ -19,10 +19,8 @@ pub struct LogWriterConfig {
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
-    /// Above 4,000 commits or 4 MB a second, the time between batches grows with the rate up to this.
+    /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, but by at most this.
     pub max_batch_interval_us: u64,
-    /// A commit whose call waited in a queue may wait an eighth as long for its batch to fill, but at most this long.
-    pub max_batch_linger_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,
     /// The round robin quantum. Larger commits are sent as fragments of this size.
@@ -55,8 +53,7 @@ impl Default for LogWriterConfig {
             relay_stall_timeout_ms: 2000,
             relay_selection_interval_ms: 2000,
             batch_interval_us: 250,
-            max_batch_interval_us: 2000,
-            max_batch_linger_us: 8000,
+            max_batch_interval_us: 8000,
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,

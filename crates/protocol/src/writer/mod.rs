@@ -313,6 +313,7 @@ impl<T> LogWriter<T> {
             self.commit_index = self.commit_index.next();
             if let Some(send_time) = self.tail.get_creation_time(self.commit_index) {
                 self.fragment_window.count_confirmed_batch(now, send_time);
+                self.pacer.count_confirmation(now.saturating_sub(send_time));
             }
         }
     }

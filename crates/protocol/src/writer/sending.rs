@@ -10,11 +10,6 @@ use crate::{Batch, BatchIndex, NodeId, RelayMessage};
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
 
 impl<T> LogWriter<T> {
-    /// Lengthens the time between batches that are not full, for a host that lacks CPU time.
-    pub fn set_min_batch_interval(&mut self, interval: Duration) {
-        self.pacer.set_min_interval(interval);
-    }
-
     fn count_in_flight_bytes(&self) -> ByteCounts {
         self.tail.count_bytes(self.commit_index, self.tail.get_last_index())
     }
@@ -35,7 +30,7 @@ impl<T> LogWriter<T> {
         }
         let (queued_bytes, is_idle) =
             (self.queue.get_queued_bytes(), self.commit_index >= self.tail.get_last_index());
-        let time = self.pacer.get_batch_time(queued_bytes, is_idle);
+        let time = self.pacer.get_batch_time(queued_bytes >= self.config.max_batch_kib << 10, is_idle);
         if self.queue.has_small_records() {
             return Some(time);
         }

@@ -71,16 +71,6 @@ fn growing_stalls_cause_no_failover_and_delay_a_later_one_only_for_a_time() {
 }
 
 #[test]
-fn a_minimum_batch_interval_bounds_the_number_of_batches() {
-    let mut harness = Harness::start(5);
-    harness.writer.set_min_batch_interval(ms(25));
-    harness.run_load(ms(1000));
-    assert!((38..=41).contains(&harness.writer.get_status().last_index.0));
-    harness.run_for(ms(40));
-    assert!(harness.get_max_latency("load") < ms(37));
-}
-
-#[test]
 fn relays_that_were_paused_do_not_suspect_the_writer() {
     let mut harness = Harness::start(5);
     harness.is_writer_paused = true;

@@ -19,24 +19,29 @@ fn idle_log_confirms_in_one_round_trip_despite_two_slow_relays() {
 }
 
 #[test]
-fn backlog_lingers_for_a_bounded_fraction_of_its_queue_time() {
-    for (queue_time, expected_linger) in [(ms(4), ms(0)), (ms(24), ms(3)), (ms(1000), ms(8))] {
+fn backlog_is_batched_by_a_bounded_fraction_of_its_queue_time() {
+    for (queue_time, expected_interval_ms) in [(ms(13), 2), (ms(37), 4), (ms(1000), 8)] {
         let mut harness = Harness::start(5);
-        for _ in 0..expected_linger.as_millis().max(1) {
+        harness.run_load(ms(500));
+        let first_index = harness.writer.get_status().last_index.0;
+        for _ in 0..400 {
             harness.try_append_after(queue_time, "hot", 900).unwrap();
             harness.run_for(ms(1));
         }
         harness.run_for(ms(30));
-        assert_eq!(harness.get_max_latency("hot"), get_floor() + expected_linger);
-        assert_eq!(harness.writer.get_status().last_index, BatchIndex(1));
+        assert!(harness.get_max_latency("hot") <= get_floor() + ms(expected_interval_ms));
+        let batch_count = harness.writer.get_status().last_index.0 - first_index;
+        assert!(batch_count <= 420 / expected_interval_ms, "{batch_count} batches for {queue_time:?}");
     }
 }
 
 #[test]
-fn lingering_backlog_does_not_delay_another_entity() {
+fn batched_backlog_does_not_delay_another_entity() {
     let mut harness = Harness::start(5);
-    harness.try_append_after(ms(1000), "hot", 900).unwrap();
-    harness.run_for(ms(1));
+    for _ in 0..3 {
+        harness.try_append_after(ms(1000), "hot", 900).unwrap();
+        harness.run_for(ms(1));
+    }
     harness.try_append("cold", 900).unwrap();
     harness.try_append_after(ms(1000), "hot", 900).unwrap();
     harness.run_for(ms(30));
@@ -83,8 +88,7 @@ fn acknowledgements_from_outside_the_ensemble_do_not_count() {
 
 #[test]
 fn high_rate_is_batched_within_the_batch_interval() {
-    // A growing interval gives 616 batches in its first 600 ms, and then 50 in each 100 ms.
-    for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 820)] {
+    for (max_batch_interval_us, max_batch_count) in [(500, 2001), (2000, 1250)] {
         let config = pindb_protocol::LogWriterConfig {
             batch_interval_us: 500,
             max_batch_interval_us,
