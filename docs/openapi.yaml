@@ -75,6 +75,7 @@ paths:
       summary: Run statements as one transaction that cannot write
       security: [{ token: [sql-read] }]
       parameters:
+        - { name: Pindb-Cancellable, in: header, schema: { type: boolean }, description: "Stop a forwarded query if the client disconnects." }
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
@@ -555,6 +556,23 @@ paths:
                   failures: { $ref: "#/components/schemas/NodeFailures" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/token:
+    get:
+      operationId: describeToken
+      summary: Describe the request's token
+      responses:
+        "200":
+          description: The token's name and permissions
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, permissions]
+                properties:
+                  name: { type: string }
+                  permissions: { $ref: "#/components/schemas/Permissions" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/tokens:
     get:
       operationId: listTokens
@@ -691,8 +709,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes]
+                required: [node, nodes]
                 properties:
+                  node: { type: string, description: "The node that responded." }
                   nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -753,8 +772,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [interval_ms, history, nodes, failures]
+                required: [time_ms, interval_ms, history, nodes, failures, object_store_error]
                 properties:
+                  time_ms: { type: integer, description: "The time at which the history ends." }
+                  object_store_error: { type: [string, "null"], description: "Why this node could not read from the object store." }
                   interval_ms: { type: integer }
                   history: { type: array, items: { $ref: "#/components/schemas/ActivitySample" } }
                   nodes: { type: object, additionalProperties: { $ref: "#/components/schemas/ActivitySample" } }
@@ -1076,6 +1097,8 @@ components:
         scopes: { type: array, items: { type: string, enum: [call, sql-read, sql, deploy, admin] } }
         class: { type: [string, "null"] }
         name_prefix: { type: [string, "null"] }
+        methods: { type: array, items: { type: string }, description: "The methods that the token may call. `fetch` allows WebSockets." }
+        expiry_time_ms: { type: integer, description: "The Unix time from which the token is invalid." }
     Node:
       type: object
       required: [id, site, roles, url, state, is_coordinator, partition_count, relays, relayed_log_count]
@@ -1136,9 +1159,12 @@ components:
               duration_ms: { type: integer }
     ActivitySample:
       type: object
-      required: [time_ms, requests_per_second, commits_per_second, failures_per_second, latency_p50_ms, latency_p99_ms, archive_lag_seconds, unarchived_bytes, cpu_cores, resident_bytes]
+      required: [time_ms, node_count, confirmation_lag_seconds, object_store_errors_per_second, requests_per_second, commits_per_second, failures_per_second, latency_p50_ms, latency_p99_ms, archive_lag_seconds, unarchived_bytes, cpu_cores, resident_bytes]
       properties:
         time_ms: { type: integer }
+        node_count: { type: integer }
+        confirmation_lag_seconds: { type: number }
+        object_store_errors_per_second: { type: number }
         requests_per_second: { type: number }
         commits_per_second: { type: number }
         failures_per_second: { type: number }

@@ -50,3 +50,17 @@ In the first run PartitionsUnowned stayed silent while 32 partitions were unavai
 partitions as owned until the log was closed, which a blocked recovery never does. `pindb status` and the console each had
 their own correction for that. The correction is now in `Cluster::count_unowned_partitions`. The other 11 rules have not
 been seen to fire.
+
+## Faults of the node that serves the page
+
+An isolated node sees what a survivor of a large outage sees, and the page may contact no other origin. The console therefore
+does not decide between the two: from half of the nodes on, it calls their state unknown and links to other nodes. The links
+carry no token, which would end up in the browser's history.
+
+Counters of failed requests are late, since a stalled write fails only at its deadline, by default after 30 s. The log's sampler
+now follows one unconfirmed batch at a time, which adds nothing to a write. An idle cluster sends the object store too few requests
+to show an outage, so each poll reads one small object.
+
+Aborting the browser's request did not stop a query: a forwarded message cannot be withdrawn, and a running batch checked only its
+deadline. A cancellation message would need an id and a table entry for forwarded requests. Instead the console's queries use
+the HTTP proxy that imports use, so a disconnection reaches the owner, where any abandoned batch now stops.

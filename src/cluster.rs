@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pindb_archive::{Archive, ArchiveConfig, ObjectStoreConfig, connect_object_store};
+use pindb_archive::{Archive, ArchiveConfig, CredentialSource, ObjectStoreConfig, connect_object_store};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::{NodeConfig, Secret, initialize_bucket};
 
@@ -20,7 +20,7 @@ const OBJECT_STORE_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Command {
     /// Create a cluster's state in a bucket, and write its configuration and credentials
     ///
-    /// The bucket's credentials are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+    /// Static credentials are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
     Init(InitArguments),
     /// Print the certificates that clients must trust, one for each cluster secret in a node's configuration
     Certificate {
@@ -54,6 +54,9 @@ pub struct InitArguments {
     /// The key prefix of the cluster's objects
     #[arg(long, default_value = "")]
     prefix: String,
+    /// The source of the bucket's credentials, for this command and for the nodes
+    #[arg(long, default_value = "static", value_name = "SOURCE", value_parser = ["static", "instance", "container", "web-identity"])]
+    credentials: String,
     /// The expected number of hosts, which sets the first number of partitions
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     hosts: u32,
@@ -84,8 +87,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
-    let read_variable =
-        |name| std::env::var(name).with_context(|| format!("set {name} to the bucket's credential"));
+    let credentials = toml::Value::from(arguments.credentials).try_into()?;
+    let read_variable = |name| match credentials {
+        CredentialSource::Static => {
+            std::env::var(name).with_context(|| format!("set {name} to the bucket's credential"))
+        }
+        _ => Ok(String::new()),
+    };
     let store_config = ObjectStoreConfig {
         endpoint: arguments
             .endpoint
@@ -93,6 +101,7 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
         bucket: arguments.bucket,
         prefix: arguments.prefix,
         region: arguments.region,
+        credentials,
         access_key_id: read_variable("AWS_ACCESS_KEY_ID")?,
         secret_access_key: read_variable("AWS_SECRET_ACCESS_KEY")?,
     };

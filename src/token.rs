@@ -1,10 +1,11 @@
 //! `pindb token`.
 
+use jiff::{Span, Timestamp, tz::TimeZone};
 use pindb_client::{Method, encode_path_segment};
 use serde_json::{Value, json};
 
 use crate::connection::ConnectionOptions;
-use crate::output::{format_value, print_table, report_pending_nodes};
+use crate::output::{format_time, format_value, print_table, report_pending_nodes};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,6 +29,12 @@ enum Command {
         /// Restrict the token to the entities whose names start with this text
         #[arg(long, value_name = "PREFIX")]
         name_prefix: Option<String>,
+        /// Restrict calls to these methods; repeat it or separate with commas. `fetch` allows WebSockets
+        #[arg(long, value_delimiter = ',')]
+        method: Option<Vec<String>>,
+        /// The time after which the token is invalid, such as 15m, 12h or 90d
+        #[arg(long, value_name = "DURATION")]
+        expires_in: Option<Span>,
     },
     /// Revoke a token
     Revoke { name: String },
@@ -38,16 +45,33 @@ enum Command {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
     let (method, name, body) = match arguments.command {
-        Command::Create { name, scope, class, name_prefix } => {
-            (Method::POST, name, Some(json!({ "scopes": scope, "class": class, "name_prefix": name_prefix })))
+        Command::Create { name, scope, class, name_prefix, method, expires_in } => {
+            let mut permissions = json!({ "scopes": scope, "class": class, "name_prefix": name_prefix });
+            if let Some(methods) = method {
+                permissions["methods"] = methods.iter().map(|method| method.trim()).collect();
+            }
+            if let Some(lifetime) = expires_in {
+                let expiry_time = Timestamp::now().to_zoned(TimeZone::UTC).checked_add(lifetime)?;
+                permissions["expiry_time_ms"] = expiry_time.timestamp().as_millisecond().into();
+            }
+            (Method::POST, name, Some(permissions))
         }
         Command::Revoke { name } => (Method::DELETE, name, None),
         Command::List => {
             let response: Value = client.request_json(Method::GET, "/v1/tokens", None).await?;
             let rows = response["tokens"].as_object().into_iter().flatten().map(|(name, token)| {
-                [&json!(name), &token["scopes"], &token["class"], &token["name_prefix"]].map(format_value)
+                let expiry_time = json!(token["expiry_time_ms"].as_u64().map(format_time));
+                [
+                    &json!(name),
+                    &token["scopes"],
+                    &token["class"],
+                    &token["name_prefix"],
+                    &token["methods"],
+                    &expiry_time,
+                ]
+                .map(format_value)
             });
-            print_table(["NAME", "SCOPES", "CLASS", "NAME PREFIX"], rows);
+            print_table(["NAME", "SCOPES", "CLASS", "NAME PREFIX", "METHODS", "EXPIRES"], rows);
             return Ok(());
         }
     };

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
-use pindb_archive::{ObjectStoreConfig, VerificationReport};
+use pindb_archive::{CredentialSource, ObjectStoreConfig, VerificationReport};
 use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket};
 
 use super::files::ClusterFiles;
@@ -65,6 +65,8 @@ impl CopyArguments {
             bucket: self.bucket.clone(),
             prefix: self.prefix.clone(),
             region: self.region.clone().unwrap_or(original.region),
+            credentials: std::env::var("AWS_ACCESS_KEY_ID")
+                .map_or(original.credentials, |_| CredentialSource::Static),
             access_key_id: std::env::var("AWS_ACCESS_KEY_ID").unwrap_or(original.access_key_id),
             secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY").unwrap_or(original.secret_access_key),
         };

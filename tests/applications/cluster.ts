@@ -1,7 +1,7 @@
 // A `pindb dev` cluster for one test file. PINDB_BINARY selects the program.
 
 import assert from "node:assert/strict";
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { on, once } from "node:events";
 import { existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
@@ -9,6 +9,7 @@ import type { IncomingMessage } from "node:http";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import { WebSocket } from "ws";
 
@@ -47,6 +48,11 @@ export async function waitUntil<T>(
 
 export async function stopProcess(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {
   if (child.exitCode === null && child.signalCode === null && child.kill(signal)) await once(child, "exit");
+}
+
+/** Runs `pindb` with only the variables in `env`, and returns its trimmed output. */
+export async function runCommand(options: string[], env: NodeJS.ProcessEnv): Promise<string> {
+  return (await promisify(execFile)(BINARY_PATH, options, { env })).stdout.trim();
 }
 
 export interface SocketOptions {
@@ -177,9 +183,13 @@ export class Cluster {
     return { owner: findNode(owner), relays: relays.map(findNode) };
   }
 
-  async setNodeFaults(node: NodeProcess, faults: object): Promise<void> {
+  setNodeFaults(node: NodeProcess, faults: object): Promise<void> {
+    return this.setFaults(`nodes/${node.id}`, faults);
+  }
+
+  async setFaults(path: string, faults: object): Promise<void> {
     const options = { method: "PUT", headers: this.#createHeaders(), body: JSON.stringify(faults) };
-    const response = await fetch(`${this.file.fault_url}/nodes/${node.id}`, options);
+    const response = await fetch(`${this.file.fault_url}/${path}`, options);
     assert.equal(response.status, 200, await response.text());
   }
 

@@ -1,23 +1,20 @@
-// Drives the web console in Chromium, and runs `pindb top` on the same cluster. PINDB_CHROMIUM selects the browser.
+// Drives the web console in Chromium, and runs `pindb top` on the same cluster.
 // Screenshots go to target/screenshots.
 
 import assert from "node:assert/strict";
-import { execFile, execSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
-import { promisify } from "node:util";
 
-import { type Locator, type Page, chromium } from "playwright-core";
+import type { Locator, Page } from "playwright-core";
 
-import { BINARY_PATH, Cluster, REPOSITORY_ROOT, waitUntil } from "./cluster.ts";
+import { launchBrowser } from "./browser.ts";
+import { Cluster, type NodeProcess, REPOSITORY_ROOT, runCommand, waitUntil } from "./cluster.ts";
 
 const MARKUP = `<img src=x onerror="alert(1)">/?#&%20 'ü'`;
 const MARKUP_ENTITY = `Flight/${encodeURIComponent(MARKUP)}`;
 
-const browser = await chromium.launch({
-  executablePath: process.env.PINDB_CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim(),
-});
-after(() => browser.close());
+const browser = await launchBrowser();
 const cluster = await Cluster.start("examples/marisol-fares", "--sites=3");
 after(() => cluster.stop());
 const [consoleNode, otherNode] = cluster.listLiveNodes();
@@ -58,6 +55,28 @@ async function waitForCount(locator: Locator, expectedCount: number): Promise<vo
   );
 }
 
+const runClientCommand = (...options: string[]): Promise<string> =>
+  runCommand(options, { PINDB_URL: consoleNode.url, PINDB_TOKEN: cluster.getToken() });
+
+/** Returns the name of a new flight whose owner `isSuitable` accepts. */
+async function createFlight(isSuitable: (owner: NodeProcess) => boolean): Promise<string> {
+  const name = await waitUntil("a flight has a suitable owner", async () => {
+    const name = `ZZ-${randomUUID().slice(0, 8)}`;
+    return isSuitable((await cluster.locateEntity(`Flight/${name}`)).owner) ? name : undefined;
+  });
+  await cluster.callMethod(`Flight/${name}`, "addSeats", 1);
+  return name;
+}
+
+let seatCount = 1;
+
+/** Sends one write, and returns its status. */
+async function tryWrite(name: string, timeoutMs: number): Promise<number> {
+  const headers = { Authorization: `Bearer ${cluster.getToken()}`, "Pindb-Timeout-Ms": String(timeoutMs) };
+  const url = `${consoleNode.url}/v1/entities/Flight/${name}/call/addSeats`;
+  return (await fetch(url, { method: "POST", headers, body: `[${++seatCount}]` })).status;
+}
+
 /** Writes to `MARKUP_ENTITY` until the test ends. */
 function startTraffic(context: TestContext): void {
   let isRunning = true;
@@ -77,6 +96,7 @@ test("sign-in refuses a wrong token, survives a reload and ends on sign-out", as
   await page.getByLabel("Token").fill("wrong");
   await page.keyboard.press("Enter");
   await page.getByText("the token is unknown or revoked").waitFor();
+  await page.getByText("pindb token create").waitFor();
   await saveScreenshot(page, "sign-in");
   await page.getByLabel("Token").fill(` ${cluster.getToken()} `);
   await page.keyboard.press("Enter");
@@ -119,9 +139,8 @@ test("the overview charts the traffic and names the hot entity as text", async (
 test("pindb top shows the same traffic", async (context) => {
   startTraffic(context);
   const { owner } = await cluster.locateEntity(MARKUP_ENTITY);
-  const env = { ...process.env, PINDB_URL: consoleNode.url, PINDB_TOKEN: cluster.getToken() };
   const output = await waitUntil("the owner leads the table of nodes", async () => {
-    const { stdout } = await promisify(execFile)(BINARY_PATH, ["top"], { env });
+    const stdout = await runClientCommand("top");
     const hasOwnerFirst = new RegExp(`^\\(all\\) +[1-9].*\n${owner.id} +active +\\d+ +[1-9]`, "m").test(
       stdout,
     );
@@ -227,12 +246,124 @@ test("a mocked cluster of 600 nodes shows its down node first", async (context) 
   await waitForCount(page.locator("tbody tr"), 7);
 });
 
-test("an open overview shows a host's death and its failover", async (context) => {
+test("a sql-read token lands on the entities, where a repeated search finds new ones", async (context) => {
+  const page = await createPage(context);
+  await openView(page, { token: await runClientCommand("token", "create", "caller", "--scope=call") });
+  await page.getByText("The token has none of the scopes").waitFor();
+  const token = await runClientCommand("token", "create", "support", "--scope=sql-read", "--class=Flight");
+  await page.getByLabel("Token").fill(token);
+  await page.keyboard.press("Enter");
+  await page.getByRole("link", { name: MARKUP, exact: true }).waitFor();
+  assert.deepEqual(await page.locator("nav a, .alert").allTextContents(), ["Entities"]);
+  await page.getByLabel("Name prefix").fill("NEW");
+  await page.keyboard.press("Enter");
+  await page.getByText("No entity matches.").waitFor();
+  await cluster.callMethod("Flight/NEW1", "addSeats", 1);
+  await page.getByRole("button", { name: "Search" }).click();
+  await page.getByRole("link", { name: "NEW1" }).click();
+  await page.getByRole("button", { name: "Rows of seats" }).waitFor();
+});
+
+test("a slow query ends at a short timeout or on Cancel, on a local or remote owner", async (context) => {
+  const page = await createPage(context);
+  for (const isLocal of [true, false]) {
+    const name = await createFlight((owner) => (owner === consoleNode) === isLocal);
+    await openView(page, { view: "entity", class: "Flight", name });
+    await page.getByRole("heading", { name }).waitFor();
+    await page
+      .getByLabel("Statement")
+      .fill("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n");
+    await page.getByRole("button", { name: "Run" }).click();
+    await page.getByText("The query was stopped at its timeout of 1 s.").waitFor();
+    await saveScreenshot(page, "slow-query");
+
+    // Only the cancellation can end a query with this timeout before the test's own.
+    await page.evaluate("document.querySelector('select').add(new Option('', '3600000', true, true))");
+    await page.getByRole("button", { name: "Run" }).click();
+    await waitUntil("the query blocks calls", async () => (await tryWrite(name, 300)) !== 200);
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await page.getByText("The query was cancelled.").waitFor();
+    await cluster.callMethod(`Flight/${name}`, "addSeats", 1);
+  }
+});
+
+test("stalled writes, failing requests and a failed object store each get a banner", async (context) => {
+  const name = await createFlight(() => true);
   const page = await createPage(context);
   await openView(page);
+  const setAllFaults = (faults: object): Promise<unknown> =>
+    Promise.all(cluster.listLiveNodes().map((node) => cluster.setNodeFaults(node, faults)));
+  await setAllFaults({ fsync_delay_ms: 6000 });
+  const stallBanner = page.getByText("whose writes wait more than 1 s for their relays");
+  await waitUntil("both banners are visible", async () => {
+    await tryWrite(name, 300);
+    return (await stallBanner.isVisible()) && page.getByText("Requests are failing").isVisible();
+  });
+  await saveScreenshot(page, "stalled-writes");
+  await setAllFaults({});
+  await stallBanner.waitFor({ state: "hidden" });
+
+  await cluster.setFaults("object-store", { error_fraction: 1 });
+  const storeBanner = page.getByText(`${consoleNode.id} cannot read from the object store`);
+  await storeBanner.waitFor();
+  await saveScreenshot(page, "object-store-outage");
+  await cluster.setFaults("object-store", {});
+  await storeBanner.waitFor({ state: "hidden" });
+});
+
+test("open pages show a host's death, its failover and the gap in the charts", async (context) => {
+  const name = await createFlight((owner) => owner === otherNode);
+  const [page, entityPage, nodePage] = await Promise.all([0, 1, 2].map(() => createPage(context)));
+  await openView(page);
+  await openView(entityPage, { view: "entity", class: "Flight", name });
+  await openView(nodePage, { view: "node", id: otherNode.id });
   await page.getByText("7 of 7").waitFor();
+  const ownerLink = entityPage.locator("dt:text-is('Owner') + dd a");
+  await ownerLink.getByText(otherNode.id).waitFor();
+  await nodePage.getByText(/Commits \d/).waitFor();
+
   await cluster.destroyNode(otherNode);
   await page.getByText(`1 node down: ${otherNode.id}`).waitFor();
   await findPanel(page, "Recent failovers").getByRole("link", { name: otherNode.id }).first().waitFor();
+  await findPanel(page, "Traffic per second").getByText("Shaded: nodes are missing").waitFor();
+  await page.getByText(/≥ [\d.]+ [MG]iB/).waitFor();
   await saveScreenshot(page, "failover");
+
+  await cluster.waitForNewOwner(`Flight/${name}`, otherNode);
+  await waitUntil("the page shows the new owner", async () =>
+    ownerLink.getByText((await cluster.locateEntity(`Flight/${name}`)).owner.id).isVisible(),
+  );
+  await nodePage.locator("dd .badge.down").waitFor();
+  assert.deepEqual(new Set(await nodePage.locator(".legend b").allTextContents()), new Set(["–"]));
+  assert.deepEqual((await nodePage.locator("dd").allTextContents()).slice(4), ["–", "–", "–", "–"]);
+  await saveScreenshot(nodePage, "dead-node");
+});
+
+test("an isolated or dead serving node is named, with links to other nodes", async (context) => {
+  const [page, listPage] = await Promise.all([0, 1].map(() => createPage(context)));
+  await openView(page);
+  await openView(listPage, { view: "entities" });
+  await findPanel(page, "Sites").waitFor();
+  const { id, url } = cluster.listLiveNodes().at(-1) ?? assert.fail();
+  const waitForAlert = async (text: string): Promise<void> => {
+    for (const openPage of [page, listPage]) {
+      const alert = openPage
+        .getByRole("alert")
+        .filter({ hasText: `${consoleNode.id}, which serves this console, ${text}` });
+      const expectedUrl = `${url}/console${new URL(openPage.url()).hash}`;
+      assert.equal(await alert.getByRole("link", { name: id }).getAttribute("href"), expectedUrl);
+    }
+  };
+
+  await cluster.setNodeFaults(consoleNode, { isolated: true });
+  await waitForAlert("cannot reach");
+  await page.getByText("? of 7").waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /nodes? down|without a serving owner/);
+  assert.equal(await page.locator(".square.down").count(), 0);
+  await saveScreenshot(page, "isolated-node");
+
+  await cluster.destroyNode(consoleNode);
+  await waitForAlert("does not answer");
+  assert.doesNotMatch(await page.locator("main").innerText(), / of 7|Failed to fetch/);
+  await saveScreenshot(page, "dead-serving-node");
 });

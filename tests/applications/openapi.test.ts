@@ -235,6 +235,7 @@ test("application and token operations match the description", async () => {
     "listDeployments",
     "listSecrets",
     "deleteSecret",
+    "describeToken",
     "listTokens",
     "revokeToken",
   ])

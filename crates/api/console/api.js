@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "pindb-token";
 const REQUEST_TIMEOUT_MS = 35_000;
+const ENTITY_TIMEOUT_MS = 3000;
 
 /** @returns {boolean} */
 export function hasToken() {
@@ -22,26 +23,44 @@ export function signOut(reason) {
   dispatchEvent(new CustomEvent("signout", { detail: reason }));
 }
 
+/** The node that serves the page gave no response. */
+export class ConnectionError extends Error {}
+
+/** An error response of the API. */
+export class ResponseError extends Error {
+  /** @param {{code: string, message: string}} error */
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
+
 /**
  * @param {string} path
  * @param {AbortSignal} signal
+ * @param {Record<string, string>} [headers]
  * @param {string} [body]
  * @returns {Promise<string>}
  */
-async function sendRequest(path, signal, body) {
-  const response = await fetch(path, {
+async function sendRequest(path, signal, headers = {}, body = undefined) {
+  const request = new Request(path, {
     method: body === undefined ? "GET" : "POST",
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, ...headers },
     cache: "no-store",
-    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
     body,
   });
-  if (response.ok) return response.text();
-  // An error of a proxy is not JSON.
-  const message =
-    (await response.json().catch(() => null))?.error?.message ?? `HTTP status ${response.status}`;
-  if (response.status === 401 && !signal.aborted) signOut(message);
-  throw new Error(message);
+  /** @type {(cause: unknown) => never} */
+  const throwConnectionError = (cause) => {
+    throw new ConnectionError("The node that serves this console does not answer.", { cause });
+  };
+  const requestSignal = AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+  const response = await fetch(request, { signal: requestSignal }).catch(throwConnectionError);
+  if (response.ok) return response.text().catch(throwConnectionError);
+  const error = (await response.json().catch(() => null))?.error;
+  // Only a proxy's error has another form.
+  if (!error?.message) throw new ConnectionError(`HTTP status ${response.status}`);
+  if (response.status === 401 && !signal.aborted) signOut(error.message);
+  throw new ResponseError(error);
 }
 
 /**
@@ -61,7 +80,7 @@ export async function fetchJson(path, signal, parameters = {}) {
  * @param {EntityKey} key
  * @returns {string}
  */
-export function formatEntityPath(key) {
+function formatEntityPath(key) {
   const segments = [key.class, key.name];
   // A browser removes these path segments even if they are percent-encoded, which would select another entity.
   const dotSegment = segments.find((segment) => segment === "." || segment === "..");
@@ -83,12 +102,29 @@ function preserveDigits(_key, value, context) {
 }
 
 /**
+ * @template {keyof EntityResponses} Route
+ * @param {EntityKey} key
+ * @param {Route} route
+ * @param {AbortSignal} signal
+ * @returns {Promise<EntityResponses[Route]>}
+ */
+export async function fetchEntityJson(key, route, signal) {
+  const headers = { "Pindb-Timeout-Ms": String(ENTITY_TIMEOUT_MS) };
+  return JSON.parse(await sendRequest(formatEntityPath(key) + route, signal, headers));
+}
+
+/**
  * @param {EntityKey} key
  * @param {string} sql
- * @param {AbortSignal} signal
+ * @param {number} timeoutMs
+ * @param {AbortSignal} signal Stops the query on the owner too.
  * @returns {Promise<SqlResponse>}
  */
-export async function runReadOnlySql(key, sql, signal) {
+export async function runReadOnlySql(key, sql, timeoutMs, signal) {
+  const headers = { "Pindb-Timeout-Ms": String(timeoutMs), "Pindb-Cancellable": "true" };
   const body = JSON.stringify({ statements: [{ sql }] });
-  return JSON.parse(await sendRequest(`${formatEntityPath(key)}/query`, signal, body), preserveDigits);
+  return JSON.parse(
+    await sendRequest(`${formatEntityPath(key)}/query`, signal, headers, body),
+    preserveDigits,
+  );
 }

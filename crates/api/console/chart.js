@@ -1,7 +1,8 @@
-// A line chart of activity samples. Its legend shows the newest values, or those under the pointer.
+// A line chart of activity samples. Its legend shows the current values, or those under the pointer.
+// Intervals that lack a node are shaded.
 
 import { createElement, createPanel, createSvgElement, updateChildren } from "./dom.js";
-import { formatOptional, formatTimeOfDay } from "./format.js";
+import { formatTimeOfDay, formatTotal, getKnownValue } from "./format.js";
 
 const [WIDTH, HEIGHT] = [420, 170];
 const PLOT = { left: 52, right: WIDTH - 4, top: 8, bottom: HEIGHT - 22 };
@@ -54,27 +55,33 @@ export class Chart {
   /** @param {ClusterActivity} activity */
   drawActivity(activity) {
     this.#activity = activity;
-    const { history } = activity;
-    const newest = history.at(-1);
-    if (!newest) return this.#legend.replaceChildren("No samples");
-    const spanMs = Math.max(newest.time_ms - history[0].time_ms, MIN_SPAN_MS);
+    const { history, time_ms: endMs } = activity;
+    const spanMs = Math.max(endMs - (history[0]?.time_ms ?? endMs), MIN_SPAN_MS);
     const values = history.flatMap((sample) => this.series.map(({ field }) => sample[field] ?? 0));
     const maximum = computeAxisMaximum(Math.max(1, ...values));
-    /** @type {(sample: ActivitySample) => number} */
-    const computeX = (sample) =>
-      PLOT.right - ((newest.time_ms - sample.time_ms) / spanMs) * (PLOT.right - PLOT.left);
+    /** @type {(sample: {time_ms: number}) => number} */
+    const computeX = (sample) => PLOT.right - ((endMs - sample.time_ms) / spanMs) * (PLOT.right - PLOT.left);
 
     const lines = this.series.map(({ field, color }) => {
       const commands = history.map((sample, index) => {
-        const [value, previous] = [sample[field], history[index - 1]];
+        const [value, previous] = [getKnownValue(sample, field), history[index - 1]];
         if (value === null) return "";
         const point = `${computeX(sample)},${PLOT.bottom - (value / maximum) * (PLOT.bottom - PLOT.top)}`;
         const isContiguous =
-          previous?.[field] != null && sample.time_ms - previous.time_ms <= activity.interval_ms;
+          getKnownValue(previous, field) !== null &&
+          sample.time_ms - previous.time_ms <= activity.interval_ms;
         return isContiguous ? `L${point}` : `M${point}h0`;
       });
       return createSvgElement("path", { class: color, d: commands.join("") });
     });
+
+    const bands = history
+      .filter((sample) => sample.isPartial)
+      .map((sample) => {
+        const left = Math.max(PLOT.left, computeX({ time_ms: sample.time_ms - activity.interval_ms }));
+        return `M${left},${PLOT.top}H${computeX(sample)}V${PLOT.bottom}H${left}Z`;
+      });
+    const shading = createSvgElement("path", { class: "partial", d: bands.join("") });
 
     const pointerX = this.#pointerX;
     const hovered = pointerX === null ? undefined : history.find((sample) => computeX(sample) >= pointerX);
@@ -82,20 +89,22 @@ export class Chart {
       lines.push(
         createSvgElement("path", { class: "cursor", d: `M${computeX(hovered)},${PLOT.top}V${PLOT.bottom}` }),
       );
-    updateChildren(this.#image, [...this.#createAxes(maximum, newest.time_ms, spanMs), ...lines]);
+    updateChildren(this.#image, [shading, ...this.#createAxes(maximum, endMs, spanMs), ...lines]);
     updateChildren(this.#legend, [
-      ...this.series.map((series) => this.#createLegendEntry(series, hovered ?? newest)),
-      createElement("time", {}, hovered ? formatTimeOfDay(hovered.time_ms) : ""),
+      ...this.series.map((series) => this.#createLegendEntry(series, hovered ?? activity.current)),
+      hovered
+        ? createElement("time", {}, formatTimeOfDay(hovered.time_ms))
+        : createElement("small", {}, bands.length > 0 ? "Shaded: nodes are missing" : ""),
     ]);
   }
 
   /**
    * @param {ChartSeries} series
-   * @param {ActivitySample} sample
+   * @param {ActivityTotal | undefined} sample
    * @returns {HTMLElement}
    */
   #createLegendEntry({ label, field, color }, sample) {
-    const value = createElement("b", {}, formatOptional(sample[field], this.formatValue));
+    const value = createElement("b", {}, formatTotal(sample, field, this.formatValue));
     return createElement("span", {}, createElement("i", { class: color }), `${label} `, value);
   }
 

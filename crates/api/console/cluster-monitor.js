@@ -1,18 +1,15 @@
-// Polls the cluster's status and activity while a view is visible.
+// Polls the cluster's status and activity for a view.
 
 import { fetchJson } from "./api.js";
-import { createAlert, createElement, createNote, updateChildren } from "./dom.js";
-import { compareNames } from "./format.js";
+import { createMonitor } from "./monitor.js";
+import { listProblems } from "./problems.js";
+import { recordNodes } from "./serving-node.js";
 
 const HISTORY_SPAN_MS = 600_000;
-const MIN_POLL_INTERVAL_MS = 2000;
-/** Each poll asks every node, so a large cluster is polled less often. */
-const POLL_INTERVAL_PER_NODE_MS = 4;
-const POLL_TIMEOUT_MS = 10_000;
+/** A node can record an interval late, so this many of the newest intervals count as the present. */
+const RECENT_SAMPLE_COUNT = 3;
 
 /**
- * Returns an element that holds `children`. It hides them until the first snapshot, and marks them as stale while
- * polls fail.
  * @param {object} options
  * @param {Content[]} options.children
  * @param {(snapshot: ClusterSnapshot) => void} options.renderSnapshot
@@ -21,52 +18,45 @@ const POLL_TIMEOUT_MS = 10_000;
  * @returns {HTMLElement}
  */
 export function createClusterMonitor({ children, renderSnapshot, signal, nodeId = "" }) {
-  const message = createElement("div", {}, createNote("Loading…"));
-  const content = createElement("div", { class: "stack", hidden: "" }, ...children);
-  /** @type {ClusterSnapshot | undefined} */
-  let snapshot;
-
-  const pollCluster = async () => {
-    if (signal.aborted) return;
-    try {
-      if (snapshot && document.hidden) return;
-      const pollSignal = AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS)]);
-      snapshot = await fetchSnapshot(nodeId, snapshot?.activity.history ?? [], pollSignal);
-      renderSnapshot(snapshot);
-      message.replaceChildren();
-      content.hidden = false;
-      content.classList.remove("stale");
-    } catch (error) {
-      updateChildren(message, [
-        createAlert(`Cannot load the cluster's state: ${/** @type {Error} */ (error).message}`),
-      ]);
-      content.classList.add("stale");
-    } finally {
-      const nodeCount = snapshot?.status.nodes.length ?? 0;
-      setTimeout(pollCluster, Math.max(MIN_POLL_INTERVAL_MS, nodeCount * POLL_INTERVAL_PER_NODE_MS));
-    }
+  /** @type {ActivityTotal[]} */
+  let history = [];
+  /** @param {AbortSignal} pollSignal */
+  const refreshView = async (pollSignal) => {
+    const snapshot = await fetchSnapshot(nodeId, history, pollSignal);
+    history = snapshot.activity.history;
+    renderSnapshot(snapshot);
+    return listProblems(snapshot);
   };
-  void pollCluster();
-  return createElement("div", { class: "stack" }, message, content);
+  return createMonitor(children, refreshView, signal);
 }
 
 /**
- * Extends `history`. Its last sample is fetched again, in case a node recorded that interval late.
+ * Extends `history`. Of two totals for one interval, the one that covers more nodes is kept.
  * @param {string} nodeId
- * @param {ActivitySample[]} history
+ * @param {ActivityTotal[]} history
  * @param {AbortSignal} signal
  * @returns {Promise<ClusterSnapshot>}
  */
 async function fetchSnapshot(nodeId, history, signal) {
+  const sinceMs = history.at(-RECENT_SAMPLE_COUNT)?.time_ms ?? 0;
   /** @type {[ClusterStatus, ClusterActivity]} */
   const [status, activity] = await Promise.all([
     fetchJson("/v1/status", signal),
-    fetchJson("/v1/activity", signal, { node: nodeId, since_ms: String(history.at(-1)?.time_ms ?? 0) }),
+    fetchJson("/v1/activity", signal, { node: nodeId, since_ms: String(sinceMs) }),
   ]);
-  const earlier = history.filter((sample) => sample.time_ms < (activity.history[0]?.time_ms ?? Infinity));
-  const samples = [...earlier, ...activity.history];
-  const startMs = (samples.at(-1)?.time_ms ?? 0) - HISTORY_SPAN_MS;
-  activity.history = samples.filter((sample) => sample.time_ms >= startMs);
-  status.nodes.sort((left, right) => compareNames(left.id, right.id));
+  recordNodes(status, activity.failures);
+  const expectedCount = nodeId ? 1 : status.nodes.filter((node) => node.state !== "stopped").length;
+  const totals = new Map(history.map((total) => [total.time_ms, total]));
+  for (const total of activity.history) {
+    if (total.node_count > (totals.get(total.time_ms)?.node_count ?? 0))
+      totals.set(total.time_ms, { ...total, isPartial: total.node_count < expectedCount });
+  }
+  activity.history = [...totals.values()]
+    .filter((total) => total.time_ms >= activity.time_ms - HISTORY_SPAN_MS)
+    .sort((left, right) => left.time_ms - right.time_ms);
+  if (Object.keys(activity.nodes).length > 0) {
+    const startMs = activity.time_ms - RECENT_SAMPLE_COUNT * activity.interval_ms;
+    activity.current = activity.history.findLast((total) => total.time_ms >= startMs);
+  }
   return { status, activity };
 }

@@ -58,6 +58,9 @@ export const createNodeLink = (id) => createElement("a", { href: formatViewUrl({
 /** @type {(ids: string[]) => HTMLElement} */
 export const createNodeLinks = (ids) => createElement("span", { class: "links" }, ...ids.map(createNodeLink));
 
+/** @type {(node: NodeStatus) => HTMLElement} */
+export const createStateBadge = (node) => createElement("span", { class: `badge ${node.state}` }, node.state);
+
 /** @type {(key: EntityKey) => HTMLElement} */
 export const createEntityLink = (key) =>
   createElement(

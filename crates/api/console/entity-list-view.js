@@ -11,6 +11,8 @@ import {
   formatViewUrl,
 } from "./dom.js";
 import { formatOptional, formatTime } from "./format.js";
+import { createMonitor } from "./monitor.js";
+import { fetchNodes } from "./serving-node.js";
 
 const PAGE_SIZE = 50;
 
@@ -19,18 +21,29 @@ export function createEntityListView(parameters, signal) {
   const filter = { class: parameters.get("class") ?? "", prefix: parameters.get("prefix") ?? "" };
   const classInput = createElement("input", { value: filter.class, placeholder: "All classes" });
   const prefixInput = createElement("input", { value: filter.prefix, placeholder: "All names" });
+  const results = createElement(
+    "div",
+    {},
+    createAsyncElement(loadPage(filter, parameters.get("cursor"), signal)),
+  );
+  const searchEntities = () => {
+    const url = formatViewUrl({
+      view: "entities",
+      class: classInput.value.trim(),
+      prefix: prefixInput.value,
+    });
+    // Navigation to the current URL dispatches no `hashchange`.
+    if (url === location.hash) results.replaceChildren(createAsyncElement(loadPage(filter, null, signal)));
+    else location.assign(url);
+  };
   const form = createForm(
-    () =>
-      location.assign(
-        formatViewUrl({ view: "entities", class: classInput.value.trim(), prefix: prefixInput.value }),
-      ),
+    searchEntities,
     createElement("label", {}, "Class", classInput),
     createElement("label", {}, "Name prefix", prefixInput),
     createElement("button", { class: "primary" }, "Search"),
   );
-  return [
-    createPanel("Entities", form, createAsyncElement(loadPage(filter, parameters.get("cursor"), signal))),
-  ];
+  const monitor = createMonitor([], (pollSignal) => fetchNodes(pollSignal).then(() => []), signal);
+  return [monitor, createPanel("Entities", form, results)];
 }
 
 /**

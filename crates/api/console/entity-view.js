@@ -1,60 +1,86 @@
 // One entity: its location, its schema and read-only SQL.
 
-import { fetchJson, formatEntityPath, runReadOnlySql } from "./api.js";
+import { ResponseError, fetchEntityJson } from "./api.js";
 import {
-  createAsyncElement,
   createElement,
-  createForm,
   createNodeLink,
   createNodeLinks,
   createNote,
   createPanel,
   createPropertyList,
-  createTable,
+  createStateBadge,
+  updateChildren,
 } from "./dom.js";
-import { NO_VALUE, formatBytes, formatCount, formatOptional, formatTime } from "./format.js";
-
-const MAX_ROW_COUNT = 1000;
-const MAX_TEXT_LENGTH = 2000;
-const MAX_BLOB_BYTES = 64;
+import { NO_VALUE, formatBytes, formatOptional, formatTime } from "./format.js";
+import { createMonitor } from "./monitor.js";
+import { fetchNodes } from "./serving-node.js";
+import { createSqlEditor } from "./sql-editor.js";
 
 /** @type {ViewFactory} */
 export function createEntityView(parameters, signal) {
   const key = { class: parameters.get("class") ?? "", name: parameters.get("name") ?? "" };
   const className = createElement("span", { class: "note" }, `${key.class} / `);
   const heading = createElement("h1", {}, className, createElement("span", { class: "user-text" }, key.name));
-  return [heading, createAsyncElement(loadEntity(key, signal))];
+  const properties = createElement("div", { class: "panel" });
+  const schema = createElement("div", { class: "stack" });
+  const editor = createSqlEditor(key, signal);
+  const database = createElement(
+    "div",
+    { class: "sidebar-layout", hidden: "" },
+    createPanel("Schema", schema),
+    editor.element,
+  );
+  let schemaJson = "";
+
+  /** @param {AbortSignal} pollSignal */
+  const refreshView = async (pollSignal) => {
+    /** @type {string[]} */
+    const problems = [];
+    /** @type {(error: unknown) => undefined} */
+    const recordProblem = (error) => {
+      if (!(error instanceof ResponseError)) throw error;
+      problems[0] ??= `Cannot read the entity: ${error.message}`;
+    };
+    // The first request corrects the serving node's route, which the second one reports.
+    const entity = (await fetchEntityJson(key, "", pollSignal).catch(recordProblem))?.result;
+    const entityLocation = await fetchEntityJson(key, "/location", pollSignal).catch(recordProblem);
+    const owner = (await fetchNodes(pollSignal)).find((node) => node.id === entityLocation?.owner);
+    updateChildren(properties, [
+      entity?.exists === false
+        ? createNote("The entity does not exist.")
+        : createProperties(entity, entityLocation, owner),
+    ]);
+    if (entity) database.hidden = !entity.exists;
+    if (entity && JSON.stringify(entity.schema) !== schemaJson) {
+      schemaJson = JSON.stringify(entity.schema);
+      schema.replaceChildren(...entity.schema.map((object) => createSchemaEntry(object, editor.runSql)));
+    }
+    return problems;
+  };
+  return [heading, createMonitor([properties, database], refreshView, signal)];
 }
 
 /**
- * @param {EntityKey} key
- * @param {AbortSignal} signal
- * @returns {Promise<Content[]>}
+ * @param {EntityDescription | undefined} entity
+ * @param {EntityLocation | undefined} entityLocation
+ * @param {NodeStatus | undefined} owner
+ * @returns {HTMLElement}
  */
-async function loadEntity(key, signal) {
-  const path = formatEntityPath(key);
-  /** @type {[{result: EntityDescription}, EntityLocation]} */
-  const [{ result: entity }, entityLocation] = await Promise.all([
-    fetchJson(path, signal),
-    fetchJson(`${path}/location`, signal),
-  ]);
-  if (!entity.exists) return [createNote("The entity does not exist.")];
-  const properties = createPropertyList({
-    Owner: createNodeLink(entityLocation.owner),
-    Epoch: String(entityLocation.epoch),
-    Relays: createNodeLinks(entityLocation.relays),
-    Size: formatBytes(entity.size_bytes),
-    Sequence: String(entity.sequence),
-    Migrations: `${entity.applied_migration_count} of ${entity.deployed_migration_count ?? NO_VALUE}`,
-    "Last commit": formatTime(entity.commit_time_ms),
-    Alarm: formatOptional(entity.alarm_time_ms, formatTime),
+function createProperties(entity, entityLocation, owner) {
+  return createPropertyList({
+    Owner: owner
+      ? createElement("span", { class: "links" }, createNodeLink(owner.id), createStateBadge(owner))
+      : NO_VALUE,
+    Epoch: formatOptional(entityLocation?.epoch, String),
+    Relays: entityLocation ? createNodeLinks(entityLocation.relays) : NO_VALUE,
+    Size: formatOptional(entity?.size_bytes, formatBytes),
+    Sequence: formatOptional(entity?.sequence, String),
+    Migrations: entity
+      ? `${entity.applied_migration_count} of ${entity.deployed_migration_count ?? NO_VALUE}`
+      : NO_VALUE,
+    "Last commit": formatOptional(entity?.commit_time_ms, formatTime),
+    Alarm: formatOptional(entity?.alarm_time_ms, formatTime),
   });
-  const editor = createSqlEditor(key, signal);
-  const schema = entity.schema.map((object) => createSchemaEntry(object, editor.runSql));
-  return [
-    createElement("div", { class: "panel" }, properties),
-    createElement("div", { class: "sidebar-layout" }, createPanel("Schema", ...schema), editor.element),
-  ];
 }
 
 /**
@@ -72,74 +98,4 @@ function createSchemaEntry({ kind, name, sql }, runSql) {
     entry.append(button);
   }
   return entry;
-}
-
-/**
- * @param {EntityKey} key
- * @param {AbortSignal} signal
- * @returns {{element: HTMLElement, runSql: (sql: string) => void}}
- */
-function createSqlEditor(key, signal) {
-  const input = createElement("textarea", {
-    rows: 4,
-    spellcheck: "false",
-    "aria-label": "Statement",
-    placeholder: "SELECT …",
-  });
-  const output = createElement("div");
-  const form = createForm(
-    () =>
-      output.replaceChildren(createAsyncElement(runReadOnlySql(key, input.value, signal).then(renderResult))),
-    input,
-    createElement("button", { class: "primary", title: "Ctrl+Enter" }, "Run"),
-  );
-  input.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
-  });
-  return {
-    element: createPanel("Read-only SQL", form, output),
-    runSql(sql) {
-      input.value = sql;
-      form.requestSubmit();
-    },
-  };
-}
-
-/**
- * @param {SqlResponse} response
- * @returns {Content[]}
- */
-function renderResult({ results: [{ columns, rows }], sequence }) {
-  /** @type {Column<SqlValue[]>[]} */
-  const tableColumns = columns.map((title, index) => ({
-    title,
-    renderCell: (row) => renderValue(row[index]),
-  }));
-  const prefix = rows.length > MAX_ROW_COUNT ? `The first ${MAX_ROW_COUNT} of ` : "";
-  return [
-    createNote(`${prefix}${formatCount(rows.length, "row")} at sequence ${sequence.digits}`),
-    createElement("div", { class: "result" }, createTable(tableColumns, rows.slice(0, MAX_ROW_COUNT), "")),
-  ];
-}
-
-/**
- * @param {SqlValue} value
- * @returns {HTMLElement}
- */
-function renderValue(value) {
-  if (value === null) return createElement("em", { class: "note" }, "NULL");
-  if (typeof value === "string") {
-    const text = createElement("span", { class: "user-text" }, value.slice(0, MAX_TEXT_LENGTH));
-    if (value.length > MAX_TEXT_LENGTH) text.append(createElement("em", { class: "note" }, " … truncated"));
-    return text;
-  }
-  if ("$base64" in value) {
-    const bytes = atob(value.$base64);
-    const digits = Array.from(bytes.slice(0, MAX_BLOB_BYTES), (byte) =>
-      byte.charCodeAt(0).toString(16).padStart(2, "0"),
-    );
-    const suffix = bytes.length > MAX_BLOB_BYTES ? `…' (${formatBytes(bytes.length)})` : "'";
-    return createElement("span", { class: "amber" }, `x'${digits.join("")}${suffix}`);
-  }
-  return createElement("span", { class: "blue" }, "digits" in value ? value.digits : value.$float);
 }

@@ -26,6 +26,25 @@ export const formatMilliseconds = (milliseconds) =>
 export const formatOptional = (value, format) => (value == null ? NO_VALUE : format(value));
 
 /**
+ * Returns `null` for the zero of a total that lacks a node, since the true value is unknown.
+ * @type {(total: ActivityTotal | undefined, field: keyof ActivitySample) => number | null}
+ */
+export const getKnownValue = (total, field) =>
+  total?.isPartial ? total[field] || null : (total?.[field] ?? null);
+
+/**
+ * A sum or maximum that lacks a node is a lower bound. A quantile is not.
+ * @param {ActivityTotal | undefined} total
+ * @param {keyof ActivitySample} field
+ * @param {(value: number) => string} format
+ * @returns {string}
+ */
+export function formatTotal(total, field, format) {
+  const prefix = !total?.isPartial ? "" : field.startsWith("latency_") ? "≈ " : "≥ ";
+  return formatOptional(getKnownValue(total, field), (value) => prefix + format(value));
+}
+
+/**
  * @param {number} byteCount
  * @returns {string}
  */

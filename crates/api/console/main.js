@@ -1,11 +1,20 @@
 // Sign-in and navigation. The URL's fragment selects the view, as in `#view=node&id=node-1`.
 
-import { hasToken, signOut, storeToken } from "./api.js";
-import { createAlert, createElement, createForm, createNote, createPanel, formatViewUrl } from "./dom.js";
+import { fetchJson, hasToken, signOut, storeToken } from "./api.js";
+import {
+  createAlert,
+  createElement,
+  createForm,
+  createNote,
+  createPanel,
+  createPropertyList,
+  formatViewUrl,
+} from "./dom.js";
 import { createEntityListView } from "./entity-list-view.js";
 import { createEntityView } from "./entity-view.js";
 import { createNodeListView, createNodeView } from "./node-views.js";
 import { createOverviewView } from "./overview-view.js";
+import { fetchNodes } from "./serving-node.js";
 
 /** A tab links to its first view. */
 const VIEWS = [
@@ -17,6 +26,11 @@ const VIEWS = [
 ];
 
 let viewController = new AbortController();
+/**
+ * The views that the token allows, once it is verified.
+ * @type {typeof VIEWS}
+ */
+let allowedViews = [];
 
 /**
  * @param {Content[]} navigation
@@ -39,10 +53,11 @@ function renderPage(navigation, createContent) {
 
 /** @param {string} reason */
 function renderSignIn(reason) {
+  allowedViews = [];
   const input = createElement("input", { type: "password", required: "", autocomplete: "off" });
   const signIn = () => {
     storeToken(input.value);
-    renderCurrentView();
+    void verifyToken();
   };
   const form = createForm(
     signIn,
@@ -52,10 +67,41 @@ function renderSignIn(reason) {
   const note = createNote(
     "The cluster's pages need the admin scope, and the entity browser needs sql-read. The token stays in this tab.",
   );
-  const panel = createPanel("Sign in", ...(reason ? [createAlert(reason)] : []), form, note);
+  const sources = createPropertyList({
+    "pindb dev prints a link that signs you in, and keeps its token in": createElement(
+      "code",
+      {},
+      ".pindb/cluster.json",
+    ),
+    "pindb cluster init writes the first token to": createElement("code", {}, "pindb-cluster/admin-token"),
+    "An administrator creates another with": createElement(
+      "code",
+      {},
+      "pindb token create NAME --scope sql-read",
+    ),
+  });
+  const panel = createPanel("Sign in", ...(reason ? [createAlert(reason)] : []), form, note, sources);
   panel.classList.add("sign-in");
   renderPage([], () => [panel]);
   input.focus();
+}
+
+async function verifyToken() {
+  allowedViews = [];
+  renderPage([], () => [createNote("Loading…")]);
+  const { signal } = viewController;
+  try {
+    /** @type {[{permissions: {scopes: string[]}}, unknown]} */
+    const [{ permissions }] = await Promise.all([fetchJson("/v1/token", signal), fetchNodes(signal)]);
+    const canReadSql = permissions.scopes.some((scope) => scope === "sql" || scope === "sql-read");
+    allowedViews = VIEWS.filter(
+      ({ tab }) => permissions.scopes.includes("admin") || (tab === "Entities" && canReadSql),
+    );
+    if (allowedViews.length > 0) renderCurrentView();
+    else signOut("The token has none of the scopes admin, sql and sql-read.");
+  } catch (error) {
+    if (!signal.aborted) renderSignIn(/** @type {Error} */ (error).message);
+  }
 }
 
 function renderCurrentView() {
@@ -68,9 +114,10 @@ function renderCurrentView() {
     history.replaceState(null, "", `#${parameters}`);
   }
   if (!hasToken()) return renderSignIn("");
+  if (token !== null || allowedViews.length === 0) return void verifyToken();
 
-  const view = VIEWS.find(({ name }) => name === parameters.get("view")) ?? VIEWS[0];
-  const tabs = [...Map.groupBy(VIEWS, ({ tab }) => tab)].map(([tab, [{ name }]]) =>
+  const view = allowedViews.find(({ name }) => name === parameters.get("view")) ?? allowedViews[0];
+  const tabs = [...Map.groupBy(allowedViews, ({ tab }) => tab)].map(([tab, [{ name }]]) =>
     createElement(
       "a",
       { href: formatViewUrl({ view: name }), "aria-current": String(tab === view.tab) },

@@ -9,10 +9,12 @@ import {
   createNote,
   createPanel,
   createPropertyList,
+  createStateBadge,
   createTable,
   updateChildren,
 } from "./dom.js";
 import {
+  NO_VALUE,
   formatBytes,
   formatCount,
   formatMilliseconds,
@@ -20,6 +22,7 @@ import {
   formatOptional,
   formatSeconds,
 } from "./format.js";
+import { isRunning } from "./serving-node.js";
 
 const MAX_ROW_COUNT = 100;
 
@@ -34,8 +37,8 @@ const ACTIVITY_COLUMNS = [
   { title: "Memory", field: "resident_bytes", format: formatBytes },
 ];
 
-/** @type {(node: NodeStatus) => HTMLElement} */
-const createStateBadge = (node) => createElement("span", { class: `badge ${node.state}` }, node.state);
+/** @type {(node: NodeStatus) => string} */
+const formatPartitionCount = (node) => (isRunning(node) ? formatNumber(node.partition_count) : NO_VALUE);
 
 /** @type {(node: NodeStatus) => string} */
 const formatRoles = (node) => [...node.roles, ...(node.is_coordinator ? ["coordinator"] : [])].join(", ");
@@ -104,7 +107,7 @@ function createNodeTable(nodes, activity) {
   return createTable(
     [
       ...IDENTITY_COLUMNS,
-      { title: "Partitions", isNumeric: true, renderCell: (node) => formatNumber(node.partition_count) },
+      { title: "Partitions", isNumeric: true, renderCell: formatPartitionCount },
       ...activityColumns,
       { title: "Relays", renderCell: (node) => createNodeLinks(node.relays) },
     ],
@@ -130,7 +133,7 @@ export function createNodeView(parameters, signal) {
       Site: node.site,
       Roles: formatRoles(node),
       URL: node.url,
-      Partitions: formatNumber(node.partition_count),
+      Partitions: formatPartitionCount(node),
       Unarchived: formatOptional(sample?.unarchived_bytes, formatBytes),
       "CPU cores in use": formatOptional(sample?.cpu_cores, formatNumber),
       Memory: formatOptional(sample?.resident_bytes, formatBytes),

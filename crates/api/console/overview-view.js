@@ -2,25 +2,9 @@
 
 import { createActivityCharts, createHostTables } from "./activity-panels.js";
 import { createClusterMonitor } from "./cluster-monitor.js";
-import {
-  createAlert,
-  createElement,
-  createPanel,
-  createPropertyList,
-  formatViewUrl,
-  updateChildren,
-} from "./dom.js";
-import {
-  compareNames,
-  formatBytes,
-  formatCount,
-  formatNumber,
-  formatOptional,
-  formatSeconds,
-} from "./format.js";
-
-const ARCHIVE_LAG_WARNING_SECONDS = 60;
-const MAX_NAMED_NODES = 5;
+import { createElement, createPanel, createPropertyList, formatViewUrl, updateChildren } from "./dom.js";
+import { compareNames, formatBytes, formatNumber, formatTotal } from "./format.js";
+import { isServingNodeIsolated } from "./serving-node.js";
 
 /** @type {ViewFactory} */
 export function createOverviewView(_parameters, signal) {
@@ -29,7 +13,7 @@ export function createOverviewView(_parameters, signal) {
   const details = createElement("div", { class: "stack" });
   /** @param {ClusterSnapshot} snapshot */
   const renderSnapshot = (snapshot) => {
-    updateChildren(summary, [...listProblems(snapshot).map(createAlert), createSummary(snapshot)]);
+    updateChildren(summary, [createSummary(snapshot)]);
     charts.drawActivity(snapshot.activity);
     updateChildren(details, [
       createSitePanel(snapshot.status.nodes),
@@ -39,49 +23,30 @@ export function createOverviewView(_parameters, signal) {
   return [createClusterMonitor({ children: [summary, charts.element, details], renderSnapshot, signal })];
 }
 
-/** @type {(nodes: NodeStatus[]) => string} */
-const formatActiveCount = (nodes) =>
-  `${formatNumber(nodes.filter((node) => node.state === "active").length)} of ${formatNumber(nodes.length)}`;
-
 /**
- * @param {ClusterSnapshot} snapshot
- * @returns {string[]}
+ * @param {NodeStatus[]} nodes
+ * @returns {string}
  */
-function listProblems({ status, activity }) {
-  const unservedCount = status.unowned_partition_count;
-  const problems =
-    unservedCount > 0 ? [`${formatCount(unservedCount, "partition")} without a serving owner`] : [];
-  /** @type {(description: string, isAffected: (node: NodeStatus) => boolean) => void} */
-  const checkNodes = (description, isAffected) => {
-    const ids = status.nodes.filter(isAffected).map((node) => node.id);
-    const names = ids.slice(0, MAX_NAMED_NODES).join(", ") + (ids.length > MAX_NAMED_NODES ? ", …" : "");
-    if (ids.length > 0) problems.push(`${formatCount(ids.length, "node")} ${description}: ${names}`);
-  };
-  checkNodes("down", (node) => node.state === "down");
-  checkNodes("not answering, and missing from the charts", (node) =>
-    Object.hasOwn(activity.failures, node.id),
-  );
-  checkNodes(
-    `with an archive lag above ${formatSeconds(ARCHIVE_LAG_WARNING_SECONDS)}`,
-    (node) => (activity.nodes[node.id]?.archive_lag_seconds ?? 0) > ARCHIVE_LAG_WARNING_SECONDS,
-  );
-  return problems;
+function formatActiveCount(nodes) {
+  const isUnknown = nodes.some((node) => node.state === "unreachable");
+  const activeCount = nodes.filter((node) => node.state === "active").length;
+  return `${isUnknown ? "?" : formatNumber(activeCount)} of ${formatNumber(nodes.length)}`;
 }
 
 /**
  * @param {ClusterSnapshot} snapshot
  * @returns {HTMLElement}
  */
-function createSummary({ status, activity }) {
-  const total = activity.history.at(-1);
+function createSummary({ status, activity: { current } }) {
   const servedCount = Math.max(0, status.partition_count - status.unowned_partition_count);
+  const isUnknown = isServingNodeIsolated();
   return createPropertyList({
     "Active nodes": formatActiveCount(status.nodes),
-    "Served partitions": `${formatNumber(servedCount)} of ${formatNumber(status.partition_count)}`,
-    "Commits per second": formatOptional(total?.commits_per_second, formatNumber),
-    Unarchived: formatOptional(total?.unarchived_bytes, formatBytes),
-    "CPU cores in use": formatOptional(total?.cpu_cores, formatNumber),
-    Memory: formatOptional(total?.resident_bytes, formatBytes),
+    "Served partitions": `${isUnknown ? "?" : formatNumber(servedCount)} of ${formatNumber(status.partition_count)}`,
+    "Commits per second": formatTotal(current, "commits_per_second", formatNumber),
+    Unarchived: formatTotal(current, "unarchived_bytes", formatBytes),
+    "CPU cores in use": formatTotal(current, "cpu_cores", formatNumber),
+    Memory: formatTotal(current, "resident_bytes", formatBytes),
   });
 }
 

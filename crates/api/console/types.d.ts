@@ -5,36 +5,54 @@ interface NodeStatus {
   site: string;
   roles: string[];
   url: string;
-  state: "active" | "draining" | "down" | "stopped";
+  /** Only the console sets `unreachable`. */
+  state: "active" | "draining" | "down" | "stopped" | "unreachable";
   is_coordinator: boolean;
   partition_count: number;
   relays: string[];
 }
 
-interface ClusterStatus {
+interface NodeListing {
+  /** The node that responded. */
+  node: string;
+  nodes: NodeStatus[];
+}
+
+interface ClusterStatus extends NodeListing {
   partition_count: number;
   unowned_partition_count: number;
-  nodes: NodeStatus[];
   loads: Record<string, { hot_entities: (EntityKey & { calls_per_second: number })[] }>;
   failovers: { host: string; partition_count: number; end_time_ms: number; duration_ms: number }[];
 }
 
 interface ActivitySample {
   time_ms: number;
+  node_count: number;
   requests_per_second: number;
   commits_per_second: number;
   failures_per_second: number;
   latency_p50_ms: number | null;
   latency_p99_ms: number | null;
   archive_lag_seconds: number;
+  confirmation_lag_seconds: number;
+  object_store_errors_per_second: number;
   unarchived_bytes: number;
   cpu_cores: number;
   resident_bytes: number;
 }
 
+interface ActivityTotal extends ActivitySample {
+  /** Whether a node is missing from the total. The console sets it. */
+  isPartial?: boolean;
+}
+
 interface ClusterActivity {
+  time_ms: number;
   interval_ms: number;
-  history: ActivitySample[];
+  history: ActivityTotal[];
+  /** The newest total, unless it is outdated. The console sets it. */
+  current?: ActivityTotal;
+  object_store_error: string | null;
   nodes: Record<string, ActivitySample | undefined>;
   failures: Record<string, string>;
 }
@@ -72,6 +90,12 @@ interface EntityLocation {
   owner: string;
   epoch: number;
   relays: string[];
+}
+
+/** Keyed by the path after the entity's name. */
+interface EntityResponses {
+  "": { result: EntityDescription };
+  "/location": EntityLocation;
 }
 
 /** `digits` is a number as the server wrote it. */

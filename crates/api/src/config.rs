@@ -7,6 +7,7 @@ use pindb_transport::{CertificateError, ClusterAuthority, TlsMode};
 use serde::{Deserialize, Serialize};
 
 use crate::Secret;
+use crate::cors::AllowedOrigin;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +27,8 @@ pub struct HttpConfig {
     pub idle_timeout_ms: u64,
     /// The deadline of a request without a `Pindb-Timeout-Ms` header.
     pub default_timeout_ms: u64,
+    /// The origins whose web pages may send requests, such as `["https://www.example.com"]`. `["*"]` allows all.
+    pub cors_origins: Vec<AllowedOrigin>,
 }
 
 impl Default for HttpConfig {
@@ -38,6 +41,7 @@ impl Default for HttpConfig {
             read_timeout_ms: 20_000,
             idle_timeout_ms: 300_000,
             default_timeout_ms: 30_000,
+            cors_origins: Vec::new(),
         }
     }
 }

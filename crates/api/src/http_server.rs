@@ -215,7 +215,9 @@ impl HttpServer {
         observer.is_sequential.store(request.version() < Version::HTTP_2, Ordering::Relaxed);
         let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
         let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.http_config.default_timeout_ms));
-        let handler = self.route_request(DrainingBody::wrap_request(request).map(Body::new));
+        let request = DrainingBody::wrap_request(request).map(Body::new);
+        let origins = &self.node.http_config.cors_origins;
+        let handler = crate::cors::apply_policy(origins, request, |request| self.route_request(request));
         async move {
             let mut response = RequestOrigin { read_delay: ready_time.elapsed() }.attach_to(handler).await;
             let error = response.extensions_mut().remove::<LoggedError>();

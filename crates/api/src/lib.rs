@@ -4,6 +4,7 @@ mod application_logs;
 mod bucket_challenge;
 mod call_router;
 mod config;
+mod cors;
 mod deployments;
 mod draining_body;
 mod http_server;

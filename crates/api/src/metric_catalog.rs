@@ -113,6 +113,7 @@ define_catalog! {
 
     Gauge pindb_log_archive_lag_seconds: "The age of this host's oldest unarchived write.";
     Counter pindb_log_batches_total: "Batches that this host sent to its relays.";
+    Gauge pindb_log_confirmation_lag_seconds: "How long a sampled batch of this host has been waiting for its relays.";
     Counter pindb_log_ensemble_changes_total: "Changes of this host's relays.";
     Gauge pindb_log_free_bytes: "What this host can still commit before the archive must catch up.";
     Gauge pindb_log_healthy_relays: "This host's responsive relays. Writes stop below 3.";

@@ -28,9 +28,12 @@ const FAILURE_CODES: [&str; 7] = [
 
 /// The activity of one or more nodes during one interval.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ActivitySample {
     /// The Unix time at which the interval ended.
     pub time_ms: u64,
+    /// The number of nodes that reported the interval.
+    pub node_count: usize,
     pub requests_per_second: f64,
     pub commits_per_second: f64,
     /// Responses with the status 429 or 5xx.
@@ -40,6 +43,9 @@ pub struct ActivitySample {
     pub latency_p99_ms: Option<f64>,
     /// The maximum over the nodes.
     pub archive_lag_seconds: f64,
+    /// How long a write has been waiting for its relays: the maximum over the nodes.
+    pub confirmation_lag_seconds: f64,
+    pub object_store_errors_per_second: f64,
     pub unarchived_bytes: f64,
     pub cpu_cores: f64,
     pub resident_bytes: f64,
@@ -54,13 +60,17 @@ pub(crate) struct MergeableSample {
 }
 
 impl MergeableSample {
+    /// Adds the sample of one node.
     pub fn merge(&mut self, other: &Self) {
         let (total, added) = (&mut self.activity, &other.activity);
         total.time_ms = added.time_ms;
+        total.node_count += 1;
         total.requests_per_second += added.requests_per_second;
         total.commits_per_second += added.commits_per_second;
         total.failures_per_second += added.failures_per_second;
         total.archive_lag_seconds = total.archive_lag_seconds.max(added.archive_lag_seconds);
+        total.confirmation_lag_seconds = total.confirmation_lag_seconds.max(added.confirmation_lag_seconds);
+        total.object_store_errors_per_second += added.object_store_errors_per_second;
         total.unarchived_bytes += added.unarchived_bytes;
         total.cpu_cores += added.cpu_cores;
         total.resident_bytes += added.resident_bytes;
@@ -98,6 +108,8 @@ struct MetricSnapshot {
     commit_count: f64,
     failure_count: f64,
     archive_lag_seconds: f64,
+    confirmation_lag_seconds: f64,
+    object_store_error_count: f64,
     unarchived_bytes: f64,
     cpu_seconds: f64,
     resident_bytes: f64,
@@ -128,6 +140,12 @@ impl MetricSnapshot {
                 ("pindb_log_archive_lag_seconds", Value::Gauge(value)) => {
                     snapshot.archive_lag_seconds = value
                 }
+                ("pindb_log_confirmation_lag_seconds", Value::Gauge(value)) => {
+                    snapshot.confirmation_lag_seconds = value
+                }
+                ("pindb_object_store_errors_total", Value::Counter(count)) => {
+                    snapshot.object_store_error_count = count
+                }
                 ("pindb_log_unarchived_bytes", Value::Gauge(value)) => snapshot.unarchived_bytes = value,
                 _ => {}
             }
@@ -144,10 +162,15 @@ impl MetricSnapshot {
         let seconds = elapsed.as_secs_f64();
         let activity = ActivitySample {
             time_ms,
+            node_count: 1,
             requests_per_second: bucket_counts.last().unwrap_or(&0.0) / seconds,
             commits_per_second: (self.commit_count - previous.commit_count) / seconds,
             failures_per_second: (self.failure_count - previous.failure_count) / seconds,
             archive_lag_seconds: self.archive_lag_seconds,
+            confirmation_lag_seconds: self.confirmation_lag_seconds,
+            object_store_errors_per_second: (self.object_store_error_count
+                - previous.object_store_error_count)
+                / seconds,
             unarchived_bytes: self.unarchived_bytes,
             cpu_cores: (self.cpu_seconds - previous.cpu_seconds) / seconds,
             resident_bytes: self.resident_bytes,
@@ -227,6 +250,7 @@ mod tests {
             }
         });
         let expected = ActivitySample {
+            node_count: 1,
             commits_per_second: 5.0,
             failures_per_second: 3.0,
             archive_lag_seconds: 7.0,

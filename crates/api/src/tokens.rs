@@ -1,20 +1,24 @@
 //! Bearer tokens and their permissions. The bucket holds only each token's SHA-256 hash.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use arc_swap::ArcSwap;
 use aws_lc_rs::digest::{SHA256, digest};
 use pindb_archive::Archive;
-use pindb_protocol::EntityKey;
+use pindb_executor::Environment;
+use pindb_protocol::{EntityKey, ProtocolVersion};
 use pindb_runtime::{CallError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::cache::Grant;
+pub use self::cache::TokenCache;
 use crate::Secret;
 use crate::shared_manifest::SharedManifest;
 
+mod cache;
+
 const MAX_TOKEN_COUNT: usize = 10_000;
 const MAX_TOKEN_NAME_BYTES: usize = 128;
+const MAX_METHOD_LIST_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -31,7 +35,8 @@ pub enum Scope {
     Admin,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A node of protocol version 1 refuses a manifest with `methods` or `expiry_time_ms`, so they are omitted if unset.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Permissions {
     pub scopes: Vec<Scope>,
@@ -39,6 +44,12 @@ pub struct Permissions {
     pub class: Option<String>,
     /// Restricts the token to the entities whose names start with this text.
     pub name_prefix: Option<String>,
+    /// Restricts the `call` scope to these methods. A WebSocket counts as the method `fetch`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub methods: Option<Vec<String>>,
+    /// The Unix time from which the token is invalid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_time_ms: Option<u64>,
 }
 
 impl Permissions {
@@ -55,6 +66,30 @@ impl Permissions {
         }
         let message = format!("the token does not have the scope {}", serde_json::json!(required));
         Err(CallError::not_applied(ErrorCode::Forbidden, message))
+    }
+
+    pub(crate) fn require_method(&self, method: &str) -> Result<(), CallError> {
+        self.require_scope(Scope::Call)?;
+        if self.methods.as_ref().is_none_or(|methods| methods.iter().any(|allowed| allowed == method)) {
+            return Ok(());
+        }
+        Err(CallError::not_applied(
+            ErrorCode::Forbidden,
+            format!("the token does not allow the method {method:?}"),
+        ))
+    }
+
+    pub(crate) fn has_expired(&self, environment: &dyn Environment) -> bool {
+        self.expiry_time_ms.is_some_and(|expiry_time_ms| environment.get_wall_time_ms() >= expiry_time_ms)
+    }
+
+    /// The version that every node needs before a token with these permissions is stored.
+    pub(crate) fn get_required_version(&self) -> ProtocolVersion {
+        if self.methods.is_some() || self.expiry_time_ms.is_some() {
+            ProtocolVersion::V2
+        } else {
+            ProtocolVersion::V1
+        }
     }
 
     /// Whether the token covers every name with `name_prefix` in `class`, or in all classes if that is `None`.
@@ -80,6 +115,16 @@ impl Permissions {
             Some(
                 "the scopes \"deploy\" and \"admin\" reach every entity, so they cannot have a class or name_prefix",
             )
+        } else if self.methods.is_some()
+            && (!self.has_scope(Scope::Call) || self.has_scope(Scope::Sql) || self.has_scope(Scope::Deploy))
+        {
+            Some("a token with methods needs the scope \"call\", and can have no other but \"sql-read\"")
+        } else if self
+            .methods
+            .as_ref()
+            .is_some_and(|methods| methods.is_empty() || methods.contains(&String::new()))
+        {
+            Some("methods must list at least one name, and no empty name")
         } else {
             None
         }
@@ -106,42 +151,6 @@ fn compute_hash(token: &str) -> TokenHash {
     digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
-/// One node's copy of the valid tokens.
-pub struct TokenCache {
-    configured_token: Option<(TokenHash, Arc<Permissions>)>,
-    /// The manifest's version and its tokens.
-    stored_tokens: ArcSwap<(u64, HashMap<TokenHash, Arc<Permissions>>)>,
-}
-
-impl TokenCache {
-    pub fn new(admin_token: &Secret) -> Self {
-        let permissions =
-            Arc::new(Permissions { scopes: vec![Scope::Admin], class: None, name_prefix: None });
-        let token = admin_token.expose();
-        Self {
-            configured_token: (!token.is_empty()).then(|| (compute_hash(token), permissions)),
-            stored_tokens: ArcSwap::default(),
-        }
-    }
-
-    /// Compares hashes, so the time taken reveals nothing about a valid token.
-    pub fn get_permissions(&self, token: &str) -> Option<Arc<Permissions>> {
-        let hash = compute_hash(token);
-        match &self.configured_token {
-            Some((configured_hash, permissions)) if *configured_hash == hash => Some(permissions.clone()),
-            _ => self.stored_tokens.load().1.get(&hash).cloned(),
-        }
-    }
-
-    pub async fn load_current(&self, archive: &Archive) -> Result<u64, CallError> {
-        let TokenManifest { version, tokens } = SharedManifest::Tokens.read_body(archive).await?;
-        let tokens = tokens.into_values().map(|token| (token.hash, Arc::new(token.permissions))).collect();
-        let loaded = Arc::new((version, tokens));
-        self.stored_tokens.rcu(|current| if current.0 > version { current.clone() } else { loaded.clone() });
-        Ok(version)
-    }
-}
-
 pub(crate) async fn list_tokens(archive: &Archive) -> Result<BTreeMap<String, Permissions>, CallError> {
     let manifest: TokenManifest = SharedManifest::Tokens.read_body(archive).await?;
     Ok(manifest.tokens.into_iter().map(|(name, token)| (name, token.permissions)).collect())
@@ -154,8 +163,14 @@ pub async fn create_token(
 ) -> Result<String, CallError> {
     let token = format!("pindb_{}", Secret::generate().expose());
     let insert_token = |manifest: &mut TokenManifest| {
+        manifest.tokens.retain(|_, token| !token.permissions.has_expired(archive.get_environment()));
         let problem = if let Some(problem) = permissions.find_problem() {
             problem.into()
+        } else if permissions.has_expired(archive.get_environment()) {
+            "expiry_time_ms must be a Unix time in milliseconds that lies in the future".into()
+        } else if permissions.methods.iter().flatten().map(String::len).sum::<usize>() > MAX_METHOD_LIST_BYTES
+        {
+            format!("the names in methods can have at most {MAX_METHOD_LIST_BYTES} bytes in total")
         } else if name.len() > MAX_TOKEN_NAME_BYTES {
             format!("a token name can have at most {MAX_TOKEN_NAME_BYTES} bytes")
         } else if manifest.tokens.len() >= MAX_TOKEN_COUNT {
@@ -202,4 +217,20 @@ pub async fn revoke_all_tokens(archive: &Archive) -> Result<(), CallError> {
         Ok(())
     };
     SharedManifest::Tokens.update_body(archive, remove_tokens).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_of_protocol_version_1_is_written_back_unchanged() {
+        let permissions = r#"{"scopes":["call"],"class":"Flight","name_prefix":null}"#;
+        let hash = "0f".repeat(32);
+        let text =
+            format!(r#"{{"version":1,"tokens":{{"a":{{"hash":"{hash}","permissions":{permissions}}}}}}}"#);
+        let manifest: TokenManifest = serde_json::from_str(&text).unwrap();
+        assert_eq!(serde_json::to_string(&manifest).unwrap(), text);
+        assert_eq!(manifest.tokens["a"].permissions.get_required_version(), ProtocolVersion::V1);
+    }
 }

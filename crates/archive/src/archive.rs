@@ -168,6 +168,10 @@ impl Archive {
         self.shared.environment.get_monotonic_time()
     }
 
+    pub fn get_environment(&self) -> &dyn Environment {
+        &*self.shared.environment
+    }
+
     pub(crate) fn get_wall_time_ms(&self) -> u64 {
         self.shared.environment.get_wall_time_ms()
     }

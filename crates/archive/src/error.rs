@@ -26,6 +26,14 @@ impl ArchiveError {
         matches!(self, Self::Corrupt(_) | Self::NotFound(_))
     }
 
+    /// Converts the error of a request that needs no existing object, for which a 404 refers to the bucket.
+    pub(crate) fn attribute_to_bucket(self) -> Self {
+        match self {
+            Self::NotFound(_) => Self::Invalid("the bucket does not exist; check object_store.bucket".into()),
+            error => error,
+        }
+    }
+
     /// `subject` names the damaged object or entity.
     pub(crate) fn from_damage(subject: impl Display, problem: impl Display) -> Self {
         Self::Corrupt(format!("{subject}: {problem}"))

@@ -26,4 +26,5 @@ pub use partition_archive::PartitionArchive;
 pub use restore::history::RestoreTarget;
 pub use standby::{CatchUpMode, PartitionStandby};
 pub use store::connection::{ObjectStoreConfig, connect_object_store};
+pub use store::credentials::CredentialSource;
 pub use verification::VerificationReport;

@@ -121,7 +121,7 @@ async fn create_identity(archive: &Archive, identity: BucketIdentity) -> anyhow:
 }
 
 pub(crate) async fn create_admin_token(archive: &Archive) -> anyhow::Result<String> {
-    let permissions = Permissions { scopes: vec![Scope::Admin], class: None, name_prefix: None };
+    let permissions = Permissions { scopes: vec![Scope::Admin], ..Permissions::default() };
     Ok(create_token(archive, "admin", &permissions).await?)
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pindb_archive::ArchiveError;
-use pindb_protocol::CommitLog;
+use pindb_protocol::{BatchIndex, CommitLog, WriterStatus};
 
 use crate::HostLog;
 use crate::read_lease::measure_clock_offset_ms;
@@ -19,17 +19,39 @@ const READ_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_READS: u32 = 20;
 const MAX_PENDING_READS: usize = 64;
 
+/// An unconfirmed batch, and the monotonic time at which a sample first saw it.
+struct SampledBatch(Option<(BatchIndex, Duration)>);
+
+impl SampledBatch {
+    fn publish_lag(&mut self, status: &WriterStatus, now: Duration) {
+        self.0.take_if(|(index, _)| *index <= status.commit_index);
+        if status.last_index > status.commit_index {
+            self.0.get_or_insert((status.last_index, now));
+        }
+        let lag = self.0.map_or(Duration::ZERO, |(_, start_time)| now - start_time);
+        metrics::gauge!("pindb_log_confirmation_lag_seconds").set(lag);
+    }
+}
+
+impl Drop for SampledBatch {
+    fn drop(&mut self) {
+        metrics::gauge!("pindb_log_confirmation_lag_seconds").set(0);
+    }
+}
+
 /// Publishes metrics, and keeps the lease's clock offset at its minimum over the last lease period. A wall
 /// clock that steps forward after a pause thus cannot move the end of an earlier lease.
 pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
     let sample_count = lease_period.div_duration_f64(SAMPLE_INTERVAL) as usize + 3;
     let mut counted_batch_count = 0;
+    let mut sampled_batch = SampledBatch(None);
     let mut offsets_ms = VecDeque::new();
     loop {
         offsets_ms.truncate(sample_count - 1);
         offsets_ms.push_front(measure_clock_offset_ms(&*log.context.environment));
         log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
         let status = log.writer.lock().get_status();
+        sampled_batch.publish_lag(&status, log.context.environment.get_monotonic_time());
         metrics::gauge!("pindb_log_queued_bytes").set(status.queued_bytes as f64);
         metrics::gauge!("pindb_log_unarchived_bytes").set(status.unarchived_bytes as f64);
         metrics::gauge!("pindb_log_free_bytes").set(status.free_bytes as f64);

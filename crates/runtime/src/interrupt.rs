@@ -8,6 +8,7 @@ use pindb_storage::BlockingObserver;
 
 use crate::admission::create_overload_error;
 use crate::partition::Partition;
+use crate::responder::AbandonmentFlag;
 use crate::{CallError, ErrorCode};
 
 struct Limits {
@@ -20,6 +21,7 @@ struct Limits {
 struct InterruptState {
     limits: Option<Limits>,
     reason: OnceLock<CallError>,
+    abandonment: OnceLock<AbandonmentFlag>,
 }
 
 /// Tells long-running entity code to stop. A handle is valid for the turn that returned it.
@@ -29,7 +31,7 @@ pub struct Interrupt(Arc<InterruptState>);
 impl Interrupt {
     pub(crate) fn new(partition: Arc<Partition>, cpu_time: Duration, deadline: Option<Instant>) -> Self {
         let limits = Some(Limits { partition, cpu_time, deadline });
-        Self(Arc::new(InterruptState { limits, reason: OnceLock::new() }))
+        Self(Arc::new(InterruptState { limits, ..InterruptState::default() }))
     }
 
     /// Whether the turn must end with an error. Code that may run for long calls this every 100 µs or so, on
@@ -50,6 +52,8 @@ impl Interrupt {
                 self.stop(CallError::not_owner());
             } else if is_evicted {
                 self.stop(create_overload_error("the host has more long turns than host.max_threads"));
+            } else if self.0.abandonment.get().is_some_and(AbandonmentFlag::is_set) {
+                self.stop(CallError::deadline_exceeded());
             }
         }
         self.0.reason.get().is_some()
@@ -57,6 +61,10 @@ impl Interrupt {
 
     pub fn request_stop(&self) {
         self.stop(CallError::not_applied(ErrorCode::LimitExceeded, "the code was stopped"));
+    }
+
+    pub(crate) fn stop_when_abandoned(&self, flag: AbandonmentFlag) {
+        _ = self.0.abandonment.set(flag);
     }
 
     fn stop(&self, reason: CallError) {

@@ -43,6 +43,15 @@ pub(crate) struct PendingResponse {
     deadline: Instant,
 }
 
+/// Tells a running request whether its caller has stopped waiting.
+pub(crate) struct AbandonmentFlag(Arc<AtomicU8>);
+
+impl AbandonmentFlag {
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Acquire) == ABANDONED
+    }
+}
+
 impl Responder {
     pub fn new(
         permit: AdmissionPermit,
@@ -60,6 +69,10 @@ impl Responder {
 
     pub fn is_abandoned(&self) -> bool {
         self.state.load(Ordering::Acquire) == ABANDONED
+    }
+
+    pub fn get_abandonment_flag(&self) -> AbandonmentFlag {
+        AbandonmentFlag(self.state.clone())
     }
 
     pub fn check_queue_time(&self, now: Instant) -> Result<(), CallError> {

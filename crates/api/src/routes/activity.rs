@@ -22,6 +22,7 @@ use crate::node_queries::NodeQuery;
 const MAX_COLLECTED_SAMPLES: usize = 20_000;
 /// The time that nodes get to record an interval before it is reported.
 const SAMPLE_DELAY_MS: u64 = 250;
+const OBJECT_STORE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     node.register_query::<HistoryQuery>();
@@ -31,6 +32,9 @@ pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
 /// The response of `GET /v1/activity`.
 #[derive(Serialize, Deserialize)]
 pub struct ClusterActivity {
+    /// The Unix time at which `history` ends.
+    #[serde(default)]
+    pub time_ms: u64,
     pub interval_ms: u64,
     /// The totals of the selected nodes, oldest first.
     pub history: Vec<ActivitySample>,
@@ -38,6 +42,8 @@ pub struct ClusterActivity {
     pub nodes: BTreeMap<NodeId, ActivitySample>,
     /// The running nodes that gave no reply, each with the reason.
     pub failures: BTreeMap<NodeId, String>,
+    /// Why the responding node could not read from the object store just now.
+    pub object_store_error: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +69,14 @@ struct ActivityParameters {
     since_ms: u64,
 }
 
+/// An idle cluster sends too few requests for its metrics to show an outage.
+async fn probe_object_store(node: &Node) -> Option<String> {
+    match tokio::time::timeout(OBJECT_STORE_TIMEOUT, node.archive.get_object("identity")).await {
+        Ok(result) => result.err().map(|error| error.to_string()),
+        Err(_) => Some(format!("no response within {OBJECT_STORE_TIMEOUT:?}")),
+    }
+}
+
 async fn get_activity(
     State(node): State<Arc<Node>>,
     _: Administrator,
@@ -80,8 +94,9 @@ async fn get_activity(
         .clamp(SAMPLE_INTERVAL_MS, max_sample_count as u64 * SAMPLE_INTERVAL_MS);
     // A node's newest sample may lie after `end_ms`.
     let query = HistoryQuery { sample_count: (span_ms / SAMPLE_INTERVAL_MS) as usize + 2 };
-    let result =
-        node.query_groups(&query, node.group_nodes_by_site(|node_id| selected.contains(node_id))).await;
+    let groups = node.group_nodes_by_site(|node_id| selected.contains(node_id));
+    let (result, object_store_error) =
+        tokio::join!(node.query_groups(&query, groups), probe_object_store(&node));
 
     let mut totals = BTreeMap::<u64, MergeableSample>::new();
     for sample in result.replies.values().flatten() {
@@ -89,6 +104,7 @@ async fn get_activity(
     }
     let replies = result.replies.into_iter();
     Json(ClusterActivity {
+        time_ms: end_ms,
         interval_ms: SAMPLE_INTERVAL_MS,
         history: totals
             .range(end_ms.saturating_sub(span_ms)..=end_ms)
@@ -98,5 +114,6 @@ async fn get_activity(
             .filter_map(|(node_id, samples)| Some((node_id, samples.first()?.to_activity())))
             .collect(),
         failures: result.failures,
+        object_store_error,
     })
 }

@@ -28,7 +28,8 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         "text/css; charset=utf-8": "console.css";
         "image/svg+xml": "icon.svg";
         "text/javascript; charset=utf-8": "activity-panels.js", "api.js", "chart.js", "cluster-monitor.js", "dom.js",
-            "entity-list-view.js", "entity-view.js", "format.js", "main.js", "node-views.js", "overview-view.js";
+            "entity-list-view.js", "entity-view.js", "format.js", "main.js", "monitor.js", "node-views.js",
+            "overview-view.js", "problems.js", "serving-node.js", "sql-editor.js";
     };
     routes
         .route("/console", serve_file("text/html; charset=utf-8", include_str!("../../console/index.html")))

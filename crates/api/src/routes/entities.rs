@@ -7,9 +7,10 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Json, RequestExt, Router};
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
 use pindb_protocol::EntityKey;
@@ -17,7 +18,8 @@ use pindb_runtime::{CallError, ErrorCode, Operation};
 use serde_json::{Value, json};
 
 use super::error::{ApiError, ApiResult, OwnerLocation};
-use super::extractors::{Caller, EntityTarget};
+use super::extractors::{Caller, EntityTarget, parse_choice};
+use super::owner_routes::forward_to_owner;
 use super::request_body::RequestBody;
 use crate::Scope;
 use crate::node::Node;
@@ -25,11 +27,12 @@ use crate::node::Node;
 static REQUEST_DURATION: LazyLock<metrics::Histogram> =
     LazyLock::new(|| metrics::histogram!("pindb_request_duration_seconds"));
 
-pub(super) fn create_routes() -> Router<Arc<Node>> {
+pub(super) fn create_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+    let forward_query = axum::middleware::from_fn_with_state(node.clone(), forward_cancellable_query);
     Router::new()
         .route("/v1/entities/{class}/{name}/call/{method}", post(call_method))
         .route("/v1/entities/{class}/{name}/sql", post(execute_sql))
-        .route("/v1/entities/{class}/{name}/query", post(execute_query))
+        .route("/v1/entities/{class}/{name}/query", post(execute_query).route_layer(forward_query))
         .route("/v1/entities/{class}/{name}/location", get(get_location))
         .route("/v1/entities/{class}/{name}/migrate", post(migrate_entity))
         .route("/v1/entities/{class}/{name}", get(inspect_entity).delete(delete_entity))
@@ -62,7 +65,7 @@ pub(crate) async fn call_method(State(node): State<Arc<Node>>, request: Request)
     // The headers refer to the connection's read buffer, which a waiting call must not keep alive.
     let (_, body) = request.into_parts();
     let body = RequestBody::read(body, &node).await?;
-    target.permissions.require_scope(Scope::Call)?;
+    target.permissions.require_method(&method)?;
     let arguments = body.bytes.clone();
     let operation = if target.is_read_only {
         Operation::ReadOnlyCall { method, arguments, order: None }
@@ -90,6 +93,20 @@ async fn execute_query(
 ) -> ApiResult<Response> {
     target.is_read_only = true;
     execute_sql(node, target, body).await
+}
+
+/// A forwarded message cannot be withdrawn. A cancellable query therefore gets its own connection to the owner, which
+/// closes when the client disconnects.
+async fn forward_cancellable_query(
+    node: State<Arc<Node>>,
+    mut request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    if !parse_choice(request.headers(), "pindb-cancellable", [("false", false), ("true", true)])? {
+        return Ok(next.run(request).await);
+    }
+    let target = request.extract_parts_with_state(&node.0).await?;
+    Box::pin(forward_to_owner(node, target, request, next)).await
 }
 
 async fn inspect_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {

@@ -12,15 +12,16 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::error::{ApiError, ApiResult};
+use crate::Scope;
 use crate::call_router::Forwarding;
 use crate::node::Node;
-use crate::{Permissions, Scope};
+use crate::tokens::Grant;
 
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The permissions of the request's valid bearer token. Every route under `/v1` needs this extractor, or
 /// one that contains it.
-pub(crate) struct Caller(pub Arc<Permissions>);
+pub(crate) struct Caller(pub Arc<Grant>);
 
 impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = ApiError;
@@ -38,10 +39,7 @@ impl Caller {
                 "the request needs the header `Authorization: Bearer <token>`",
             ));
         };
-        let permissions = node.tokens.get_permissions(token.trim());
-        permissions
-            .map(Self)
-            .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, "the token is unknown or revoked"))
+        Ok(Self(node.tokens.verify_token(token.trim(), &*node.context.environment)?))
     }
 }
 
@@ -104,7 +102,7 @@ define_parameter_extractor!(QueryParameters, Query);
 /// The handler checks the scope.
 pub(crate) struct EntityTarget {
     pub key: EntityKey,
-    pub permissions: Arc<Permissions>,
+    pub permissions: Arc<Grant>,
     pub forwarding: Forwarding,
     pub timeout_ms: Option<u64>,
     pub idempotency_key: Option<String>,
@@ -198,7 +196,11 @@ fn parse_header<T: FromStr>(headers: &HeaderMap, name: &'static str, expected: &
 }
 
 /// The first of `choices` is the default.
-fn parse_choice<T: Copy>(headers: &HeaderMap, name: &'static str, choices: [(&str, T); 2]) -> ApiResult<T> {
+pub(super) fn parse_choice<T: Copy>(
+    headers: &HeaderMap,
+    name: &'static str,
+    choices: [(&str, T); 2],
+) -> ApiResult<T> {
     let Some(value) = headers.get(name) else { return Ok(choices[0].1) };
     let choice = choices.iter().find(|(text, _)| value.as_bytes().eq_ignore_ascii_case(text.as_bytes()));
     choice.map(|choice| choice.1).ok_or_else(|| {

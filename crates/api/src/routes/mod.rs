@@ -18,6 +18,7 @@ use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 
 mod activity;
+mod audit_log;
 mod console;
 mod databases;
 mod deployments;
@@ -48,7 +49,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entity_listing::create_routes(node))
         .merge(hrana::create_routes())
         .merge(logs::create_routes(node))
-        .merge(entities::create_routes())
+        .merge(entities::create_routes(node))
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
         .merge(partition_routes::create_routes())
@@ -58,6 +59,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(activity::create_routes(node))
         .merge(console::create_routes())
         .merge(health::create_routes(node))
+        .route_layer(axum::middleware::from_fn_with_state(node.clone(), audit_log::log_request))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
         .with_state(node.clone())

@@ -1,15 +1,16 @@
-//! Lists, creates and revokes tokens.
+//! Describes, lists, creates and revokes tokens.
 
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use pindb_runtime::ErrorCode;
 use serde_json::{Value, json};
 
 use super::apply_shared_change;
-use super::error::ApiResult;
-use super::extractors::{Administrator, PathParameters};
+use super::error::{ApiError, ApiResult};
+use super::extractors::{Administrator, Caller, PathParameters};
 use super::request_body::JsonBody;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest::Tokens;
@@ -17,8 +18,13 @@ use crate::{Permissions, tokens};
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
+        .route("/v1/token", get(describe_token))
         .route("/v1/tokens", get(list_tokens))
         .route("/v1/tokens/{name}", post(create_token).delete(revoke_token))
+}
+
+async fn describe_token(Caller(grant): Caller) -> Json<Value> {
+    Json(json!({ "name": grant.get_token_name(), "permissions": **grant }))
 }
 
 async fn list_tokens(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
@@ -31,6 +37,11 @@ async fn create_token(
     PathParameters(name): PathParameters<String>,
     JsonBody(permissions): JsonBody<Permissions>,
 ) -> ApiResult<Json<Value>> {
+    if node.context.network.accepted_peers().get_cluster_version() < permissions.get_required_version() {
+        let message =
+            "a token cannot have methods or expiry_time_ms until every node is upgraded to version 0.3.0";
+        return Err(ApiError::new(ErrorCode::BadRequest, message));
+    }
     apply_shared_change(node.clone(), Tokens, async move {
         Ok(json!({ "token": tokens::create_token(&node.archive, &name, &permissions).await? }))
     })

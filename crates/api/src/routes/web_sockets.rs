@@ -21,7 +21,6 @@ use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
 use super::owner_routes::get_runtime;
 use super::web_socket_handshake::{HandshakeResponse, describe_request};
-use crate::Scope;
 use crate::node::Node;
 
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -45,7 +44,8 @@ async fn open_web_socket(
     headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> ApiResult<Response> {
-    target.permissions.require_scope(Scope::Call)?;
+    target.permissions.require_method("fetch")?;
+    let token_end = target.permissions.clone().wait_until_invalid(node.context.environment.clone());
     let upgrade = upgrade.map_err(|rejection| ApiError::new(ErrorCode::BadRequest, rejection.body_text()))?;
     let (url, headers) = describe_request(&node.url, &uri, headers);
     let (input, mut output) = get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers).await?;
@@ -58,15 +58,21 @@ async fn open_web_socket(
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(|socket| exchange_messages(socket, input, output));
+        .on_upgrade(|socket| exchange_messages(socket, input, output, token_end));
     Ok((handshake.headers, response).into_response())
 }
 
-async fn exchange_messages(socket: WebSocket, input: WebSocketInput, mut output: WebSocketOutput) {
+async fn exchange_messages(
+    socket: WebSocket,
+    input: WebSocketInput,
+    mut output: WebSocketOutput,
+    token_end: impl Future<Output = &'static str>,
+) {
     let (mut sink, mut stream) = socket.split();
     let ((code, reason), is_from_entity) = tokio::select! {
         closure = send_frames(&mut sink, &mut output) => (closure, true),
         closure = receive_messages(&mut stream, &input) => (closure, false),
+        reason = token_end => ((close_code::POLICY, reason.into()), false),
     };
     // These two codes describe a closure, but must not be sent.
     let frame = (![close_code::STATUS, close_code::ABNORMAL].contains(&code)).then(|| CloseFrame {

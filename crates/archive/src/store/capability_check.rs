@@ -1,4 +1,4 @@
-//! The start-up check that the object store honours conditional puts and ranges.
+//! The start-up check that the object store honours conditional puts, ranges and deletes.
 
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload, UpdateVersion};
@@ -16,17 +16,30 @@ fn require_capability(is_supported: bool, defect: &str) -> Result<()> {
     )))
 }
 
+/// S3 reports a denied key of `DeleteObjects` in a 200 response, which the client passes on only as text.
+fn convert_delete_error(error: ArchiveError) -> ArchiveError {
+    match error {
+        ArchiveError::Unavailable(message)
+            if message.contains("AccessDenied") || message.contains("403 Forbidden") =>
+        {
+            ArchiveError::Invalid(format!(
+                "the object store denies deletes, so garbage and erased data would stay in the bucket; \
+                 allow s3:DeleteObject: {message}"
+            ))
+        }
+        error => error,
+    }
+}
+
 impl Archive {
-    /// Fails with `Invalid` if the object store ignores `If-None-Match`, `If-Match` or `Range`.
+    /// Fails with `Invalid` if the bucket is missing, denies deletes, or ignores `If-None-Match`, `If-Match` or `Range`.
     /// The check sends no concurrent puts, so it does not show that conditional puts are atomic.
     pub async fn check_object_store(&self) -> Result<()> {
         self.retry_request(|| async {
             let path = format!("checks/{:016x}", self.generate_random());
             let result = self.check_capabilities(&Path::from(path.as_str())).await;
-            if let Err(error) = self.delete_object(&path).await {
-                tracing::debug!(%error, path, "cannot delete the object of the start-up check");
-            }
-            result
+            let deletion = self.delete_object(&path).await;
+            result.and(deletion.map_err(convert_delete_error))
         })
         .await
     }
@@ -77,10 +90,13 @@ impl Archive {
         use object_store::Error::{AlreadyExists, Precondition};
         apply_timeout(0, async {
             match self.shared.store.put_opts(path, payload.clone(), mode.into()).await {
+                // A 409 asks for a retry, and says nothing about the precondition.
+                Err(error @ AlreadyExists { .. }) if error.to_string().contains("409 Conflict") => Err(error),
                 Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
                 response => response.map(|response| Some(response.into())),
             }
         })
         .await
+        .map_err(ArchiveError::attribute_to_bucket)
     }
 }

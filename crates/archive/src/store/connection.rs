@@ -9,6 +9,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
+use super::credentials::CredentialSource;
 use crate::error::{ArchiveError, Result};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -22,7 +23,10 @@ pub struct ObjectStoreConfig {
     pub prefix: String,
     /// The region that requests are signed for.
     pub region: String,
-    /// The access key. Credentials are never taken from an instance metadata service.
+    /// The only source of credentials: `static` for the two keys below, or `instance`, `container` or `web-identity` for
+    /// [temporary credentials](deployment.md#temporary-credentials).
+    pub credentials: CredentialSource,
+    /// The access key.
     pub access_key_id: String,
     /// The secret of the access key.
     pub secret_access_key: String,
@@ -35,6 +39,7 @@ impl Default for ObjectStoreConfig {
             bucket: String::new(),
             prefix: String::new(),
             region: "us-east-1".into(),
+            credentials: CredentialSource::Static,
             access_key_id: String::new(),
             secret_access_key: String::new(),
         }
@@ -49,6 +54,7 @@ impl fmt::Debug for ObjectStoreConfig {
             .field("bucket", &self.bucket)
             .field("prefix", &self.prefix)
             .field("region", &self.region)
+            .field("credentials", &self.credentials)
             .finish_non_exhaustive()
     }
 }
@@ -62,15 +68,19 @@ impl ObjectStoreConfig {
 
     /// The configured client, for a caller that adjusts it before `connect_with`.
     pub fn create_builder(&self) -> Result<AmazonS3Builder> {
-        for (key, value) in [
-            ("endpoint", &self.endpoint),
-            ("bucket", &self.bucket),
-            ("access_key_id", &self.access_key_id),
-            ("secret_access_key", &self.secret_access_key),
+        let is_static = self.credentials == CredentialSource::Static;
+        for (key, value, is_required) in [
+            ("endpoint", &self.endpoint, true),
+            ("bucket", &self.bucket, true),
+            ("access_key_id", &self.access_key_id, is_static),
+            ("secret_access_key", &self.secret_access_key, is_static),
         ] {
-            if value.is_empty() {
-                return Err(ArchiveError::Invalid(format!("object_store.{key} is not set")));
-            }
+            let problem = match (is_required, value.is_empty()) {
+                (true, true) => "is not set",
+                (false, false) => "is set, but object_store.credentials is not \"static\"",
+                _ => continue,
+            };
+            return Err(ArchiveError::Invalid(format!("object_store.{key} {problem}")));
         }
         let client_options = ClientOptions::new()
             .with_allow_http(true)
@@ -78,15 +88,19 @@ impl ObjectStoreConfig {
             .with_pool_max_idle_per_host(16)
             .with_pool_idle_timeout(Duration::from_secs(15))
             .with_timeout_disabled();
-        Ok(AmazonS3Builder::new()
+        let mut builder = AmazonS3Builder::new()
             .with_client_options(client_options)
             // The archive applies its own timeouts and retries, since a conditional put needs a read in between.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_endpoint(&self.endpoint)
             .with_bucket_name(&self.bucket)
-            .with_region(&self.region)
-            .with_access_key_id(&self.access_key_id)
-            .with_secret_access_key(&self.secret_access_key))
+            .with_region(&self.region);
+        if is_static {
+            builder = builder
+                .with_access_key_id(&self.access_key_id)
+                .with_secret_access_key(&self.secret_access_key);
+        }
+        self.credentials.apply_variables(builder)
     }
 
     /// Builds the client and confines it to `prefix`.

@@ -3,6 +3,7 @@
 pub mod capability_check;
 mod clock;
 pub mod connection;
+pub mod credentials;
 pub mod hedging;
 pub mod log_manifests;
 pub mod manifests;

@@ -112,12 +112,7 @@ impl Archive {
             Ok(objects)
         })
         .await
-        .map_err(|error| match error {
-            ArchiveError::NotFound(_) => {
-                ArchiveError::Invalid("the bucket does not exist; check object_store.bucket".into())
-            }
-            error => error,
-        })
+        .map_err(ArchiveError::attribute_to_bucket)
     }
 
     /// One read. Requests run on the archive's runtime, since hashing or copying a body takes milliseconds.

@@ -135,6 +135,8 @@ pub(crate) fn run_batch(
     }
 
     let (host, interrupt) = (store.slot.get_host(), store.interrupt.clone());
+    // An abandoned batch can neither commit nor be answered.
+    interrupt.stop_when_abandoned(responder.get_abandonment_flag());
     let session = store.begin()?;
     let mut output = vec![b'['];
     let mut transaction = DeclaredTransaction::default();
