@@ -12,11 +12,8 @@ stays declined. That costs a round trip to the relays and creates the entity. `c
 is worse than a slow read; `read` omits it. The command line cannot know which it is sending, so it sends no key and
 repeats only `not_applied` attempts.
 
-**Routing.** A client could fetch the partition table and hash names itself, which would route even its first call to a
-cold entity directly. That needs the same hash in three languages and a table of megabytes at fleet size. The clients
-instead remember the owner named by a forwarded response, so the first call to an entity costs one forward. For a client
-that rarely calls an entity twice, this is the larger cost and the next thing to change. The load generator routes by
-partition.
+**Routing.** The first clients remembered the owner named by a forwarded response, so the first call to each entity cost one forward.
+[Client routing](client-routing.md) replaced that.
 
 **Dot segments.** URL parsers remove `.` and `..` from a path even when they are percent-encoded, so a call of the method
 `sql` on the entity `.` would have become SQL on the entity `call`. All three clients refuse these names.

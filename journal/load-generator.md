@@ -5,7 +5,7 @@ second. Tokio's timers round up to a millisecond, which would spend half of that
 
 **Design.** Each stream has its own threads, each with a single-threaded runtime, a `timerfd` and its own HTTP/2
 connections. A call is scheduled, sent and completed on one thread, and a cold call never waits behind hot ones in the
-generator. It does not use `pindb-client`, whose shared pool and retries would hide what the server does. Every report
+generator. At first it did not use `pindb-client`, which [hid that client's faults](client-routing.md). Every report
 shows the lag from a call's scheduled start to its real one, and that lag is part of the latency.
 
 **Calibration** (`--example calibrate`, a server that does nothing, 32-core virtual machine, three runs at 153bf53):
