@@ -68,7 +68,7 @@ impl ConnectionOptions {
     }
 }
 
-fn read_text_file(path: &PathBuf) -> anyhow::Result<String> {
+pub fn read_text_file(path: &PathBuf) -> anyhow::Result<String> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let text = text.trim_start_matches('\u{feff}').trim();
     anyhow::ensure!(!text.is_empty(), "the file {} is empty", path.display());

@@ -10,6 +10,7 @@ use tracing_subscriber::prelude::*;
 mod archive;
 mod bench;
 mod call;
+mod changes;
 mod chaos;
 mod cluster;
 mod connection;
@@ -91,6 +92,8 @@ enum Command {
     Top(top::Arguments),
     /// List, inspect, export, import, restore, fork, delete or move entities
     Entity(entity::Arguments),
+    /// Print the archived commits of all entities, with their events, as lines of JSON
+    Changes(changes::Arguments),
     /// Apply the pending migrations of every entity of a class
     Migrate(migrate::Arguments),
     /// Print the application's recent console output
@@ -121,6 +124,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Top(arguments) => run_async(top::run(arguments)),
         Command::Entity(arguments) => run_async(entity::run(arguments)),
+        Command::Changes(arguments) => run_async(changes::run(arguments)),
         Command::Migrate(arguments) => run_async(migrate::run(arguments)),
         Command::Logs(arguments) => run_async(logs::run(arguments)),
         Command::ObjectStore(arguments) => {

@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
-use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use pindb_archive::{Archive, RestoreTarget};
-use pindb_protocol::{EntityKey, PartitionId, RestoredEntity, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, RestoredEntity, Sequence};
 use pindb_storage::{Storage, StorageConfig};
 use tempfile::NamedTempFile;
 
@@ -40,6 +39,9 @@ pub struct EntityArguments {
 pub struct BucketArguments {
     /// The directory to create. Its entities.jsonl gives the file of each entity
     output_directory: PathBuf,
+    /// Only entities that were written or deleted at or after this time, such as 2027-01-08T04:00:00Z
+    #[arg(long, value_name = "TIME")]
+    since: Option<jiff::Timestamp>,
     #[command(flatten)]
     filter: EntityFilter,
 }
@@ -64,8 +66,11 @@ impl Exporter {
     }
 
     /// The file appears at `path` only once it is complete and matches the entity's checksum. Returns its size,
-    /// or `None` without a file if the entity has only the pages of an unfinished import.
+    /// or `None` without a file if the entity is deleted or has only the pages of an unfinished import.
     async fn write_file(&self, entity: RestoredEntity, path: PathBuf) -> anyhow::Result<Option<u64>> {
+        if !entity.metadata.exists() {
+            return Ok(None);
+        }
         let Self { output_directory, storage, progress } = self.clone();
         tokio::task::spawn_blocking(move || {
             let database = storage.install(&entity)?;
@@ -133,15 +138,20 @@ pub async fn export_bucket(
     partitions: Vec<PartitionId>,
     arguments: BucketArguments,
 ) -> anyhow::Result<()> {
-    let BucketArguments { output_directory, filter } = &arguments;
+    let BucketArguments { output_directory, since, filter } = &arguments;
+    let is_selected = |key: &EntityKey, metadata: &EntityMetadata| {
+        let is_changed = |since: jiff::Timestamp| metadata.commit_time_ms as i64 >= since.as_millisecond();
+        filter.matches_key(key) && since.map_or_else(|| metadata.exists(), is_changed)
+    };
     std::fs::create_dir(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let mut catalog = File::create_new(output_directory.join(CATALOG_FILE_NAME))?;
     let exporter = &Exporter::new(output_directory)?;
     let results = stream::iter(partitions)
-        .map(|partition| stream::once(archive.restore_partition(partition)).try_flatten().boxed())
+        .map(|partition| {
+            stream::once(archive.restore_partition(partition, &is_selected)).try_flatten().boxed()
+        })
         .flatten_unordered(CONCURRENT_PARTITIONS)
-        .try_filter(|entity| ready(entity.metadata.exists() && filter.matches_key(&entity.key)))
         .enumerate()
         .map(|(index, entity)| async move {
             let entity = entity?;
@@ -149,9 +159,10 @@ pub async fn export_bucket(
             let file_name = format_file_name(index, &key);
             let size_bytes =
                 exporter.write_file(entity, output_directory.join(&file_name)).await.context(key)?;
-            description["file"] = file_name.into();
+            description["file"] = size_bytes.map(|_| file_name).into();
             description["size_bytes"] = size_bytes.into();
-            anyhow::Ok(size_bytes.map(|_| format!("{description}\n")))
+            // An incremental export lists a deleted entity without a file.
+            anyhow::Ok((size_bytes.is_some() || since.is_some()).then(|| format!("{description}\n")))
         })
         .buffer_unordered(CONCURRENT_FILES);
     let mut results = pin!(results);

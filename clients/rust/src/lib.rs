@@ -11,6 +11,7 @@
 //! # }
 //! ```
 
+mod changes;
 mod client;
 mod cluster_file;
 mod connection;
@@ -29,6 +30,7 @@ mod sql;
 mod stream_queue;
 
 pub use client::{Client, ClientConfig, Idempotency, RequestOptions};
+pub use changes::{Change, ChangeFollower, ChangeKind, ChangePage, ChangeQuery, ChangeStart};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeProcess, ObjectStoreProcess};
 pub use entity::{CallResponse, Entity, Location, encode_path_segment, format_entity_path};
 pub use error::{Error, ErrorKind, Outcome};

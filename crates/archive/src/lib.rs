@@ -6,6 +6,7 @@
 )]
 
 mod archive;
+mod changes;
 mod config;
 mod copy;
 mod disk_cache;
@@ -19,6 +20,7 @@ mod store;
 mod verification;
 
 pub use archive::Archive;
+pub use changes::{Change, ChangeCursor, ChangeFeed, ChangeFeedError, ChangePage, PartitionDirectory, Shard};
 pub use config::ArchiveConfig;
 pub use disk_cache::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 pub use error::{ArchiveError, UpdateError};

@@ -112,7 +112,8 @@ impl Archive {
             Ok(())
         });
         report.record_damage(partition, history.await)?;
-        let mut entities = stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader));
+        let mut entities =
+            stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, &|_, _| true));
         while let Some(restored) = entities.next().await {
             let result = self.verify_entity(partition, restored).await;
             if let Some(metadata) = report.record_damage(partition, result)?.filter(EntityMetadata::exists) {

@@ -16,6 +16,7 @@ mod membership;
 mod messages;
 mod node_record;
 mod ownership;
+mod partition_directory;
 mod placement;
 mod retry;
 mod routing;

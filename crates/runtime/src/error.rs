@@ -140,6 +140,8 @@ define_error_codes! {
     Quarantined = "quarantined", 422;
     /// The owner cannot tell whether a request of a SQL stream has already run.
     StreamExpired = "stream_expired", 400;
+    /// The changes that follow a cursor of the change feed have left the retention window.
+    CursorExpired = "cursor_expired", 410;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Caller, QueryParameters};
 use super::opaque_token;
-use crate::Scope;
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
 use crate::shared_manifest::convert_read_error;
+use crate::{Permissions, Scope};
 
 const DEFAULT_LIMIT: usize = 1000;
 const MAX_LIMIT: usize = 10_000;
@@ -48,6 +48,20 @@ struct ListParameters {
     limit: Option<usize>,
 }
 
+/// Returns the class and the name prefix of a request. They default to those of its token.
+pub(super) fn restrict_names(
+    permissions: &Permissions,
+    class: Option<String>,
+    prefix: Option<String>,
+) -> ApiResult<(Option<String>, String)> {
+    let class = class.or(permissions.class.clone());
+    let name_prefix = prefix.or(permissions.name_prefix.clone()).unwrap_or_default();
+    if !permissions.covers_names(class.as_deref(), &name_prefix) {
+        return Err(ApiError::new(ErrorCode::Forbidden, "the token does not cover this class and prefix"));
+    }
+    Ok((class, name_prefix))
+}
+
 async fn list_entities(
     State(node): State<Arc<Node>>,
     Caller(permissions): Caller,
@@ -55,11 +69,7 @@ async fn list_entities(
 ) -> ApiResult<Json<Value>> {
     // Migrating a class needs its list.
     permissions.require_scope(Scope::Deploy).or_else(|_| permissions.require_scope(Scope::SqlRead))?;
-    let class = parameters.class.or(permissions.class.clone());
-    let name_prefix = parameters.prefix.or(permissions.name_prefix.clone()).unwrap_or_default();
-    if !permissions.covers_names(class.as_deref(), &name_prefix) {
-        return Err(ApiError::new(ErrorCode::Forbidden, "the token does not cover this class and prefix"));
-    }
+    let (class, name_prefix) = restrict_names(&permissions, parameters.class, parameters.prefix)?;
     let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(ApiError::new(

@@ -19,6 +19,7 @@ use crate::shared_manifest::SharedManifest;
 
 mod activity;
 mod audit_log;
+mod changes;
 mod console;
 mod databases;
 mod deployments;
@@ -47,6 +48,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             databases::create_routes(node).merge(web_sockets::create_routes()).route_layer(forward_to_owner),
         )
         .merge(entity_listing::create_routes(node))
+        .merge(changes::create_routes(node))
         .merge(hrana::create_routes())
         .merge(logs::create_routes(node))
         .merge(entities::create_routes(node))

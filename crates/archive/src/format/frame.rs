@@ -84,6 +84,11 @@ pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {
     Ok(content.into())
 }
 
+/// The size that the header of `frame` states, without checking it.
+pub(crate) fn get_content_bytes(frame: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(*frame.get(1..)?.first_chunk()?) as usize)
+}
+
 /// Removes the first frame from `frames` and returns it, without checking it.
 pub(crate) fn take_frame<'a>(frames: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
     let compressed = frames.get(HEADER_BYTES..).unwrap_or_default();

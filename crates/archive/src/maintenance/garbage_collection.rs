@@ -43,7 +43,27 @@ pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResu
     Ok(result?)
 }
 
+/// The position from which the partition's records are kept.
+pub(crate) fn get_oldest_start(manifest: &PartitionManifest) -> LogPosition {
+    manifest.iterate_checkpoints().map(|checkpoint| checkpoint.replay_start).min().unwrap_or_default()
+}
+
 impl Archive {
+    /// Whether `segment` exists, and holds records that garbage collection must keep.
+    pub(crate) async fn is_segment_retained(
+        &self,
+        log_id: LogId,
+        segment: &SegmentReference,
+    ) -> Result<bool> {
+        match Collector::new(self)
+            .find_unused_prefix(log_id, std::slice::from_ref(segment), get_oldest_start)
+            .await
+        {
+            Err(ArchiveError::NotFound(_)) => Ok(false),
+            unused => Ok(unused?.is_empty()),
+        }
+    }
+
     /// Removes the segments that no restore replays from the log's manifest. Their objects stay.
     pub(crate) async fn prune_log(&self, log_id: LogId) -> Result<()> {
         Collector::new(self).prune_log(log_id).await.map(drop)
@@ -135,9 +155,6 @@ impl<'a> Collector<'a> {
         let mut garbage: Vec<_> =
             segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
         pruned.retain(|segment| !garbage.contains(segment));
-        let get_oldest_start = |manifest: &PartitionManifest| {
-            manifest.iterate_checkpoints().map(|checkpoint| checkpoint.replay_start).min().unwrap_or_default()
-        };
         garbage.extend_from_slice(self.find_unused_prefix(log_id, &pruned, get_oldest_start).await?);
         self.delete_objects(garbage.iter().map(|segment| format_segment_path(log_id, segment)).collect())
             .await

@@ -15,6 +15,8 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::store::read_cache::ReadMode;
 
+type EntitySelector<'a> = dyn Fn(&EntityKey, &EntityMetadata) -> bool + Sync + 'a;
+
 impl Archive {
     /// The archived entities of `partition` and its descendants that exist, in key order.
     pub async fn list_entities(&self, partition: PartitionId) -> Result<Vec<(EntityKey, EntityMetadata)>> {
@@ -30,22 +32,29 @@ impl Archive {
         Ok(entities)
     }
 
-    /// Restores every entity of `partition` and its descendants once, deleted ones included. Each has a commit that
-    /// was its last archived one at some time during the stream. An error does not end the stream.
-    pub async fn restore_partition(
-        &self,
+    /// Restores each selected entity of `partition` and its descendants once, even a deleted one. Each has a commit
+    /// that was its last archived one at some time during the stream. An error does not end the stream.
+    pub async fn restore_partition<'a>(
+        &'a self,
         partition: PartitionId,
-    ) -> Result<BoxStream<'_, Result<RestoredEntity>>> {
+        is_selected: &'a EntitySelector<'a>,
+    ) -> Result<BoxStream<'a, Result<RestoredEntity>>> {
         let readers = self.stream_snapshots(partition).await?;
-        Ok(readers.map_ok(|reader| self.restore_snapshot(reader)).try_flatten().boxed())
+        Ok(readers.map_ok(|reader| self.restore_snapshot(reader, is_selected)).try_flatten().boxed())
     }
 
     /// Like [`Self::restore_partition`], for the entities of the snapshot `reader`.
     pub(crate) fn restore_snapshot(
         &self,
         reader: Arc<PartitionReader>,
+        is_selected: &EntitySelector<'_>,
     ) -> BoxStream<'_, Result<RestoredEntity>> {
-        let (partition, key_groups) = (reader.partition, reader.group_keys().into_iter());
+        let mut key_groups = reader.group_keys();
+        key_groups.retain_mut(|keys| {
+            keys.retain(|key| is_selected(key, &reader.state.read().get_entity(key).metadata));
+            !keys.is_empty()
+        });
+        let (partition, key_groups) = (reader.partition, key_groups.into_iter());
         let groups =
             stream::unfold((key_groups, vec![reader]), move |(mut key_groups, mut readers)| async move {
                 let entities = self.restore_group(partition, &mut readers, key_groups.next()?).await;

@@ -80,7 +80,8 @@ async fn run_readers(seed: u64, retention_seconds: u64) -> Vec<(&'static str, Ar
                 assert_eq!(report.entity_count, ENTITY_COUNT as u64);
             }
             "export-all" => {
-                let (mut entities, mut keys) = (archive.restore_partition(ROOT_PARTITION).await?, Vec::new());
+                let (mut entities, mut keys) =
+                    (archive.restore_partition(ROOT_PARTITION, &|_, _| true).await?, Vec::new());
                 while let Some(restored) = entities.try_next().await? {
                     check_pages(&restored, chunk_delay).await?;
                     keys.push(restored.key);

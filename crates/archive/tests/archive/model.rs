@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_image_checksum};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages};
 use rand::rngs::StdRng;
@@ -10,6 +11,12 @@ use rand::{RngExt, SeedableRng};
 
 pub fn create_key(index: usize) -> EntityKey {
     EntityKey::new("Flight", &format!("flight-{index}")).unwrap()
+}
+
+/// The events of a commit in a model that has events. They can be longer than a fragment.
+pub fn create_events(metadata: &EntityMetadata) -> Vec<u8> {
+    let event_count = [0, 40, 1, 2][metadata.sequence.0 as usize % 4];
+    vec![(metadata.checksum ^ metadata.commit_time_ms).to_string(); event_count].join(",").into()
 }
 
 #[derive(Clone, Default)]
@@ -29,11 +36,16 @@ pub struct Commit {
 pub struct Model {
     pub random: StdRng,
     pub entities: BTreeMap<EntityKey, ModelEntity>,
+    has_events: bool,
 }
 
 impl Model {
     pub fn new(seed: u64) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), entities: BTreeMap::new() }
+        Self { random: StdRng::seed_from_u64(seed), entities: BTreeMap::new(), has_events: false }
+    }
+
+    pub fn with_events(seed: u64) -> Self {
+        Self { has_events: true, ..Self::new(seed) }
     }
 
     /// A commit that resizes the database to `page_count` pages and changes a few ranges. It is not applied yet.
@@ -65,7 +77,11 @@ impl Model {
             alarm_time_ms: self.random.random_bool(0.5).then_some(commit_time_ms + 1000),
             commit_time_ms,
         };
-        Commit { key: key.clone(), metadata, deltas: deltas.finish(), pages }
+        let (events, mut deltas) = (create_events(&metadata), deltas.finish());
+        if self.has_events && !events.is_empty() {
+            deltas = prepend_events(&events, &deltas);
+        }
+        Commit { key: key.clone(), metadata, deltas, pages }
     }
 
     pub fn apply_commit(&mut self, commit: Commit) {

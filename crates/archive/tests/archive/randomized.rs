@@ -7,6 +7,7 @@ use pindb_executor::Environment;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::changes::{ConsumerGroup, assert_retained_changes};
 use crate::faulty_store::FaultyStore;
 use crate::host::{Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config};
 use crate::model::{Model, assert_commit, create_key};
@@ -59,13 +60,24 @@ async fn assert_history(cluster: &TestCluster, model: &mut Model) {
 }
 
 pub async fn run_workload(cluster: &TestCluster, seed: u64, step_count: usize, max_pause_ms: u64) -> Model {
-    let mut model = Model::new(seed);
+    run_observed_workload(cluster, Model::new(seed), step_count, max_pause_ms, |_| {}).await
+}
+
+/// `observe_host` is given one random host in each step.
+async fn run_observed_workload(
+    cluster: &TestCluster,
+    mut model: Model,
+    step_count: usize,
+    max_pause_ms: u64,
+    observe_host: impl Fn(&Host),
+) -> Model {
     let mut hosts = vec![cluster.start_first_host(1).await, cluster.start_host().await];
     for _ in 0..step_count {
         for _ in 0..model.random.random_range(0..12) {
             append_random_entry(&mut hosts, &mut model);
         }
         let index = model.random.random_range(0..hosts.len());
+        observe_host(&hosts[index]);
         match model.random.random_range(0..40) {
             0..2 => {
                 let successor = cluster.fail_over(hosts.remove(index)).await;
@@ -116,9 +128,24 @@ pub async fn run_workload(cluster: &TestCluster, seed: u64, step_count: usize, m
     model
 }
 
-/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
 #[test]
 fn every_archived_commit_survives_faults_and_maintenance() {
+    run_seeds(async |cluster, seed| drop(run_workload(cluster, seed, 250, 1000).await));
+}
+
+#[test]
+fn the_change_feed_reports_exactly_the_archived_commits() {
+    run_seeds(async |cluster, seed| {
+        let consumers = ConsumerGroup::start(cluster);
+        let update_routes = |host: &Host| consumers.update_routes(host);
+        let model = run_observed_workload(cluster, Model::with_events(seed), 250, 1000, update_routes).await;
+        consumers.assert_complete(&model).await;
+        assert_retained_changes(cluster, &model).await;
+    });
+}
+
+/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
+fn run_seeds(run_seed: impl AsyncFn(&TestCluster, u64)) {
     let seed_count = std::env::var("PINDB_ARCHIVE_SEEDS").map_or(12, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
@@ -132,7 +159,7 @@ fn every_archived_commit_survives_faults_and_maintenance() {
                 read_cache_mib: seed % 2 * 8,
                 ..create_eager_config([0, 100, 10_000][seed as usize % 3])
             };
-            run_workload(&TestCluster::new(store, config, seed), seed, 250, 1000).await;
+            run_seed(&TestCluster::new(store, config, seed), seed).await;
         });
     }
 }

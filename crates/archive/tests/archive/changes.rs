@@ -1,0 +1,204 @@
+//! The change feed. `randomized` runs its consumers beside failovers, moves, splits and maintenance.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pindb_archive::{
+    ArchiveConfig, ArchiveError, ChangeCursor, ChangeFeed, ChangeFeedError, PartitionDirectory,
+};
+use pindb_protocol::{EntityKey, EntityMetadata, Epoch, LogId, PartitionId, PlacementGroup};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::faulty_store::FaultyStore;
+use crate::host::{Host, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, create_events, create_key};
+
+#[derive(Default)]
+struct Routes(Mutex<BTreeMap<PartitionId, (Epoch, LogId)>>);
+
+impl PartitionDirectory for Routes {
+    fn list_groups(&self) -> Vec<PlacementGroup> {
+        vec![PlacementGroup::DEFAULT]
+    }
+
+    fn list_root_partitions(&self, _: PlacementGroup) -> Vec<PartitionId> {
+        vec![ROOT_PARTITION]
+    }
+
+    fn get_latest_claim(&self, partition: PartitionId) -> Option<(Epoch, LogId)> {
+        self.0.lock().get(&partition).copied()
+    }
+}
+
+type Histories = BTreeMap<EntityKey, Vec<EntityMetadata>>;
+
+struct Consumer {
+    feed: Arc<ChangeFeed>,
+    cursor: ChangeCursor,
+    histories: Histories,
+    duplicate_count: usize,
+}
+
+impl Consumer {
+    fn new(cluster: &TestCluster, routes: Arc<Routes>, shard: &str) -> Self {
+        let feed = ChangeFeed::new(&cluster.create_archive(), routes);
+        let cursor = feed.create_earliest_cursor(shard.parse().unwrap());
+        Self { feed, cursor, histories: Histories::new(), duplicate_count: 0 }
+    }
+
+    /// Returns `has_more`.
+    async fn read_page(&mut self, limit: usize) -> Result<bool, ChangeFeedError> {
+        let page = self.feed.read_page(self.cursor.clone(), limit, Arc::new(|_| true)).await?;
+        assert!(page.changes.len() <= limit);
+        self.cursor = ChangeCursor::decode(&page.cursor.encode()).unwrap();
+        for change in page.changes {
+            assert!(change.events == create_events(&change.metadata), "events of {change:?}");
+            let history = self.histories.entry(change.key).or_default();
+            if history.contains(&change.metadata) {
+                self.duplicate_count += 1;
+            } else {
+                assert!(history.last().is_none_or(|last| last.sequence.next() == change.metadata.sequence));
+                history.push(change.metadata);
+            }
+        }
+        Ok(page.has_more)
+    }
+
+    async fn read_to_end(&mut self, limit: usize) -> Result<(), ChangeFeedError> {
+        loop {
+            match self.read_page(limit).await {
+                Ok(true) | Err(ChangeFeedError::Archive(ArchiveError::Unavailable(_))) => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+}
+
+fn collect_histories(model: &Model) -> Histories {
+    model.entities.iter().map(|(key, entity)| (key.clone(), entity.history.clone())).collect()
+}
+
+/// Three consumers that divide the feed, with different page sizes and poll intervals.
+pub struct ConsumerGroup {
+    routes: Arc<Routes>,
+    tasks: JoinSet<Result<Histories, ChangeFeedError>>,
+    stop: CancellationToken,
+    retention_seconds: u64,
+}
+
+impl ConsumerGroup {
+    pub fn start(cluster: &TestCluster) -> Self {
+        let (routes, stop, mut tasks) = (Arc::<Routes>::default(), CancellationToken::new(), JoinSet::new());
+        for (shard, limit, interval_ms) in [("0/3", 10, 100), ("1/3", 1000, 3000), ("2/3", 50, 25_000)] {
+            let (mut consumer, stop) = (Consumer::new(cluster, routes.clone(), shard), stop.clone());
+            tasks.spawn(async move {
+                while !stop.is_cancelled() {
+                    consumer.read_to_end(limit).await?;
+                    _ = tokio::time::timeout(Duration::from_millis(interval_ms), stop.cancelled()).await;
+                }
+                consumer.read_to_end(limit).await.map(|()| consumer.histories)
+            });
+        }
+        Self { routes, tasks, stop, retention_seconds: cluster.create_archive().config().retention_seconds }
+    }
+
+    pub fn update_routes(&self, host: &Host) {
+        let claims =
+            host.partitions.iter().map(|(&partition, &(epoch, _))| (partition, (epoch, host.log_id)));
+        self.routes.0.lock().extend(claims);
+    }
+
+    pub async fn assert_complete(self, model: &Model) {
+        self.routes.0.lock().clear();
+        self.stop.cancel();
+        let mut histories = Vec::new();
+        for result in self.tasks.join_all().await {
+            match result {
+                Err(ChangeFeedError::CursorExpired(_)) if self.retention_seconds < 100 => return,
+                result => histories.extend(result.unwrap()),
+            }
+        }
+        histories.sort_by(|left, right| left.0.cmp(&right.0));
+        assert!(histories == Vec::from_iter(collect_histories(model)), "the feed differs from the commits");
+    }
+}
+
+/// A new consumer gets the end of each entity's history, with at least the commits of the retention window.
+pub async fn assert_retained_changes(cluster: &TestCluster, model: &Model) {
+    let retention_ms = cluster.create_archive().config().retention_seconds * 1000;
+    let mut consumer = Consumer::new(cluster, Arc::default(), "0/1");
+    match consumer.read_to_end(100_000).await {
+        Err(ChangeFeedError::CursorExpired(_)) if retention_ms < 100_000 => return,
+        result => result.unwrap(),
+    }
+    let window_start_ms = pindb_executor::Environment::get_wall_time_ms(&*cluster.environment) - retention_ms;
+    for (key, history) in collect_histories(model) {
+        let omitted = history.strip_suffix(&consumer.histories.remove(&key).unwrap_or_default()[..]).unwrap();
+        assert!(omitted.iter().all(|commit| commit.commit_time_ms < window_start_ms), "{key} lacks a commit");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_end_inside_sections_and_outlast_merges_and_splits_without_duplicates() {
+    let cluster = TestCluster::new(FaultyStore::new(0), create_eager_config(10_000), 0);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(0));
+    let mut consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+    for round in 0..6 {
+        (0..30).for_each(|index| host.append_commit(&mut model, &create_key(index % 10), 3));
+        // The commit is larger than what a small page fetches, and its events span segments.
+        let large_key = create_key(100 + round);
+        host.start_commit(&mut model, &large_key, if round == 2 { 20_000 } else { 3 });
+        for max_bytes in [2, 100].into_iter().chain(std::iter::repeat(32 << 10)) {
+            host.append_fragment(&mut model, &large_key, max_bytes);
+            if !host.incomplete_commits.contains_key(&large_key) {
+                break;
+            } else if max_bytes <= 100 {
+                host.archive_tail().await;
+            }
+        }
+        host.archive_tail().await;
+        assert_eq!(consumer.read_page(7).await, Ok(true));
+        if round == 3 {
+            for child in host.release_partition(&mut model, ROOT_PARTITION, true).await {
+                host.claim_partition(child.partition, child.epoch, None).await;
+            }
+        }
+        sleep_seconds(3).await;
+    }
+    consumer.read_to_end(7).await.unwrap();
+    assert!(consumer.histories == collect_histories(&model));
+    assert_eq!(consumer.duplicate_count, 0);
+
+    consumer.cursor = consumer.feed.create_latest_cursor("0/1".parse().unwrap()).await.unwrap();
+    host.append_commit(&mut model, &create_key(0), 3);
+    host.archive_tail().await;
+    assert_eq!(consumer.read_page(7).await, Ok(false));
+    assert!(consumer.histories == collect_histories(&model) && consumer.duplicate_count == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_segments_cause_an_error_and_no_gap() {
+    for retention_seconds in [20, 10_000] {
+        let config = ArchiveConfig { merge_segment_count: 0, ..create_eager_config(retention_seconds) };
+        let cluster = TestCluster::new(FaultyStore::new(0), config, 0);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(0));
+        let mut consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+        consumer.read_to_end(100).await.unwrap();
+        for _ in 0..5 {
+            host.append_commit(&mut model, &create_key(0), 3);
+            host.archive_tail().await;
+            sleep_seconds(20).await;
+        }
+        if retention_seconds == 20 {
+            assert_eq!(consumer.read_to_end(100).await, Err(ChangeFeedError::CursorExpired(ROOT_PARTITION)));
+            assert_retained_changes(&cluster, &model).await;
+        } else {
+            host.archive.delete_object(&host.archive.list_paths("segments").await.unwrap()[2]).await.unwrap();
+            let error = consumer.read_to_end(100).await.unwrap_err();
+            assert!(error.to_string().contains("the segment with batch 3 is missing"), "{error}");
+        }
+    }
+}
