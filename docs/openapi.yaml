@@ -428,6 +428,41 @@ paths:
                   next_cursor: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Read a page of the change feed
+      security: [{ token: [sql-read] }]
+      parameters:
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's cursor." }
+        - { name: start, in: query, schema: { type: string, enum: [earliest, latest], default: earliest }, description: "Where to start without a cursor." }
+        - { name: shard, in: query, schema: { type: string }, description: "One consumer's part of the entities, as INDEX/COUNT." }
+        - { name: class, in: query, schema: { type: string }, description: "Only this class." }
+        - { name: prefix, in: query, schema: { type: string }, description: "Only names with this prefix." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 100000 }, description: "The most changes in the page." }
+      responses:
+        "200": { $ref: "#/components/responses/ChangePage" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: queryChanges
+      summary: Read a page of the change feed, with a cursor of any length
+      security: [{ token: [sql-read] }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                cursor: { type: string }
+                start: { type: string, enum: [earliest, latest], default: earliest }
+                shard: { type: string }
+                class: { type: string }
+                prefix: { type: string }
+                limit: { type: integer, minimum: 1, maximum: 100000, default: 100000 }
+      responses:
+        "200": { $ref: "#/components/responses/ChangePage" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/deployments:
     get:
       operationId: listDeployments
@@ -915,6 +950,28 @@ components:
       schema: { type: integer }
       description: The sender's Unix time. A time past the owner's lease forces a quorum read.
   responses:
+    ChangePage:
+      description: One page of the change feed
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [changes, cursor, has_more]
+            properties:
+              changes:
+                type: array
+                items:
+                  type: object
+                  required: [type, class, name, sequence, commit_time_ms, events]
+                  properties:
+                    type: { type: string, enum: [commit, deletion] }
+                    class: { type: string }
+                    name: { type: string }
+                    sequence: { type: integer }
+                    commit_time_ms: { type: integer }
+                    events: { type: array, items: {} }
+              cursor: { type: string }
+              has_more: { type: boolean }
     Error:
       description: The request failed
       headers:
@@ -997,7 +1054,7 @@ components:
       type: object
       required: [code, message, outcome]
       properties:
-        code: { type: string, enum: [bad_request, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        code: { type: string, enum: [bad_request, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         retry_after_ms: { type: integer }

@@ -54,17 +54,19 @@ export class FareBucket extends Entity {
     if (remainingCount === 0) return { reserved: false };
     this.#sql.exec("INSERT INTO reservations VALUES (?, ?)", reservationId, priceCents);
     this.#sql.exec("UPDATE fare SET reserved_count = reserved_count + 1");
+    this.ctx.emit?.({ revenueCents: priceCents });
     return { reserved: true, priceCents };
   }
 
   /** Releases a ticket for good, so that a delayed `reserveTicket` with the same id cannot leak one. */
   releaseTicket(reservationId: string): void {
     checkText("reservationId", reservationId);
-    const { rowsWritten } = this.#sql.exec(
-      "DELETE FROM reservations WHERE reservation_id = ? AND price_cents IS NOT NULL",
-      reservationId,
-    );
-    this.#sql.exec("UPDATE fare SET reserved_count = reserved_count - ?", rowsWritten);
+    const deletion = `DELETE FROM reservations WHERE reservation_id = ? AND price_cents IS NOT NULL
+                      RETURNING price_cents AS priceCents`;
+    for (const { priceCents } of this.#sql.exec<{ priceCents: number }>(deletion, reservationId).toArray()) {
+      this.#sql.exec("UPDATE fare SET reserved_count = reserved_count - 1");
+      this.ctx.emit?.({ revenueCents: -priceCents });
+    }
     this.#sql.exec("INSERT OR IGNORE INTO reservations VALUES (?, NULL)", reservationId);
   }
 }

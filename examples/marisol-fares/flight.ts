@@ -30,6 +30,10 @@ export type HoldResult =
   | { held: true; holdId: string; seat: number; expiresAt: number }
   | { held: false; reason: "taken" | "no_such_seat" | "sold_out" | "duplicate_hold_id" };
 
+/** What the change feed reports. Arrays take fewer log bytes than objects. */
+export type FlightEvent =
+  [type: "held", holdId: string, seat: number, passenger: string] | [type: "sold" | "freed", holdId: string];
+
 const SEAT_STATUS = "CASE WHEN hold_id IS NULL THEN 'free' WHEN is_sold THEN 'sold' ELSE 'held' END";
 
 /** One departure's seats. A seat is free, held until a hold expires, or sold. */
@@ -132,6 +136,7 @@ export class Flight extends Entity {
     sql.exec("UPDATE flight SET held_count = held_count + 1 WHERE id = 1");
 
     if (expiresAt < (this.ctx.storage.getAlarmSync() ?? Infinity)) void this.ctx.storage.setAlarm(expiresAt);
+    this.#emitEvent(["held", holdId, seat, passenger]);
     this.#broadcastSeat(seat, "held");
     return { held: true, holdId, seat, expiresAt };
   }
@@ -156,6 +161,7 @@ export class Flight extends Entity {
       this.#sql.exec(
         "UPDATE flight SET held_count = held_count - 1, sold_count = sold_count + 1 WHERE id = 1",
       );
+      this.#emitEvent(["sold", holdId]);
       this.#broadcastSeat(hold.seat, "sold");
     }
     return { confirmed: true, seat: hold.seat };
@@ -228,6 +234,7 @@ export class Flight extends Entity {
     this.#sql.exec("DELETE FROM holds WHERE hold_id = ?", holdId);
     this.#sql.exec("UPDATE seats SET hold_id = NULL, is_sold = 0 WHERE seat = ?", seat);
     this.#sql.exec(`UPDATE flight SET ${counter} = ${counter} - 1 WHERE id = 1`);
+    this.#emitEvent(["freed", holdId]);
     if (!this.#offerSeatToWaitlist(seat)) this.#broadcastSeat(seat, "free");
   }
 
@@ -242,6 +249,11 @@ export class Flight extends Entity {
       this.#sql.exec("DELETE FROM waitlist WHERE position = ?", entry.position);
       if (this.holdSeat(seat, entry.holdId, entry.passenger).held) return true;
     }
+  }
+
+  #emitEvent(event: FlightEvent): void {
+    // The benchmarks also run this class on workerd, which has no `emit`.
+    this.ctx.emit?.(event);
   }
 
   #sendSeatMap(socket: WebSocket): void {

@@ -4,17 +4,20 @@ import asyncio
 import json
 import os
 import signal
+import sqlite3
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 
-from pindb import AsyncClient, Client, PindbError, SqlValue
+from pindb import AsyncClient, ChangeQuery, Client, PindbError, SqlValue
 
 BINARY = os.environ.get("PINDB_BINARY", str(Path(__file__).parents[3] / "target/debug/pindb"))
 SEAT_COUNT = 200
@@ -61,6 +64,39 @@ def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cl
             entity.read("addSeats", 1)
         [result] = entity.query_sql("SELECT value FROM items ORDER BY rowid")
     assert repr([value for [value] in result.rows]) == repr(values)
+
+
+def test_the_examples_reports_follow_the_change_feed(cluster: Cluster, tmp_path: Path) -> None:
+    cluster_path, database_path = tmp_path / "cluster.json", tmp_path / "reports.sqlite"
+    cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": [{"url": cluster.urls[0]}]}))
+    with Client(cluster.urls, cluster.token) as client:
+        flight, fares = client.get_entity("Flight", "feed"), client.get_entity("FareBucket", "feed:Y")
+        flight.call("addSeats", 3)
+        fares.call("setFare", 8900, 3)
+        for seat, hold_id in enumerate("abc", 1):
+            flight.call("holdSeat", seat, hold_id, "Grace")
+            fares.call("reserveTicket", hold_id)
+        flight.call("confirmHold", "a")
+        flight.call("releaseHold", "b")
+        fares.call("releaseTicket", "b")
+
+    async def wait_for_events(missing_count: int) -> None:
+        async with AsyncClient(cluster.urls, cluster.token) as client:
+            async for page in client.follow_changes(ChangeQuery(prefix="feed", limit=4)):
+                missing_count -= sum(len(change.events) for change in page.changes)
+                if missing_count == 0:
+                    return
+
+    asyncio.run(asyncio.wait_for(wait_for_events(9), 180))
+    script = Path(__file__).parents[3] / "examples/marisol-fares/reports.py"
+    for _ in range(2):
+        subprocess.run([sys.executable, script, database_path, "--cluster-file", cluster_path], check=True)
+        with closing(sqlite3.connect(database_path)) as database, database:
+            holds = database.execute("SELECT seat, status FROM holds WHERE passenger = 'Grace' ORDER BY seat")
+            assert holds.fetchall() == [(1, "sold"), (3, "held")]
+            assert database.execute("SELECT sum(revenue_cents) FROM daily_revenue").fetchall() == [(17_800,)]
+            # The second run gets every change again.
+            database.execute("UPDATE progress SET cursor = NULL")
 
 
 def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Cluster) -> None:

@@ -1,3 +1,4 @@
+import { type ChangePage, type ChangeQuery, followChanges, readChanges } from "./changes.ts";
 import { createInvalidRequestError } from "./error.ts";
 import { type ClientConfig, type RequestOptions, Transport } from "./transport.ts";
 
@@ -76,6 +77,16 @@ export class Client {
       this.#transport,
       `/v1/entities/${encodePathSegment(className)}/${encodePathSegment(name)}`,
     );
+  }
+
+  /** Reads one page of the change feed. `Event` types the emitted values. */
+  readChanges<Event = unknown>(query: ChangeQuery = {}): Promise<ChangePage<Event>> {
+    return readChanges(this.#transport, query);
+  }
+
+  /** Yields consecutive pages without end. At the end of the archive it yields one a second, which may be empty. */
+  followChanges<Event = unknown>(query: ChangeQuery = {}): AsyncGenerator<ChangePage<Event>, never> {
+    return followChanges(this.#transport, query);
   }
 }
 

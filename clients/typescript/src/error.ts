@@ -18,6 +18,7 @@ const KINDS_BY_STATUS: Partial<Record<number, ErrorKind>> = {
   401: "unauthorized",
   403: "unauthorized",
   404: "not_found",
+  410: "not_found",
   413: "too_large",
   421: "unavailable",
   422: "application",

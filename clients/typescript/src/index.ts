@@ -1,3 +1,4 @@
+export type { Change, ChangePage, ChangeQuery } from "./changes.ts";
 export { Client, Entity } from "./client.ts";
 export type {
   CallResponse,

@@ -38,5 +38,7 @@ function decodeNumber(text: string): number | bigint {
 }
 
 export function decodeJson(text: string): unknown {
+  // The built-in parser is several times faster, and exact for text without long integers and blobs.
+  if (!/\d{16}|base64/.test(text)) return JSON.parse(text);
   return parse(text, decodeValue, decodeNumber);
 }

@@ -58,6 +58,20 @@ test("SQL values are exact, and a failed transaction has no effect", async () =>
   await assert.rejects(entity.call("missing"), { kind: "not_found", outcome: "not_applied" });
 });
 
+test("the change feed reports a flight's commits and events", { timeout: 180_000 }, async () => {
+  const flight = client.getEntity<Flight>("Flight", "feed");
+  await flight.call("addSeats", 1);
+  await flight.call("holdSeat", 1, "a", "Ada");
+  const changes: clientModule.Change[] = [];
+  for await (const page of client.followChanges({ className: "Flight", prefix: "feed", limit: 1 }))
+    if (changes.push(...page.changes) >= 2) break;
+  assert.ok(changes.every((change) => change.className === "Flight" && change.commitTimeMs > 0));
+  assert.deepEqual(
+    changes.map(({ sequence, events }) => [sequence, ...events]),
+    [[1], [2, ["held", "a", 1, "Ada"]]],
+  );
+});
+
 test("each call is applied once across the owner's death", async () => {
   const flight = client.getEntity<Flight>("Flight", "failover");
   await flight.call("addSeats", 400);

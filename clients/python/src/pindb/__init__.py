@@ -1,6 +1,7 @@
 """The Python client for pindb."""
 
 from ._async_client import AsyncClient, AsyncEntity
+from ._changes import Change, ChangePage, ChangeQuery
 from ._client import Client, Entity
 from ._errors import ErrorKind, Outcome, PindbError
 from ._requests import (
@@ -17,6 +18,9 @@ __all__ = [
     "AsyncClient",
     "AsyncEntity",
     "CallResponse",
+    "Change",
+    "ChangePage",
+    "ChangeQuery",
     "Client",
     "Entity",
     "ErrorKind",

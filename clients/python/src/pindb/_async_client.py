@@ -1,7 +1,8 @@
 """The client for asyncio."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
@@ -9,6 +10,7 @@ import httpx
 
 from ._attempt_window import hold_permit
 from ._base_client import BaseClient
+from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
 from ._errors import PindbError
 from ._requests import (
     READ_ONLY,
@@ -90,6 +92,20 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     def get_entity(self, class_name: str, name: str) -> AsyncEntity:
         """Return a handle without contacting the cluster."""
         return AsyncEntity(self._http, self._context, self._permits, format_entity_path(class_name, name))
+
+    async def read_changes(self, query: ChangeQuery) -> ChangePage:
+        """Read one page of the change feed."""
+        sender = AsyncEntity(self._http, self._context, self._permits, "")
+        return await sender._send_request(build_changes_request(query))
+
+    async def follow_changes(self, query: ChangeQuery) -> AsyncIterator[ChangePage]:
+        """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
+        while True:
+            page = await self.read_changes(query)
+            yield page
+            query = replace(query, cursor=page.cursor)
+            if not page.has_more:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def aclose(self) -> None:
         await self._http.aclose()

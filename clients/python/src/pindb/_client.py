@@ -1,12 +1,14 @@
 """The blocking client."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Any
 
 import httpx
 
 from ._base_client import BaseClient
+from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
 from ._errors import PindbError
 from ._requests import (
     READ_ONLY,
@@ -80,6 +82,20 @@ class Client(BaseClient[httpx.Client]):
     def get_entity(self, class_name: str, name: str) -> Entity:
         """Return a handle without contacting the cluster."""
         return Entity(self._http, self._context, format_entity_path(class_name, name))
+
+    def read_changes(self, query: ChangeQuery) -> ChangePage:
+        """Read one page of the change feed."""
+        sender = Entity(self._http, self._context, "")
+        return sender._send_request(build_changes_request(query))
+
+    def follow_changes(self, query: ChangeQuery) -> Iterator[ChangePage]:
+        """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
+        while True:
+            page = self.read_changes(query)
+            yield page
+            query = replace(query, cursor=page.cursor)
+            if not page.has_more:
+                time.sleep(POLL_INTERVAL_SECONDS)
 
     def close(self) -> None:
         self._http.close()

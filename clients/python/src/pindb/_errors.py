@@ -23,6 +23,7 @@ _KINDS_BY_STATUS: dict[int, ErrorKind] = {
     401: "unauthorized",
     403: "unauthorized",
     404: "not_found",
+    410: "not_found",
     413: "too_large",
     421: "unavailable",
     422: "application",
