@@ -8,6 +8,7 @@ use tokio::task::JoinSet;
 
 use crate::{Client, Error, Method};
 
+pub(crate) const CHANGES_PATH: &str = "/v1/changes";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a query without a cursor starts.
@@ -68,7 +69,7 @@ pub struct ChangePage {
 impl Client {
     /// Reads one page of the change feed.
     pub async fn read_changes(&self, query: &ChangeQuery) -> Result<ChangePage, Error> {
-        self.request_json(Method::POST, "/v1/changes", Some(&serde_json::json!(query))).await
+        self.request_json(Method::POST, CHANGES_PATH, Some(&serde_json::json!(query))).await
     }
 
     /// Reads consecutive pages, from `query` on.

@@ -112,7 +112,7 @@ impl Client {
         Entity::new(self.clone(), class, name)
     }
 
-    /// Sends a JSON request to any `path` of the API, such as `/v1/nodes`, with retries. Only a GET is
+    /// Sends a JSON request to any `path` of the API, such as `/v1/nodes`, with retries. Only a read is
     /// repeated after an unknown outcome. An empty response is decoded as `null`.
     pub async fn request_json<T: DeserializeOwned>(
         &self,
@@ -120,7 +120,8 @@ impl Client {
         path: &str,
         body: Option<&serde_json::Value>,
     ) -> Result<T, Error> {
-        let idempotency = if method.is_safe() { Idempotency::ReadOnly } else { Idempotency::None };
+        let is_read_only = method.is_safe() || path == crate::changes::CHANGES_PATH;
+        let idempotency = if is_read_only { Idempotency::ReadOnly } else { Idempotency::None };
         let mut request = Request::new(method, path.to_owned(), &idempotency)?;
         request.body = body.map(|body| body.to_string().into()).unwrap_or_default();
         self.send_with_retries(&request, None, self.shared.config.timeout).await

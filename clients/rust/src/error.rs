@@ -24,7 +24,7 @@ pub enum ErrorKind {
     InvalidRequest,
     /// The token is invalid or lacks the scope (401, 403).
     Unauthorized,
-    /// The class, method or path does not exist (404).
+    /// The class, method or path does not exist (404), or a cursor has expired (410).
     NotFound,
     /// The request is past a size limit (413).
     TooLarge,
@@ -98,7 +98,7 @@ impl Error {
         let kind = match status {
             400 => ErrorKind::InvalidRequest,
             401 | 403 => ErrorKind::Unauthorized,
-            404 => ErrorKind::NotFound,
+            404 | 410 => ErrorKind::NotFound,
             413 => ErrorKind::TooLarge,
             422 => ErrorKind::Application,
             429 => ErrorKind::Overloaded,

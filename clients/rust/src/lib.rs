@@ -29,8 +29,8 @@ mod socket;
 mod sql;
 mod stream_queue;
 
-pub use client::{Client, ClientConfig, Idempotency, RequestOptions};
 pub use changes::{Change, ChangeFollower, ChangeKind, ChangePage, ChangeQuery, ChangeStart};
+pub use client::{Client, ClientConfig, Idempotency, RequestOptions};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeProcess, ObjectStoreProcess};
 pub use entity::{CallResponse, Entity, Location, encode_path_segment, format_entity_path};
 pub use error::{Error, ErrorKind, Outcome};

@@ -72,11 +72,13 @@ pub(super) struct Position {
     /// Where the retention window began, during the first visit of a cursor that starts there. A commit that began
     /// before it may have lost its first fragments, and is then left out.
     pub origin: Option<LogPosition>,
+    /// The period in which a visit last read the partition's manifest.
+    pub manifest_period: u8,
 }
 
 impl From<LogPosition> for Position {
     fn from(next: LogPosition) -> Self {
-        Self { next, offset: None, origin: None }
+        Self { next, ..Self::default() }
     }
 }
 

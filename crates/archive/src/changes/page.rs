@@ -152,8 +152,8 @@ impl ChangePage {
                         .positions
                         .extend(descendants.into_iter().map(|partition| (partition, position)));
                 }
-                Some(Step::Advance { partition, next, has_more }) => {
-                    self.set_position(partition, next.into());
+                Some(Step::Advance { partition, end, has_more }) => {
+                    self.set_position(partition, end);
                     self.has_more |= has_more;
                 }
                 Some(Step::Read(read)) => {

@@ -16,6 +16,8 @@ use crate::maintenance::garbage_collection::get_oldest_start;
 
 /// A partition with a longer backlog waits for its next visit, so that all partitions advance together.
 const MAX_SEGMENTS_PER_VISIT: usize = 16;
+const MANIFEST_PERIODS_PER_RETENTION: u64 = 16;
+const MAX_MANIFEST_PERIOD_SECONDS: u64 = 120;
 
 /// Steps change the cursor in their order. A page can end after any of them.
 pub(super) enum Step {
@@ -25,10 +27,10 @@ pub(super) enum Step {
         descendants: Vec<PartitionId>,
     },
     Read(Arc<SectionRead>),
-    /// Ends a visit. No commit lies between the last read and `next`.
+    /// Ends a visit. No commit lies between the last read and `end`.
     Advance {
         partition: PartitionId,
-        next: LogPosition,
+        end: Position,
         has_more: bool,
     },
 }
@@ -66,8 +68,11 @@ impl Planner {
         partition: PartitionId,
         position: Option<Position>,
     ) -> Result<Vec<Step>, ChangeFeedError> {
-        // A consumer that keeps up reads no partition manifest, since the node's routes name the log.
+        // The node's routes name the log, so a consumer that keeps up reads a partition's manifest only once in each
+        // period. Without that read, an outdated route could hide a later epoch until its changes expire.
+        let manifest_period = self.get_manifest_period(partition);
         if let Some(position @ Position { next, .. }) = position
+            && position.manifest_period == manifest_period
             && let Some((epoch, log_id)) = self.feed.directory.get_latest_claim(partition)
             && epoch == next.epoch
             && let log = self.logs.get_manifest(log_id).await?
@@ -79,7 +84,7 @@ impl Planner {
         }
         let leaves = match self.read_leaves(partition).await {
             // The first claim of a root partition creates its manifest.
-            Err(ArchiveError::NotFound(_)) if position.unwrap_or_default() == Position::default() => {
+            Err(ArchiveError::NotFound(_)) if position.unwrap_or_default().next == LogPosition::default() => {
                 vec![PartitionManifest::new(partition)]
             }
             result => result?,
@@ -89,6 +94,7 @@ impl Planner {
         for leaf in leaves {
             let oldest = get_oldest_start(&leaf);
             let start = position.unwrap_or(Position { origin: Some(oldest), ..oldest.into() });
+            let start = Position { manifest_period, ..start };
             // The manifest has dropped the log ranges before that epoch.
             if start.next.epoch < oldest.epoch {
                 return Err(ChangeFeedError::CursorExpired(leaf.partition));
@@ -103,6 +109,14 @@ impl Planner {
             }
         }
         Ok(steps)
+    }
+
+    /// The periods of different partitions end at different times.
+    fn get_manifest_period(&self, partition: PartitionId) -> u8 {
+        let archive = &self.feed.archive;
+        let period_seconds = archive.config().retention_seconds / MANIFEST_PERIODS_PER_RETENTION;
+        let period_ms = 1000 * period_seconds.clamp(1, MAX_MANIFEST_PERIOD_SECONDS);
+        ((archive.get_wall_time_ms() + (partition.first_hash >> 32)) / period_ms) as u8
     }
 
     /// The leaves of `root`, each with the position after its last archived commit.
@@ -183,7 +197,7 @@ impl Planner {
             for (sections, offset) in [(resumed, offset), (remaining, None)] {
                 if !sections.is_empty() {
                     let (segment, sections) = (segment.clone(), sections.to_vec());
-                    let start = Position { next, offset, origin: start.origin };
+                    let start = Position { next, offset, ..start };
                     steps.push(Step::Read(Arc::new(SectionRead {
                         partition,
                         range,
@@ -194,7 +208,8 @@ impl Planner {
                 }
             }
         }
-        steps.push(Step::Advance { partition, next, has_more });
+        let end = Position { manifest_period: start.manifest_period, ..next.into() };
+        steps.push(Step::Advance { partition, end, has_more });
         Ok(steps)
     }
 
