@@ -817,6 +817,23 @@ paths:
                   failures: { $ref: "#/components/schemas/NodeFailures" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/connectivity:
+    get:
+      operationId: checkConnectivity
+      summary: Probe up to 8 other nodes that this node lists as running
+      security: [{ token: [sql-read] }]
+      responses:
+        "200":
+          description: Whether there were such nodes, and none answered within 2 s
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [is_isolated]
+                properties:
+                  is_isolated: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/probe:
     post:
       operationId: probeRelays

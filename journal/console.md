@@ -55,7 +55,9 @@ been seen to fire.
 
 An isolated node sees what a survivor of a large outage sees, and the page may contact no other origin. The console therefore
 does not decide between the two: from half of the nodes on, it calls their state unknown and links to other nodes. The links
-carry no token, which would end up in the browser's history.
+carry no token, which would end up in the browser's history. The first version used the list of nodes, and its test failed
+intermittently: only an isolated coordinator marks the others as down, and any other node keeps listing them as active. Each poll now
+probes 8 of them.
 
 Counters of failed requests are late, since a stalled write fails only at its deadline, by default after 30 s. The log's sampler
 now follows one unconfirmed batch at a time, which adds nothing to a write. An idle cluster sends the object store too few requests

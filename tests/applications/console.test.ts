@@ -17,7 +17,14 @@ const MARKUP_ENTITY = `Flight/${encodeURIComponent(MARKUP)}`;
 const browser = await launchBrowser();
 const cluster = await Cluster.start("examples/marisol-fares", "--sites=3");
 after(() => cluster.stop());
-const [consoleNode, otherNode] = cluster.listLiveNodes();
+const listing = await fetch(`${cluster.listLiveNodes()[0].url}/v1/nodes`, {
+  headers: { Authorization: `Bearer ${cluster.getToken()}` },
+});
+const { nodes: statuses } = (await listing.json()) as { nodes: { id: string; is_coordinator: boolean }[] };
+// Isolation is harder to detect on a node that is not a coordinator.
+const [consoleNode, otherNode] = cluster
+  .listLiveNodes()
+  .filter(({ id }) => statuses.some((status) => status.id === id && !status.is_coordinator));
 await cluster.callMethod(MARKUP_ENTITY, "addSeats", 3);
 
 /** Opens a tab. An uncaught exception, a policy violation or a request to another origin fails the test. */

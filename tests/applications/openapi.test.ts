@@ -196,6 +196,8 @@ test("cluster operations match the description", async () => {
   for (const operationId of ["listNodes", "probeRelays", "listRecoveries", "checkHealth", "checkReadiness"])
     await checkOperation(operationId);
   await checkOperation("acceptLoss", {}, 400);
+  await checkOperation("checkConnectivity");
+  await checkOperation("getRoutes");
   await checkOperation("listQuarantine");
   await checkOperation("releaseEntity", {}, 404);
   await cluster.destroyNode(thirdNode);

@@ -39,12 +39,13 @@ export function createClusterMonitor({ children, renderSnapshot, signal, nodeId 
  */
 async function fetchSnapshot(nodeId, history, signal) {
   const sinceMs = history.at(-RECENT_SAMPLE_COUNT)?.time_ms ?? 0;
-  /** @type {[ClusterStatus, ClusterActivity]} */
-  const [status, activity] = await Promise.all([
+  /** @type {[ClusterStatus, ClusterActivity, Connectivity]} */
+  const [status, activity, connectivity] = await Promise.all([
     fetchJson("/v1/status", signal),
     fetchJson("/v1/activity", signal, { node: nodeId, since_ms: String(sinceMs) }),
+    fetchJson("/v1/connectivity", signal),
   ]);
-  recordNodes(status, activity.failures);
+  recordNodes(status, connectivity);
   const expectedCount = nodeId ? 1 : status.nodes.filter((node) => node.state !== "stopped").length;
   const totals = new Map(history.map((total) => [total.time_ms, total]));
   for (const total of activity.history) {

@@ -43,8 +43,11 @@ export function createEntityView(parameters, signal) {
     };
     // The first request corrects the serving node's route, which the second one reports.
     const entity = (await fetchEntityJson(key, "", pollSignal).catch(recordProblem))?.result;
-    const entityLocation = await fetchEntityJson(key, "/location", pollSignal).catch(recordProblem);
-    const owner = (await fetchNodes(pollSignal)).find((node) => node.id === entityLocation?.owner);
+    const [entityLocation, nodes] = await Promise.all([
+      fetchEntityJson(key, "/location", pollSignal).catch(recordProblem),
+      fetchNodes(pollSignal),
+    ]);
+    const owner = nodes.find((node) => node.id === entityLocation?.owner);
     updateChildren(properties, [
       entity?.exists === false
         ? createNote("The entity does not exist.")

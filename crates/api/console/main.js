@@ -14,7 +14,6 @@ import { createEntityListView } from "./entity-list-view.js";
 import { createEntityView } from "./entity-view.js";
 import { createNodeListView, createNodeView } from "./node-views.js";
 import { createOverviewView } from "./overview-view.js";
-import { fetchNodes } from "./serving-node.js";
 
 /** A tab links to its first view. */
 const VIEWS = [
@@ -91,8 +90,8 @@ async function verifyToken() {
   renderPage([], () => [createNote("Loading…")]);
   const { signal } = viewController;
   try {
-    /** @type {[{permissions: {scopes: string[]}}, unknown]} */
-    const [{ permissions }] = await Promise.all([fetchJson("/v1/token", signal), fetchNodes(signal)]);
+    /** @type {{permissions: {scopes: string[]}}} */
+    const { permissions } = await fetchJson("/v1/token", signal);
     const canReadSql = permissions.scopes.some((scope) => scope === "sql" || scope === "sql-read");
     allowedViews = VIEWS.filter(
       ({ tab }) => permissions.scopes.includes("admin") || (tab === "Entities" && canReadSql),

@@ -25,13 +25,13 @@ export const isServingNodeIsolated = () => knownList.nodes.some((node) => node.s
  * Remembers and sorts `list`. A node that reaches at most half of the nodes cannot tell their failure from its own
  * isolation, so their state becomes `unreachable`.
  * @param {NodeListing} list
- * @param {Record<string, string>} [failures] The nodes that gave no reply just now.
+ * @param {Connectivity} connectivity
  */
-export function recordNodes(list, failures = {}) {
+export function recordNodes(list, connectivity) {
   list.nodes.sort((left, right) => compareNames(left.id, right.id));
   const expected = list.nodes.filter((node) => node.state !== "stopped");
   const missing = expected.filter(
-    (node) => node.id !== list.node && (node.state === "down" || Object.hasOwn(failures, node.id)),
+    (node) => node.id !== list.node && (node.state === "down" || connectivity.is_isolated),
   );
   if (2 * missing.length >= expected.length) for (const node of missing) node.state = "unreachable";
   knownList = list;
@@ -42,7 +42,12 @@ export function recordNodes(list, failures = {}) {
  * @returns {Promise<NodeStatus[]>}
  */
 export async function fetchNodes(signal) {
-  recordNodes(await fetchJson("/v1/nodes", signal));
+  /** @type {[NodeListing, Connectivity]} */
+  const responses = await Promise.all([
+    fetchJson("/v1/nodes", signal),
+    fetchJson("/v1/connectivity", signal),
+  ]);
+  recordNodes(...responses);
   return knownList.nodes;
 }
 

@@ -18,6 +18,10 @@ interface NodeListing {
   nodes: NodeStatus[];
 }
 
+interface Connectivity {
+  is_isolated: boolean;
+}
+
 interface ClusterStatus extends NodeListing {
   partition_count: number;
   unowned_partition_count: number;

@@ -1,4 +1,5 @@
-//! The recent activity of the cluster or of one node, merged from the nodes' metric histories.
+//! The recent activity of the cluster or of one node, merged from the nodes' metric histories, and whether this node
+//! can reach the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,12 +11,16 @@ use axum::{Json, Router};
 use pindb_cluster::NodeStatus;
 use pindb_protocol::NodeId;
 use pindb_runtime::CallError;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use super::extractors::{Administrator, QueryParameters};
+use super::error::ApiResult;
+use super::extractors::{Administrator, Caller, QueryParameters};
+use crate::Scope;
 use crate::metric_history::{ActivitySample, MAX_SAMPLE_COUNT, MergeableSample, SAMPLE_INTERVAL_MS};
 use crate::node::Node;
-use crate::node_queries::NodeQuery;
+use crate::node_queries::{NodeQuery, query_node};
 
 /// The number of samples that one request collects from all nodes together. A large cluster returns a shorter
 /// history.
@@ -23,10 +28,11 @@ const MAX_COLLECTED_SAMPLES: usize = 20_000;
 /// The time that nodes get to record an interval before it is reported.
 const SAMPLE_DELAY_MS: u64 = 250;
 const OBJECT_STORE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBED_NODE_COUNT: usize = 8;
 
 pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     node.register_query::<HistoryQuery>();
-    Router::new().route("/v1/activity", get(get_activity))
+    Router::new().route("/v1/activity", get(get_activity)).route("/v1/connectivity", get(check_connectivity))
 }
 
 /// The response of `GET /v1/activity`.
@@ -75,6 +81,20 @@ async fn probe_object_store(node: &Node) -> Option<String> {
         Ok(result) => result.err().map(|error| error.to_string()),
         Err(_) => Some(format!("no response within {OBJECT_STORE_TIMEOUT:?}")),
     }
+}
+
+/// The list of nodes cannot show isolation: a node that is not a coordinator keeps the last states that it received.
+async fn check_connectivity(State(node): State<Arc<Node>>, Caller(grant): Caller) -> ApiResult<Json<Value>> {
+    grant.require_scope(Scope::SqlRead)?;
+    let mut peers = node.cluster.list_nodes();
+    peers.retain(|peer| peer.state.is_running() && peer.id != node.context.instance.node_id);
+    peers.shuffle(&mut rand::rng());
+    peers.truncate(PROBED_NODE_COUNT);
+    let query = HistoryQuery { sample_count: 0 };
+    let probes: Vec<_> =
+        peers.iter().map(|peer| Box::pin(query_node(&*node.context.network, &peer.id, &query))).collect();
+    let is_isolated = !probes.is_empty() && futures::future::select_ok(probes).await.is_err();
+    Ok(Json(json!({ "is_isolated": is_isolated })))
 }
 
 async fn get_activity(
