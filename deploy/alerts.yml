@@ -163,6 +163,14 @@ groups:
           summary: "{{ $labels.instance }} cannot read or write its page cache on disk."
           runbook: docs/runbooks.md#pindbcachediskerrors
 
+      - alert: PindbStandbysMissing
+        expr: pindb_standby_ready_partitions / (pindb_cluster_owned_partitions > 0) < 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the partitions of {{ $labels.instance }} have a ready standby."
+          runbook: docs/runbooks.md#pindbstandbysmissing
+
       - alert: PindbClockWrong
         expr: abs(pindb_clock_offset_seconds) > 1 or pindb_clock_synchronized == 0
         for: 2m

@@ -161,6 +161,7 @@ paths:
                   epoch: { type: integer }
                   relays: { type: array, items: { type: string } }
                   partition: { type: [string, "null"] }
+                  standby: { type: [string, "null"] }
                   standby_url: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1188,7 +1189,7 @@ components:
         relayed_log_count: { type: integer }
     ClusterStatus:
       type: object
-      required: [node, partition_count, unowned_partition_count, nodes, loads, round_trips_ms, pins, failovers]
+      required: [node, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, failovers]
       properties:
         node: { type: string }
         partition_count: { type: integer }
@@ -1210,6 +1211,15 @@ components:
                     class: { type: string }
                     name: { type: string }
                     calls_per_second: { type: number }
+        standbys:
+          description: For each host, the standbys of its partitions
+          type: object
+          additionalProperties:
+            type: object
+            required: [ready_partition_count, lag_ms]
+            properties:
+              ready_partition_count: { type: integer }
+              lag_ms: { type: integer }
         round_trips_ms: { type: object, additionalProperties: { type: number } }
         pins:
           type: array

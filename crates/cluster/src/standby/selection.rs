@@ -14,13 +14,17 @@ use crate::routing_table::compute_share;
 
 /// The interval at which a host with too few standbys, or with some in its own site, looks for others.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
-/// A partition changes its standby if two shares differ by this multiple of its own, so the gap always narrows.
+/// A partition changes its standby if two sums of weights differ by this multiple of its own, so the gap always narrows.
 const MIN_GAP_FACTOR: f64 = 1.5;
 /// A standby that lacks CPU time or disk space for this long is replaced, and not chosen for `AVOIDANCE_PERIOD`.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(30);
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(600);
 /// If more standbys than this are overloaded, the cluster probably is, and moving data would add to that.
 const MAX_AVOIDED_HOSTS: usize = 2;
+/// A partition with a hot entity counts as this many, since that entity leaves its successor little time for first calls.
+const HOT_WEIGHT_FACTOR: f64 = 3.0;
+/// A partition counts as hot for this long, so that a changing call rate does not move data back and forth.
+const HOT_PERIOD: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct StandbySelection {
@@ -31,6 +35,8 @@ pub(super) struct StandbySelection {
     available_times: BTreeMap<NodeId, Duration>,
     overload_start_times: BTreeMap<NodeId, Duration>,
     avoidance_end_times: BTreeMap<NodeId, Duration>,
+    /// The last time at which each partition had a hot entity, within `HOT_PERIOD`.
+    hot_times: BTreeMap<PartitionId, Duration>,
     next_search_time: Duration,
 }
 
@@ -57,19 +63,25 @@ impl StandbySelection {
         partitions: &[PartitionId],
         hot_partitions: &[PartitionId],
     ) -> Assignment {
-        let directory = &membership.read_directory();
+        let (directory, now) = (&membership.read_directory(), membership.get_time());
+        self.hot_times.retain(|_, time| now < *time + HOT_PERIOD);
+        self.hot_times.extend(hot_partitions.iter().map(|&partition| (partition, now)));
         self.select_hosts(membership, directory);
         let find_pinned =
             |&partition| Some((partition, self.find_pin_target(membership, directory, partition)?));
         let pinned: BTreeMap<_, _> = partitions.iter().filter_map(find_pinned).collect();
         let unpinned = partitions.iter().filter(|partition| !pinned.contains_key(partition));
-        self.standbys = spread_partitions(&self.hosts, &self.standbys, unpinned.copied());
+        let weigh_partition = |partition: &PartitionId| {
+            let factor = if self.hot_times.contains_key(partition) { HOT_WEIGHT_FACTOR } else { 1.0 };
+            (*partition, factor * compute_share(partition))
+        };
+        self.standbys = spread_partitions(&self.hosts, &self.standbys, unpinned.map(weigh_partition));
         self.separate_hot_entities(directory, hot_partitions);
         self.standbys.extend(pinned);
 
         let mut assignment = Assignment::new();
         for (&partition, node_id) in &self.standbys {
-            self.available_times.entry(node_id.clone()).or_insert(membership.get_time());
+            self.available_times.entry(node_id.clone()).or_insert(now);
             assignment.entry(node_id.clone()).or_default().push(partition);
         }
         assignment
@@ -143,55 +155,56 @@ impl StandbySelection {
     }
 }
 
-/// Gives each of `hosts` about the same share of each placement group, with few changes to `previous`. The children of
+type WeightedPartitions = Vec<(PartitionId, f64)>;
+
+/// Gives each of `hosts` about the same weight of each placement group, with few changes to `previous`. The children of
 /// a split start with their parent's standby, which has their layers.
 fn spread_partitions(
     hosts: &[NodeId],
     previous: &BTreeMap<PartitionId, NodeId>,
-    partitions: impl Iterator<Item = PartitionId>,
+    partitions: impl Iterator<Item = (PartitionId, f64)>,
 ) -> BTreeMap<PartitionId, NodeId> {
     let (mut lists, mut new_partitions, mut groups) =
-        (vec![Vec::new(); hosts.len()], Vec::new(), BTreeSet::new());
-    for partition in partitions.filter(|_| !hosts.is_empty()) {
+        (vec![WeightedPartitions::new(); hosts.len()], Vec::new(), BTreeSet::new());
+    for (partition, weight) in partitions.filter(|_| !hosts.is_empty()) {
         let find_parent =
             || previous.iter().find(|(other, _)| other.overlaps(&partition)).map(|entry| entry.1);
         let standby = previous.get(&partition).or_else(find_parent);
         match hosts.iter().position(|host| Some(host) == standby) {
-            Some(index) => lists[index].push(partition),
-            None => new_partitions.push(partition),
+            Some(index) => lists[index].push((partition, weight)),
+            None => new_partitions.push((partition, weight)),
         }
         groups.insert(partition.group);
     }
-    for partition in new_partitions {
-        let lowest = find_extreme_shares(&lists, partition.group).0;
-        lists[lowest].push(partition);
+    for (partition, weight) in new_partitions {
+        let lightest = find_extreme_lists(&lists, partition.group).0;
+        lists[lightest].push((partition, weight));
     }
     for group in groups {
         loop {
-            let (lowest, highest) = find_extreme_shares(&lists, group);
-            let gap = sum_shares(&lists[highest], group) - sum_shares(&lists[lowest], group);
-            let narrows_gap = |partition: &PartitionId| {
-                let share = compute_share(partition);
-                partition.group == group && share > f64::EPSILON && gap >= MIN_GAP_FACTOR * share
+            let (lightest, heaviest) = find_extreme_lists(&lists, group);
+            let gap = sum_weights(&lists[heaviest], group) - sum_weights(&lists[lightest], group);
+            let narrows_gap = |&(partition, weight): &(PartitionId, f64)| {
+                partition.group == group && weight > f64::EPSILON && gap >= MIN_GAP_FACTOR * weight
             };
-            let Some(index) = lists[highest].iter().rposition(narrows_gap) else { break };
-            let partition = lists[highest].remove(index);
-            lists[lowest].push(partition);
+            let Some(index) = lists[heaviest].iter().rposition(narrows_gap) else { break };
+            let moved = lists[heaviest].remove(index);
+            lists[lightest].push(moved);
         }
     }
     let pairs = std::iter::zip(hosts, lists);
-    pairs.flat_map(|(host, list)| list.into_iter().map(|partition| (partition, host.clone()))).collect()
+    pairs.flat_map(|(host, list)| list.into_iter().map(|(partition, _)| (partition, host.clone()))).collect()
 }
 
-fn sum_shares(partitions: &[PartitionId], group: PlacementGroup) -> f64 {
-    partitions.iter().filter(|partition| partition.group == group).map(compute_share).sum()
+fn sum_weights(list: &WeightedPartitions, group: PlacementGroup) -> f64 {
+    list.iter().filter(|(partition, _)| partition.group == group).map(|(_, weight)| weight).sum()
 }
 
-/// The indexes of the lists with the lowest and the highest share of `group`.
-fn find_extreme_shares(lists: &[Vec<PartitionId>], group: PlacementGroup) -> (usize, usize) {
+/// The indexes of the lists with the lowest and the highest weight of `group`.
+fn find_extreme_lists(lists: &[WeightedPartitions], group: PlacementGroup) -> (usize, usize) {
     // Rounding lets the total number of partitions break ties.
     let get_rank =
-        |&index: &usize| ((sum_shares(&lists[index], group) * 1e9).round() as u64, lists[index].len());
+        |&index: &usize| ((sum_weights(&lists[index], group) * 1e9).round() as u64, lists[index].len());
     ((0..lists.len()).min_by_key(get_rank).unwrap_or(0), (0..lists.len()).max_by_key(get_rank).unwrap_or(0))
 }
 
@@ -199,14 +212,9 @@ fn find_extreme_shares(lists: &[Vec<PartitionId>], group: PlacementGroup) -> (us
 mod tests {
     use super::*;
 
-    fn create_partitions(count: u64) -> impl Iterator<Item = PartitionId> {
-        let width = u64::MAX / count;
+    fn create_partitions(count: u64) -> impl Iterator<Item = (PartitionId, f64)> {
         [PlacementGroup::DEFAULT, PlacementGroup(1)].into_iter().flat_map(move |group| {
-            (0..count).map(move |index| PartitionId {
-                group,
-                first_hash: index * width,
-                last_hash: (index + 1) * width - 1,
-            })
+            (0..count).map(move |hash| (PartitionId { group, first_hash: hash, last_hash: hash }, 1.0))
         })
     }
 
