@@ -78,7 +78,7 @@ pub(crate) struct SharedState {
     pub checkpoint_permits: Semaphore,
     /// Each owned partition whose checkpoints are behind holds a clone.
     pub checkpoint_backlog: Arc<()>,
-    /// Each running move holds a clone.
+    /// Each running move or takeover holds a clone.
     pub upload_urgency: Arc<()>,
     /// A node runs one compaction and one garbage collection at a time.
     pub compaction_lock: Mutex<()>,

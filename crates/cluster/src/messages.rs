@@ -72,7 +72,7 @@ define_requests! {
     GetTime on Control -> u64;
     GetVouchers on Control -> Vec<Voucher>;
     UpdateStandby on Control -> Vec<StandbyReport>;
-    PrepareStandby on Control -> Result<bool, NotAccepting>;
+    PrepareStandby on Calls -> Result<bool, NotAccepting>;
     GetStandbyStatus on Control -> StandbyStatus;
 }
 
@@ -238,7 +238,7 @@ pub(crate) struct StandbyReport {
 }
 
 /// Makes the successor in a planned move a standby. The reply follows within seconds, and says whether it has caught
-/// up. It needs protocol version 2.
+/// up. It needs protocol version 2. Its lane opens the connection for the calls that will wait during the move.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrepareStandby {
     pub update: UpdateStandby,

@@ -178,9 +178,9 @@ impl Archive {
         Arc::strong_count(&self.shared.checkpoint_backlog) > 1
     }
 
-    /// No upload waits for checkpoints until the returned guard is dropped.
+    /// Until the returned guard is dropped, no upload waits for checkpoints, and slow requests are duplicated sooner.
     #[must_use]
-    pub fn suspend_upload_delay(&self) -> impl Send + use<> {
+    pub fn expedite_requests(&self) -> impl Send + use<> {
         self.shared.upload_urgency.clone()
     }
 

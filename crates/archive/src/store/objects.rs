@@ -1,6 +1,7 @@
 //! Reads, writes, listings and deletions of immutable objects.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -136,6 +137,11 @@ impl Archive {
         self.spawn_operation(async move { archive.execute_put(&path, &payload, mode).await })
     }
 
+    /// A move or a takeover waits for the slowest of many requests, so those are duplicated sooner.
+    fn is_expedited(&self) -> bool {
+        !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
+    }
+
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
     async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
         let client = self.get_client();
@@ -143,7 +149,7 @@ impl Archive {
         let _permit = permits.acquire().await;
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
-        let delay = client.get_latency.get_hedge_delay(2);
+        let delay = client.get_latency.get_hedge_delay(if self.is_expedited() { 1 } else { 2 });
         let request = self.hedge_request(delay, || client.store.get_opts(path, options.clone()));
         let response = apply_timeout(0, request).await?;
         client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
@@ -165,7 +171,8 @@ impl Archive {
         // The time that the transfer takes at 50 MB/s.
         let transfer_time = Duration::from_micros(content_bytes / 50);
         let start_time = self.get_monotonic_time() + transfer_time;
-        let delay = self.shared.put_latency.get_hedge_delay(3) + transfer_time;
+        let median_multiple = if self.is_expedited() { 1 } else { 3 };
+        let delay = self.shared.put_latency.get_hedge_delay(median_multiple) + transfer_time;
         let response = apply_timeout(content_bytes, self.hedge_request(delay, attempt)).await?;
         self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         Ok(response.into())

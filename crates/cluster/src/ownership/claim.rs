@@ -136,6 +136,7 @@ impl ClaimBatch {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
         let start_time = membership.get_time();
+        let _guard = cluster.followers.is_seeded(partition).then(|| cluster.archive.expedite_requests());
         if let Some(log) = &self.previous_log {
             cluster.followers.start_takeover(partition, log, start_time);
         }

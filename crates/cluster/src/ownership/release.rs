@@ -50,7 +50,7 @@ pub(crate) async fn move_partitions(
     if kind == MoveKind::Optional {
         preparation.seed_successors().await;
     }
-    let _guard = cluster.archive.suspend_upload_delay();
+    let _guard = cluster.archive.expedite_requests();
     let round_duration = preparation.catch_up_successors().await;
     let MovePreparation { assignment, refusals, .. } = preparation;
     let Some(round_duration) = round_duration else { return refusals };
@@ -68,7 +68,7 @@ pub(crate) async fn move_partitions(
 
 async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assignment: Assignment) {
     let start_time = Instant::now();
-    let _guard = cluster.archive.suspend_upload_delay();
+    let _guard = cluster.archive.expedite_requests();
     let mut closing = FuturesUnordered::new();
     for (successor, partitions) in &assignment {
         for &partition in partitions {
@@ -143,7 +143,7 @@ pub(crate) async fn split_partition(
 ) {
     let (cluster, task_owned) = (cluster.clone(), owned.clone());
     let task = owned.tasks.spawn(async move {
-        let (owned, _guard) = (task_owned, cluster.archive.suspend_upload_delay());
+        let (owned, _guard) = (task_owned, cluster.archive.expedite_requests());
         let epoch = close_partition(&cluster, &owned, partition).await?.epoch;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };

@@ -15,7 +15,7 @@ pub struct LogWriterConfig {
     pub relay_timeout_ms: u64,
     /// A relay that syncs nothing for this long, or lags by five times as long, is replaced.
     pub relay_stall_timeout_ms: u64,
-    /// How often the writer looks for better relays.
+    /// How often the writer looks for better relays. A relay that is shutting down waits for that.
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
@@ -51,7 +51,7 @@ impl Default for LogWriterConfig {
             heartbeat_interval_ms: 100,
             relay_timeout_ms: 800,
             relay_stall_timeout_ms: 2000,
-            relay_selection_interval_ms: 2000,
+            relay_selection_interval_ms: 500,
             batch_interval_us: 250,
             max_batch_interval_us: 8000,
             max_batch_kib: 256,
