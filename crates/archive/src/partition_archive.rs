@@ -26,8 +26,6 @@ use crate::store::read_cache::ReadMode;
 
 /// For this long after a partition is opened, most of its entities are expected to be restored.
 const BULK_RESTORE_PERIOD: Duration = Duration::from_secs(10);
-/// A former standby serves first calls from its disk cache, and leaves them the CPU for this long.
-const STANDBY_PREFETCH_DELAY: Duration = Duration::from_secs(10);
 /// Prepared pages that no restore has taken within this time are dropped.
 const PREPARED_RESTORE_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -193,7 +191,9 @@ impl PartitionSource for PartitionArchive {
     }
 
     fn get_prefetch_delay(&self) -> Duration {
-        if self.was_seeded { STANDBY_PREFETCH_DELAY } else { Duration::ZERO }
+        // A former standby serves first calls from its disk cache, and leaves them the CPU.
+        let end_time = if self.was_seeded { self.bulk_restore_end_time } else { Duration::ZERO };
+        end_time.saturating_sub(self.reader.archive.get_monotonic_time())
     }
 
     fn prefetch_entities(

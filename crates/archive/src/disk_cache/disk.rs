@@ -50,11 +50,15 @@ impl LocalCacheDisk {
 
 impl CacheDisk for LocalCacheDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        let describe_file = |entry: io::Result<std::fs::DirEntry>| {
+        let mut files = Vec::new();
+        for entry in std::fs::read_dir(&self.0)? {
             let entry = entry?;
-            Ok((entry.file_name().to_string_lossy().into(), entry.metadata()?.len()))
-        };
-        std::fs::read_dir(&self.0)?.map(describe_file).collect()
+            // The file may have been deleted since it was listed.
+            files.extend(
+                entry.metadata().map(|metadata| (entry.file_name().to_string_lossy().into(), metadata.len())),
+            );
+        }
+        Ok(files)
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {

@@ -24,6 +24,7 @@ pub use self::disk::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 use crate::Archive;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const SWEEPS_PER_LISTING: u64 = 12;
 /// A part that no view has is kept for this many sweeps, since its partition often returns after a restart or a move.
 const MAX_UNUSED_SWEEPS: u32 = 120;
 /// The cache stops growing at this much free disk space, before the spill files and the relay's log do.
@@ -154,7 +155,25 @@ impl DiskCache {
         removed.iter().for_each(|(_, part)| self.remove_files(part, |_| true));
     }
 
-    fn sweep_parts(&self) {
+    /// Forgets the files that another program has deleted or truncated, so that they are downloaded again.
+    fn forget_missing_files(&self) {
+        // A file that is written after this copy may be missing from the listing.
+        let parts =
+            Vec::from_iter(self.parts.lock().values().map(|part| (part.clone(), part.files.lock().clone())));
+        let sizes = match self.disk.list_files() {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return,
+            result => BTreeMap::from_iter(result.unwrap_or_default()),
+        };
+        for (part, mut files) in parts {
+            files.retain(|file| sizes.get(&part.format_file_name(file)) != Some(&(file.end - file.start)));
+            self.remove_files(&part, |file| files.contains(file));
+        }
+    }
+
+    fn sweep_parts(&self, sweep_number: u64) {
+        if sweep_number.is_multiple_of(SWEEPS_PER_LISTING) {
+            self.forget_missing_files();
+        }
         let is_disk_full = || self.get_free_disk_bytes() < MIN_FREE_BYTES;
         let was_disk_full = is_disk_full();
         self.remove_unused_parts(|part| {
@@ -195,10 +214,10 @@ impl Archive {
         let cache = self.shared.disk_cache.get_or_init(|| Arc::new(cache)).clone();
         let tasks = self.shared.tasks.to_background_scope();
         tasks.clone().spawn(async move {
-            loop {
+            for sweep_number in 1.. {
                 tokio::time::sleep(SWEEP_INTERVAL).await;
                 let cache = cache.clone();
-                tasks.run_blocking(move || cache.sweep_parts()).await;
+                tasks.run_blocking(move || cache.sweep_parts(sweep_number)).await;
             }
         });
         Ok(())

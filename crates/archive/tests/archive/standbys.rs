@@ -63,7 +63,7 @@ struct Fixture {
     successor: Host,
     standby: PartitionStandby,
     disk: Arc<Faulty<Arc<LocalCacheDisk>>>,
-    _directory: tempfile::TempDir,
+    directory: tempfile::TempDir,
 }
 
 fn list_busy_keys() -> [EntityKey; 2] {
@@ -79,16 +79,7 @@ impl Fixture {
         let (owner, successor) = (cluster.start_first_host(1).await, cluster.start_host().await);
         successor.archive.attach_disk_cache(disk.clone()).unwrap();
         let standby = PartitionStandby::new(&successor.archive, ROOT_PARTITION);
-        Self {
-            store,
-            cluster,
-            model: Model::new(seed),
-            owner,
-            successor,
-            standby,
-            disk,
-            _directory: directory,
-        }
+        Self { store, cluster, model: Model::new(seed), owner, successor, standby, disk, directory }
     }
 
     /// Entities 0 and 2 are large, and entities 0 and 1 are busy.
@@ -146,7 +137,7 @@ impl Fixture {
             archive.open_partition_with_standby(&manifest, &[log], Some(&self.standby)).await.unwrap();
         source.stop();
         self.successor.partitions.insert(ROOT_PARTITION, (manifest.epoch, source));
-        (self.successor, self.model, self._directory)
+        (self.successor, self.model, self.directory)
     }
 }
 
@@ -198,7 +189,7 @@ async fn a_corrupt_disk_costs_reads_of_the_object_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_disk_cache_drops_replaced_objects_and_survives_a_restart() {
+async fn the_disk_cache_drops_replaced_objects_survives_a_restart_and_replaces_deleted_files() {
     let mut fixture = Fixture::new(1).await;
     for _ in 0..20 {
         for page_count in [0, 500] {
@@ -219,4 +210,9 @@ async fn the_disk_cache_drops_replaced_objects_and_survives_a_restart() {
     *fixture.store.state.lock() = StoreState::default();
     assert_eq!(fixture.catch_up().await, Ok(true));
     assert!(fixture.store.state.lock().get_bytes < cached_bytes / 10);
+
+    std::fs::remove_dir_all(fixture.directory.path()).unwrap();
+    sleep_seconds(70).await;
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    assert_eq!(fixture.disk.list_files().unwrap().iter().map(|file| file.1).sum::<u64>(), cached_bytes);
 }
