@@ -149,6 +149,7 @@ define_catalog! {
     Counter pindb_standby_failures_total: "Failed attempts of this host to catch up as a standby. Each is retried.";
     Gauge pindb_standby_followed_partitions: "Partitions of other hosts of which this host keeps a copy.";
     Gauge pindb_standby_lag_seconds: "The longest time for which a standby of this host's partitions has been behind the archive.";
+    Gauge pindb_standby_prepared_entities: "Busy entities of other hosts whose pages this host keeps ready.";
     Counter pindb_standby_prepared_restores_total: "Busy entities that this host took over with their pages ready.";
     Gauge pindb_standby_ready_partitions: "This host's partitions that have a ready standby.";
 

@@ -72,6 +72,11 @@ impl PartitionStandby {
         self.is_seeded.load(Relaxed)
     }
 
+    /// The number of busy entities whose pages are ready.
+    pub fn count_prepared_entities(&self) -> usize {
+        self.prepared_entities.lock().values().filter(|(entity, _)| entity.is_seeded.load(Relaxed)).count()
+    }
+
     /// Whether the latest catch-up ended because the disk cache is full or failing.
     pub fn has_disk_failed(&self) -> bool {
         self.has_disk_failed.load(Relaxed)

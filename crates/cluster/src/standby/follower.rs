@@ -193,6 +193,8 @@ pub(crate) async fn expire_followers(cluster: Arc<Cluster>) {
         followers.retain(|&partition, follower| {
             now < follower.update_time + UNASSIGNED_LIFETIME || is_assigned(partition)
         });
+        let prepared_counts = followers.values().map(|follower| follower.standby.count_prepared_entities());
+        metrics::gauge!("pindb_standby_prepared_entities").set(prepared_counts.sum::<usize>() as f64);
         metrics::gauge!("pindb_standby_followed_partitions").set(followers.len() as f64);
     }
 }
