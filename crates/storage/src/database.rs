@@ -218,7 +218,7 @@ impl Database {
         let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
         let source = self.0.source.as_ref().ok_or_else(create_error)?;
         let mut read = source.read_pages(page_index);
-        let pages = (&mut read).now_or_never().unwrap_or_else(|| {
+        let pages = source.is_local().then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {
             self.0.fault_count.fetch_add(1, Ordering::Relaxed);
             metrics::counter!("pindb_cache_page_fetches_total").increment(1);
             self.get_cache().run_blocking(|| block_on(read))

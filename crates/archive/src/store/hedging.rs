@@ -1,5 +1,6 @@
 //! Timeouts, retries and duplicates of slow requests.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -129,9 +130,15 @@ pub(crate) async fn limit_restore_time<T>(restore: impl Future<Output = Result<T
 }
 
 impl Archive {
+    /// A move or a standby's takeover waits for the slowest of a few small requests. Those are duplicated sooner, and
+    /// need no hedge credit.
+    pub(super) fn is_expedited(&self) -> bool {
+        !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
+    }
+
     pub(super) fn try_pay_for_duplicate(&self) -> bool {
         // Half of the budget is kept for retries, without which a request fails.
-        self.shared.hedge_credit.try_withdraw(self.get_monotonic_time())
+        (self.is_expedited() || self.shared.hedge_credit.try_withdraw(self.get_monotonic_time()))
             && self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2)
     }
 
@@ -207,7 +214,6 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::sync::Arc;
 
     use object_store::memory::InMemory;
     use pindb_executor::{SeededEnvironment, TaskScope};

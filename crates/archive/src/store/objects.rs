@@ -1,7 +1,6 @@
 //! Reads, writes, listings and deletions of immutable objects.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -135,11 +134,6 @@ impl Archive {
     ) -> BoxFuture<'static, Result<UpdateVersion>> {
         let (archive, path, payload) = (self.clone(), path.clone(), payload.clone());
         self.spawn_operation(async move { archive.execute_put(&path, &payload, mode).await })
-    }
-
-    /// A move or a takeover waits for the slowest of many requests, so those are duplicated sooner.
-    fn is_expedited(&self) -> bool {
-        !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
     }
 
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
