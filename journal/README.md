@@ -46,6 +46,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
+| | [script-clients](script-clients.md) | HTTP/2 in the TypeScript and Python clients |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
 | | [token-checks](token-checks.md) | The cost of checking a token, and restrictions during an upgrade |

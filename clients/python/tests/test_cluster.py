@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import multiprocessing
 import os
 import signal
 import sqlite3
@@ -15,6 +16,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
+import httpx
 import pytest
 
 from pindb import AsyncClient, ChangeQuery, Client, PindbError, SqlValue
@@ -27,6 +29,7 @@ SEAT_COUNT = 200
 class Cluster:
     urls: list[str]
     token: str
+    fault_url: str
     pids_by_node: dict[str, int]
 
 
@@ -43,6 +46,7 @@ def cluster() -> Iterator[Cluster]:
             yield Cluster(
                 [node["url"] for node in nodes],
                 description["token"],
+                description["fault_url"],
                 {node["id"]: node["pid"] for node in nodes},
             )
         finally:
@@ -50,7 +54,18 @@ def cluster() -> Iterator[Cluster]:
 
 
 def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cluster) -> None:
-    values: list[SqlValue] = [None, -(2**63), 2**53 + 1, 1.0, 0.1, float("-inf"), "text", b"\x00\xff"]
+    values: list[SqlValue] = [
+        None,
+        -(2**63),
+        2**53 + 1,
+        2.0**53,
+        2.0**60,
+        1.0,
+        0.1,
+        float("-inf"),
+        "text",
+        b"\x00\xff",
+    ]
     with Client(cluster.urls, cluster.token) as client:
         entity = client.get_entity("Flight", "sql/ü ?")
         entity.execute_sql(
@@ -97,6 +112,40 @@ def test_the_examples_reports_follow_the_change_feed(cluster: Cluster, tmp_path:
             assert database.execute("SELECT sum(revenue_cents) FROM daily_revenue").fetchall() == [(17_800,)]
             # The second run gets every change again.
             database.execute("UPDATE progress SET cursor = NULL")
+
+
+def test_a_blocking_client_works_in_both_processes_after_a_fork(cluster: Cluster) -> None:
+    with Client(cluster.urls, cluster.token) as client:
+        entity = client.get_entity("Flight", "fork")
+        entity.execute_sql("CREATE TABLE items (value)")
+        child = multiprocessing.get_context("fork").Process(
+            target=entity.execute_sql, args=["INSERT INTO items VALUES (1)"]
+        )
+        child.start()
+        child.join()
+        assert entity.query_sql("SELECT value FROM items")[0].rows == [[1]]
+
+
+def test_each_increment_is_applied_once_across_the_owners_isolation(cluster: Cluster) -> None:
+    with Client(cluster.urls, cluster.token, timeout_seconds=60) as client, ThreadPoolExecutor(16) as pool:
+        counter = client.get_entity("Flight", "isolation")
+        counter.execute_sql("CREATE TABLE counter AS SELECT 0 AS value")
+        url = f"{cluster.fault_url}/nodes/{counter.get_location().owner}"
+
+        def set_isolation(*, is_isolated: bool) -> None:
+            headers = {"authorization": f"Bearer {cluster.token}"}
+            httpx.put(
+                url, headers=headers, json={"isolated": is_isolated}, trust_env=False
+            ).raise_for_status()
+
+        def increment_counter(index: int) -> SqlValue:
+            if index == 100:
+                set_isolation(is_isolated=True)
+            return counter.execute_sql("UPDATE counter SET value = value + 1 RETURNING value")[0].rows[0][0]
+
+        assert set(pool.map(increment_counter, range(400))) == set(range(1, 401))
+        set_isolation(is_isolated=False)
+        assert counter.query_sql("SELECT value FROM counter")[0].rows == [[400]]
 
 
 def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Cluster) -> None:

@@ -1,4 +1,5 @@
 // The change feed.
+import { CLUSTER_TARGET } from "./request.ts";
 import type { Transport } from "./transport.ts";
 
 const POLL_INTERVAL_MS = 1000;
@@ -49,7 +50,9 @@ export async function readChanges<Event>(
 ): Promise<ChangePage<Event>> {
   const { className, ...parameters } = query;
   const body = { ...parameters, class: className };
-  const page = (await transport.send("/v1", "changes", body, { isReadOnly: true })) as EncodedPage<Event>;
+  const page = (await transport.send(CLUSTER_TARGET, "changes", body, {
+    isReadOnly: true,
+  })) as EncodedPage<Event>;
   const changes = page.changes.map((change) => ({
     type: change.type,
     className: change.class,

@@ -1,6 +1,10 @@
 import { type ChangePage, type ChangeQuery, followChanges, readChanges } from "./changes.ts";
+import type { ClientConfig, RequestOptions } from "./config.ts";
+import type { Connector } from "./connection.ts";
 import { createInvalidRequestError } from "./error.ts";
-import { type ClientConfig, type RequestOptions, Transport } from "./transport.ts";
+import { connectWithFetch } from "./fetch-connection.ts";
+import type { Target } from "./request.ts";
+import { Transport } from "./transport.ts";
 
 /** An integer outside the safe range of `number` is a `bigint`. */
 export type SqlValue = null | number | bigint | string | Uint8Array;
@@ -63,20 +67,22 @@ function decodeRow(row: EncodedRow): SqlValue[] {
   );
 }
 
-/** A route cache for one cluster. Create one and share it. */
+/** The connections and routes of one cluster. Create one and share it. */
 export class Client {
+  protected static readonly connect: Connector = connectWithFetch;
   readonly #transport: Transport;
 
   constructor(config: ClientConfig) {
-    this.#transport = new Transport(config);
+    this.#transport = new Transport(config, new.target.connect);
   }
 
   /** Returns a handle without contacting the cluster. `Class` types its methods' arguments and results. */
   getEntity<Class = Methods>(className: string, name: string): Entity<Class> {
-    return new Entity(
-      this.#transport,
-      `/v1/entities/${encodePathSegment(className)}/${encodePathSegment(name)}`,
-    );
+    return new Entity(this.#transport, {
+      path: `/v1/entities/${encodePathSegment(className)}/${encodePathSegment(name)}`,
+      routingKey: `${className}\0${name}`,
+      site: /^site:([^:]*):/.exec(name)?.[1],
+    });
   }
 
   /** Reads one page of the change feed. `Event` types the emitted values. */
@@ -93,11 +99,11 @@ export class Client {
 /** A handle to one entity. Its methods reject with a `PindbError`. */
 export class Entity<Class = Methods> {
   readonly #transport: Transport;
-  readonly #path: string;
+  readonly #target: Target;
 
-  constructor(transport: Transport, path: string) {
+  constructor(transport: Transport, target: Target) {
     this.#transport = transport;
-    this.#path = path;
+    this.#target = target;
   }
 
   /** Calls `method`, which is applied at most once however many attempts it takes. */
@@ -125,7 +131,7 @@ export class Entity<Class = Methods> {
     // JSON would turn a trailing `undefined` into `null`, which does not select a parameter's default.
     while (values.length > 0 && values.at(-1) === undefined) values.pop();
     const response = await this.#transport.send(
-      this.#path,
+      this.#target,
       `call/${encodePathSegment(method)}`,
       values,
       options,
@@ -149,7 +155,7 @@ export class Entity<Class = Methods> {
   ): Promise<SqlResponse> {
     const body = { statements: statements.map(encodeStatement) };
     const suffix = options.isReadOnly ? "query" : "sql";
-    const { results, sequence } = (await this.#transport.send(this.#path, suffix, body, options)) as {
+    const { results, sequence } = (await this.#transport.send(this.#target, suffix, body, options)) as {
       results: { columns: string[]; rows: EncodedRow[]; rows_affected: number }[];
       sequence: number;
     };
@@ -164,6 +170,8 @@ export class Entity<Class = Methods> {
   }
 
   async getLocation(): Promise<Location> {
-    return (await this.#transport.send(this.#path, "location", undefined, { isReadOnly: true })) as Location;
+    return (await this.#transport.send(this.#target, "location", undefined, {
+      isReadOnly: true,
+    })) as Location;
   }
 }

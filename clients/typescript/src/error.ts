@@ -28,12 +28,24 @@ const KINDS_BY_STATUS: Partial<Record<number, ErrorKind>> = {
   504: "timeout",
 };
 
+/** A value that an entity's method threw, with its own enumerable fields. */
+export interface Exception {
+  name?: string;
+  message?: string;
+  code?: unknown;
+  /** An `Exception` if the cause was an `Error`, and otherwise its value. */
+  cause?: unknown;
+  [field: string]: unknown;
+}
+
 export class PindbError extends Error {
   override readonly name = "PindbError";
   /** The delay that the server asked for. */
   retryAfterMs?: number;
   /** The key that the request carried. Sending the request again with it resolves an unknown outcome. */
   idempotencyKey?: string;
+  /** What the method threw, if `code` is `application_error`. */
+  exception?: Exception;
 
   constructor(
     readonly kind: ErrorKind,
@@ -57,29 +69,11 @@ export function createInvalidRequestError(message: string): PindbError {
   return new PindbError("invalid_request", "bad_request", message, "not_applied");
 }
 
-/** Decodes an error response. A body that pindb did not write, such as a proxy's, has an unknown outcome. */
-export function decodeError(status: number, body: string): PindbError {
-  const kind = KINDS_BY_STATUS[status] ?? "internal";
-  try {
-    const { code, message, outcome } = (JSON.parse(body) as { error: Record<string, unknown> }).error;
-    if (typeof code !== "string" || typeof message !== "string") throw new TypeError("not a pindb error");
-    return new PindbError(kind, code, message, outcome === "not_applied" ? outcome : "unknown");
-  } catch {
-    return new PindbError(kind, "invalid_response", `status ${status}: ${body.slice(0, 200)}`, "unknown");
-  }
+export function createConnectionError(url: string, cause: unknown, outcome: Outcome): PindbError {
+  const message = `the connection to ${url} failed: ${String(cause)}`;
+  return new PindbError("connection", "connection_failed", message, outcome, { cause });
 }
 
-function isConnectFailure(cause: unknown): boolean {
-  if (cause instanceof AggregateError) return cause.errors.every(isConnectFailure);
-  const { syscall, code = "" } = (cause ?? {}) as { syscall?: string; code?: string };
-  return (
-    syscall === "connect" || syscall === "getaddrinfo" || /CONNECT_TIMEOUT|CERT|UNABLE_TO_VERIFY/.test(code)
-  );
-}
-
-/** Describes a failure of `fetch`. Only a connection that never opened is known to have sent nothing. */
-export function convertFetchError(error: unknown): PindbError {
-  const cause = error instanceof Error ? (error.cause ?? error) : error;
-  const outcome = isConnectFailure(cause) ? "not_applied" : "unknown";
-  return new PindbError("connection", "connection_failed", String(cause), outcome, { cause });
+export function getErrorKind(status: number): ErrorKind {
+  return KINDS_BY_STATUS[status] ?? "internal";
 }

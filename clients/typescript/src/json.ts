@@ -19,9 +19,17 @@ function encodeValue(_key: string, value: unknown): unknown {
   return value;
 }
 
+/** An entity receives a long integer literal as a bigint, so a number of that size gets an exponent. */
+const NUMBER_STRINGIFIERS = [
+  {
+    test: (value: unknown) => typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER,
+    stringify: (value: unknown) => (value as number).toExponential(),
+  },
+];
+
 export function encodeJson(value: object): string | undefined {
   try {
-    return stringify(value, encodeValue);
+    return stringify(value, encodeValue, undefined, NUMBER_STRINGIFIERS);
   } catch (error) {
     throw createInvalidRequestError(`cannot encode the request: ${String(error)}`);
   }

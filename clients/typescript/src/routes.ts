@@ -1,51 +1,93 @@
-import QuickLRU from "quick-lru";
+// Chooses the node for each attempt. Any node forwards to the owner, so a stale route costs one hop.
+import { createInvalidRequestError } from "./error.ts";
+import { type Network, Node } from "./node.ts";
+import { type Route, RouteTable } from "./route-table.ts";
 
-/** How long a node is avoided after it failed to answer. */
-const FAILURE_COOLDOWN_MS = 30_000;
-/** A node that answered another request this recently is only slow. Avoiding it would spread its overload. */
-const RECENT_SUCCESS_MS = 500;
+/** Past this many tables, those of sites that do not exist are dropped. */
+const MAX_TABLE_COUNT = 1024;
 
-/** Chooses the node for each attempt. Any node forwards to the owner, so a stale route costs one hop. */
+/** Returns the same text for all spellings of a base URL, or undefined if it is not an HTTP URL. */
+export function normalizeUrl(text: string): string | undefined {
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  return url && /^https?:$/.test(url.protocol) ? url.origin + url.pathname.replace(/\/$/, "") : undefined;
+}
+
+/** Searches cyclically from a random index. */
+function findRandomNode(nodes: Node[], isMatch: (node: Node) => boolean): Node | undefined {
+  const startIndex = Math.floor(Math.random() * nodes.length);
+  for (let offset = 0; offset < nodes.length; offset++) {
+    const node = nodes[(startIndex + offset) % nodes.length];
+    if (isMatch(node)) return node;
+  }
+}
+
 export class Routes {
-  readonly #seedUrls: string[];
-  readonly #ownerUrls = new QuickLRU<string, string>({ maxSize: 65_536 });
-  readonly #failureTimes = new QuickLRU<string, number>({ maxSize: 4096, maxAge: FAILURE_COOLDOWN_MS });
-  readonly #recentSuccesses = new QuickLRU<string, true>({ maxSize: 4096, maxAge: RECENT_SUCCESS_MS });
+  readonly #network: Network;
+  readonly #configuredNodes: Node[];
+  readonly #nodes = new Map<string, Node>();
+  readonly #tables = new Map<string | undefined, RouteTable>();
 
-  constructor(seedUrls: string[]) {
-    this.#seedUrls = seedUrls;
-  }
-
-  /** Returns the entity's owner, else a random healthy seed, else the seed that failed longest ago. */
-  selectUrl(entityPath: string): string {
-    const ownerUrl = this.#ownerUrls.get(entityPath);
-    if (ownerUrl !== undefined && !this.#failureTimes.has(ownerUrl)) return ownerUrl;
-    const failureTimes = this.#seedUrls.map((url) => this.#failureTimes.peek(url) ?? -Infinity);
-    const earliestTime = Math.min(...failureTimes);
-    const candidates = this.#seedUrls.filter((_, index) => failureTimes[index] === earliestTime);
-    return candidates[Math.floor(Math.random() * candidates.length)];
-  }
-
-  /** Records the owner that the node at `sourceUrl` named, unless that would downgrade from TLS. */
-  recordOwner(entityPath: string, ownerUrl: string, sourceUrl: string): void {
-    if (
-      ownerUrl.startsWith("https://") ||
-      (ownerUrl.startsWith("http://") && sourceUrl.startsWith("http://"))
-    ) {
-      this.#ownerUrls.set(entityPath, ownerUrl.replace(/\/$/, ""));
+  constructor(urls: string[], network: Network) {
+    if (urls.length === 0) throw createInvalidRequestError("urls must name at least one host");
+    for (const text of urls) {
+      const url = normalizeUrl(text);
+      if (!url) throw createInvalidRequestError(`"${text}" is not an http:// or https:// URL`);
+      this.#nodes.set(url, new Node(url, true, network));
     }
+    this.#network = network;
+    this.#configuredNodes = [...this.#nodes.values()];
   }
 
-  removeOwner(entityPath: string): void {
-    this.#ownerUrls.delete(entityPath);
+  /** Returns the node with a URL from the server, unless the URL is invalid or would downgrade from TLS. */
+  registerNode(text: string): Node | undefined {
+    const url = normalizeUrl(text);
+    const requiresTls = this.#configuredNodes.every((node) => node.url.startsWith("https:"));
+    if (!url || (requiresTls && !url.startsWith("https:"))) return undefined;
+    if (!this.#nodes.has(url)) this.#nodes.set(url, new Node(url, false, this.#network));
+    return this.#nodes.get(url);
   }
 
-  recordSuccess(url: string): void {
-    this.#recentSuccesses.set(url, true);
+  /** Forgets the nodes that no route refers to. Their connections close when they are idle. */
+  removeUnusedNodes(): void {
+    const usedNodes = new Set<Node | undefined>(this.#configuredNodes);
+    for (const table of this.#tables.values())
+      for (const route of table.routes) usedNodes.add(route.owner).add(route.standby);
+    for (const [url, node] of this.#nodes) if (!usedNodes.has(node)) this.#nodes.delete(url);
   }
 
-  recordFailure(url: string, isTimeout: boolean): void {
-    if (isTimeout && this.#recentSuccesses.has(url)) return;
-    this.#failureTimes.set(url, performance.now());
+  getTable(site: string | undefined): RouteTable {
+    let table = this.#tables.get(site);
+    if (table) return table;
+    if (this.#tables.size >= MAX_TABLE_COUNT) {
+      for (const [key, { isInitialized, routes }] of this.#tables)
+        if (isInitialized && !routes.some((route) => route.owner)) this.#tables.delete(key);
+    }
+    this.#tables.set(site, (table = new RouteTable()));
+    return table;
+  }
+
+  /**
+   * Returns the first usable node that `isExcluded` does not match: the owner, the standby, a configured node, or
+   * any other. It reconnects in the background to the unusable nodes that it would have preferred.
+   */
+  findUsableNode(route: Route | undefined, isExcluded?: (node: Node) => boolean): Node | undefined {
+    const isEligible = (node: Node): boolean => node.isUsable && !isExcluded?.(node);
+    const checkNode = (node: Node): boolean => {
+      if (!node.isUsable) node.reconnectIfDue();
+      return isEligible(node);
+    };
+    if (route?.owner && checkNode(route.owner)) return route.owner;
+    if (route?.standby && checkNode(route.standby)) return route.standby;
+    const configuredNode = findRandomNode(this.#configuredNodes, checkNode);
+    if (configuredNode || this.#network.directAccess === "failing") return configuredNode;
+    return findRandomNode([...this.#nodes.values()], isEligible);
+  }
+
+  /** Returns the configured node that failed longest ago. */
+  selectFallbackNode(): Node {
+    const getFailureTime = (node: Node): number => node.failure?.time ?? 0;
+    return this.#configuredNodes.reduce((best, node) =>
+      getFailureTime(node) < getFailureTime(best) ? node : best,
+    );
   }
 }

@@ -33,15 +33,26 @@ after(async () => {
 
 const clusterFilePath = join(directory, "cluster.json");
 while (!existsSync(clusterFilePath) && (child.exitCode ?? child.signalCode) === null) await sleep(50);
-const { token, nodes } = JSON.parse(readFileSync(clusterFilePath, "utf8")) as {
+const { token, nodes, fault_url } = JSON.parse(readFileSync(clusterFilePath, "utf8")) as {
   token: string;
+  fault_url: string;
   nodes: { id: string; url: string; pid: number }[];
 };
 const client = new Client({ urls: nodes.map((node) => node.url), token, timeoutMs: 60_000 });
 
 test("SQL values are exact, and a failed transaction has no effect", async () => {
   const entity = client.getEntity("Flight", "sql/ü ?");
-  const values = [null, -(2n ** 63n), 2n ** 53n + 1n, 7, 0.1, -Infinity, "text", new Uint8Array([0, 255])];
+  const values = [
+    null,
+    -(2n ** 63n),
+    2n ** 53n + 1n,
+    2 ** 60,
+    7,
+    0.1,
+    -Infinity,
+    "text",
+    new Uint8Array([0, 255]),
+  ];
   await entity.executeSql(
     "CREATE TABLE items (value)",
     ...values.map((value) => ({ sql: "INSERT INTO items VALUES (?)", params: [value] })),
@@ -71,6 +82,34 @@ test("the change feed reports a flight's commits and events", { timeout: 180_000
     [[1], [2, ["held", "a", 1, "Ada"]]],
   );
 });
+
+for (const fault of ["pause", "isolation"]) {
+  test(`each increment is applied once across the owner's ${fault}`, async (context) => {
+    const counter = client.getEntity("Flight", fault);
+    await counter.executeSql("CREATE TABLE counter AS SELECT 0 AS value");
+    const { owner } = await counter.getLocation();
+    const [{ pid }] = nodes.filter((node) => node.id === owner);
+    const setFault = async (isActive: boolean): Promise<void> => {
+      if (fault === "pause") return void process.kill(pid, isActive ? "SIGSTOP" : "SIGCONT");
+      const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
+      const body = JSON.stringify({ isolated: isActive });
+      assert.ok((await fetch(`${fault_url}/nodes/${owner}`, { method: "PUT", headers, body })).ok);
+    };
+    context.after(() => setFault(false));
+    const values = new Set<number>();
+    let callCount = 0;
+    const incrementCounter = async (): Promise<void> => {
+      while (callCount++ < 400) {
+        if (callCount === 100) await setFault(true);
+        const [{ rows }] = await counter.executeSql("UPDATE counter SET value = value + 1 RETURNING value");
+        values.add(Number(rows[0][0]));
+      }
+    };
+    await Promise.all(Array.from({ length: 16 }, incrementCounter));
+    const [{ rows }] = await counter.querySql("SELECT value FROM counter");
+    assert.deepEqual([values.size, rows], [400, [[400]]]);
+  });
+}
 
 test("each call is applied once across the owner's death", async () => {
   const flight = client.getEntity<Flight>("Flight", "failover");

@@ -1,4 +1,4 @@
-// Retries, routing and outcomes, against scripted nodes.
+// Retries, routing and outcomes, against scripted HTTP/1.1 nodes without `/v1/routes`.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
@@ -14,6 +14,8 @@ interface ScriptedNode {
   url: string;
   requests: IncomingMessage[];
   entity: Entity;
+  /** The owner in the responses to `GET {entity}/location`. */
+  ownerUrl?: string;
 }
 
 const succeed: Reply = (response) => response.end('{"result": 7, "sequence": 1}');
@@ -28,13 +30,19 @@ function failWith(status: number, outcome: string): Reply {
 /** Starts a node that sends `replies` in order, and then repeats the last. */
 async function startNode(context: TestContext, ...replies: Reply[]): Promise<ScriptedNode> {
   const requests: IncomingMessage[] = [];
-  const server = createServer((request, response) =>
-    replies[Math.min(requests.push(request), replies.length) - 1](response),
-  );
+  const server = createServer((request, response) => {
+    if (request.method === "POST")
+      return replies[Math.min(requests.push(request), replies.length) - 1](response);
+    if (!node.ownerUrl || !request.url?.endsWith("/location")) return response.writeHead(404).end();
+    const partition = "default-0000000000000000-ffffffffffffffff";
+    response.end(JSON.stringify({ url: node.ownerUrl, partition, epoch: 1 }));
+  });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  return { url, requests, entity: new Client({ urls: url, token: "token" }).getEntity("Flight", "a/b ü?") };
+  const entity = new Client({ urls: url, token: "token" }).getEntity("Flight", "a/b ü?");
+  const node: ScriptedNode = { url, requests, entity };
+  return node;
 }
 
 test("every attempt of a call has the same key", async (context) => {
@@ -75,8 +83,21 @@ test("calls go to the owner until it fails", async (context) => {
   const seed = await startNode(context, (response) =>
     succeed(response.setHeader("pindb-owner-url", owner.url)),
   );
-  for (let index = 0; index < 5; index++) await seed.entity.call("hold");
-  assert.deepEqual([seed.requests.length, owner.requests.length], [3, 3]);
+  seed.ownerUrl = owner.url;
+  while (owner.requests.length === 0 && seed.requests.length < 1000) await seed.entity.call("hold");
+  const forwardedCount = seed.requests.length;
+  for (let index = 0; index < 2; index++) await seed.entity.call("hold");
+  assert.deepEqual([seed.requests.length, owner.requests.length], [forwardedCount + 1, 3]);
+});
+
+test("a custom fetch sends every call", async (context) => {
+  const { url, requests } = await startNode(context, succeed);
+  const fetchWithHeader: typeof fetch = (input, init) =>
+    fetch(input, { ...init, headers: { ...init?.headers, "x-custom": "yes" } });
+  await new Client({ urls: url, token: "token", fetch: fetchWithHeader })
+    .getEntity("Flight", "a")
+    .call("hold");
+  assert.equal(requests[0].headers["x-custom"], "yes");
 });
 
 test("a burst reuses a few connections", async (context) => {
@@ -90,18 +111,20 @@ test("a slow call delays the others for a limited time", async (context) => {
   const responses: ServerResponse[] = [];
   const { url, requests } = await startNode(
     context,
+    succeed,
     (response) => responses.push(response),
     (response) => [...responses.splice(0), response].forEach(succeed),
   );
   const config = { urls: url, token: "token", maxConcurrentAttempts: 1, attemptTimeoutMs: 30_000 };
   const entity = new Client(config).getEntity("Flight", "a");
+  await entity.call("connect");
   const results = Promise.all([entity.call("wait"), entity.call("release")]);
   await assert.rejects(entity.callWithOptions("hold", [], { timeoutMs: 10 }), {
     code: "client_overloaded",
     outcome: "not_applied",
   });
   assert.deepEqual(await results, [7, 7]);
-  assert.equal(requests.length, 2);
+  assert.equal(requests.length, 3);
 });
 
 test("values and names that would change are refused before they are sent", async (context) => {
@@ -122,5 +145,6 @@ test("JSON keeps blobs, large integers and every key", () => {
   ];
   assert.deepEqual(decodeJson(text), values);
   assert.equal(encodeJson(values), text);
+  assert.equal(encodeJson([2 ** 53 - 1, -(2 ** 53)]), "[9007199254740991,-9.007199254740992e+15]");
   assert.equal(encodeJson([{ data: Buffer.from([0, 255]) }]), '[{"data":{"$base64":"AP8="}}]');
 });

@@ -3,16 +3,14 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import replace
-from functools import cached_property
 from typing import Any
 
-import httpx
-
-from ._attempt_window import hold_permit
 from ._base_client import BaseClient
 from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
-from ._errors import PindbError
+from ._delivery import Transport
+from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
 from ._requests import (
+    DEFAULT_OPTIONS,
     READ_ONLY,
     CallResponse,
     Location,
@@ -22,28 +20,24 @@ from ._requests import (
     SqlResponse,
     Statement,
     StatementResult,
+    Target,
     build_call_request,
     build_location_request,
     build_sql_request,
-    format_entity_path,
+    create_entity_target,
 )
-from ._retries import Attempts, RetryContext
 
 
 class AsyncEntity:
     """A handle to one entity. Its methods raise ``PindbError``."""
 
-    def __init__(
-        self, http: httpx.AsyncClient, context: RetryContext, permits: asyncio.Semaphore, path: str
-    ) -> None:
-        self._http = http
-        self._context = context
-        self._permits = permits
-        self._path = path
+    def __init__(self, client: "AsyncClient", target: Target) -> None:
+        self._client = client
+        self._target = target
 
     async def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""
-        return (await self.call_with_options(method, arguments, RequestOptions())).result
+        return (await self.call_with_options(method, arguments, DEFAULT_OPTIONS)).result
 
     async def read(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which fails with ``forbidden`` if it tries to write. A retry runs it again."""
@@ -52,11 +46,11 @@ class AsyncEntity:
     async def call_with_options(
         self, method: str, arguments: Sequence[Any], options: RequestOptions
     ) -> CallResponse:
-        return await self._send_request(build_call_request(self._path, method, arguments, options))
+        return await self._client._send_request(build_call_request(self._target, method, arguments, options))
 
     async def execute_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements``, each SQL text or a pair of text and parameters, as one transaction."""
-        return (await self.execute_sql_with_options(statements, RequestOptions())).results
+        return (await self.execute_sql_with_options(statements, DEFAULT_OPTIONS)).results
 
     async def query_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements`` that do not write, as ``read`` does for a method."""
@@ -65,38 +59,25 @@ class AsyncEntity:
     async def execute_sql_with_options(
         self, statements: Sequence[Statement], options: RequestOptions
     ) -> SqlResponse:
-        return await self._send_request(build_sql_request(self._path, statements, options))
+        return await self._client._send_request(build_sql_request(self._target, statements, options))
 
     async def get_location(self) -> Location:
-        return await self._send_request(build_location_request(self._path))
-
-    async def _send_request(self, request: Request[Result]) -> Result:
-        attempts = Attempts(self._context, request)
-        while True:
-            try:
-                async with hold_permit(self._permits, attempts.get_max_queue_seconds()):
-                    return attempts.handle_response(await self._http.send(attempts.start_attempt()))
-            except (PindbError, httpx.RequestError) as error:
-                await asyncio.sleep(attempts.handle_failure(error))
+        return await self._client._send_request(build_location_request(self._target))
 
 
-class AsyncClient(BaseClient[httpx.AsyncClient]):
+class AsyncClient(BaseClient):
     """A client that the tasks of one event loop can share."""
 
-    _http_class = httpx.AsyncClient
-
-    @cached_property
-    def _permits(self) -> asyncio.Semaphore:
-        return asyncio.Semaphore(self._max_concurrent_attempts)
+    def _initialize_state(self) -> None:
+        self._transport: Transport | None = None
 
     def get_entity(self, class_name: str, name: str) -> AsyncEntity:
         """Return a handle without contacting the cluster."""
-        return AsyncEntity(self._http, self._context, self._permits, format_entity_path(class_name, name))
+        return AsyncEntity(self, create_entity_target(class_name, name))
 
     async def read_changes(self, query: ChangeQuery) -> ChangePage:
         """Read one page of the change feed."""
-        sender = AsyncEntity(self._http, self._context, self._permits, "")
-        return await sender._send_request(build_changes_request(query))
+        return await self._send_request(build_changes_request(query))
 
     async def follow_changes(self, query: ChangeQuery) -> AsyncIterator[ChangePage]:
         """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
@@ -108,10 +89,26 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def aclose(self) -> None:
-        await self._http.aclose()
+        self._is_closed = True
+        if self._transport and self._transport.network.loop is asyncio.get_running_loop():
+            await self._transport.aclose()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
 
     async def __aexit__(self, *_exception_info: object) -> None:
         await self.aclose()
+
+    async def _send_request(self, request: Request[Result]) -> Result:
+        if self._is_closed:
+            raise RuntimeError(CLIENT_CLOSED_MESSAGE)
+        loop, transport = asyncio.get_running_loop(), self._transport
+        if transport is None or transport.network.loop is not loop:
+            transport = self._transport = Transport(self._config)
+        future: asyncio.Future[bytes | PindbError] = loop.create_future()
+        transport.start_delivery(request, lambda result: None if future.done() else future.set_result(result))
+        try:
+            return request.decode_result(await future)
+        except asyncio.CancelledError:
+            transport.cancel_delivery(request)
+            raise

@@ -2,29 +2,23 @@
 
 import os
 import ssl
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import Generic, TypeVar
-from urllib.parse import urlsplit
-
-import httpx
+from functools import partial
 
 from ._errors import create_invalid_request_error
-from ._retries import RetryContext, check_header_value
-from ._routes import Routes
+from ._network import Config
+from ._requests import check_header_value
+from ._routes import normalize_url
 
-HttpClient = TypeVar("HttpClient", httpx.Client, httpx.AsyncClient)
 
-
-def _normalize_url(text: str) -> str:
-    parts = urlsplit(text)
-    if parts.scheme not in ("http", "https") or not parts.netloc:
+def _check_url(text: str) -> str:
+    if (url := normalize_url(text)) is None:
         raise create_invalid_request_error(f"{text!r} is not an http:// or https:// URL")
-    return parts.geturl().rstrip("/")
+    return url
 
 
-class BaseClient(Generic[HttpClient]):
-    _http_class: type[HttpClient]
-
+class BaseClient(ABC):
     def __init__(
         self,
         urls: str | Sequence[str],
@@ -34,7 +28,7 @@ class BaseClient(Generic[HttpClient]):
         attempt_timeout_seconds: float = 3,
         ca_certificate_path: str | os.PathLike[str] | None = None,
         use_direct_routing: bool = True,
-        max_concurrent_attempts: int = 16,
+        max_concurrent_attempts: int | None = None,
     ) -> None:
         """Create a connection pool and a route cache for one cluster.
 
@@ -42,29 +36,35 @@ class BaseClient(Generic[HttpClient]):
             urls: The base URLs of one or more hosts, or of a load balancer.
             token: The bearer token.
             timeout_seconds: The deadline of a request over all its attempts.
-            attempt_timeout_seconds: The wait before another node is tried. It doubles each time.
+            attempt_timeout_seconds: The wait before a copy is sent. It doubles each time.
             ca_certificate_path: A PEM file with the certificates to trust instead of the system's.
-            use_direct_routing: Whether to connect to the owners that nodes name, or only to ``urls``.
-            max_concurrent_attempts: The number of attempts under a second old at which an ``AsyncClient``
-                makes further ones wait. A blocking client has one attempt per thread.
+            use_direct_routing: Whether to connect to the owners that routes name, or only to ``urls``.
+            max_concurrent_attempts: The number of attempts on one node, under a second old, at which
+                further ones wait. The default is 16 over HTTP/1.1, and no limit over HTTP/2.
         """
-        seed_urls = [_normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        seed_urls = [_check_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         if not seed_urls:
             raise create_invalid_request_error("urls must name at least one host")
-        if max_concurrent_attempts < 1:
+        if max_concurrent_attempts is not None and max_concurrent_attempts < 1:
             raise create_invalid_request_error(
                 f"max_concurrent_attempts must be at least 1, not {max_concurrent_attempts}"
             )
-        self._max_concurrent_attempts = max_concurrent_attempts
-        self._context = RetryContext(
-            routes=Routes(seed_urls),
+        create_tls_context = partial(ssl.create_default_context, cafile=ca_certificate_path)
+        tls_context = create_tls_context()
+        tls_context.set_alpn_protocols(["h2", "http/1.1"])
+        self._config = Config(
+            urls=seed_urls,
             authorization=f"Bearer {check_header_value('token', token.strip())}",
-            timeout_seconds=timeout_seconds,
-            attempt_timeout_seconds=attempt_timeout_seconds,
+            timeout_seconds=float(timeout_seconds),
+            attempt_timeout_seconds=max(attempt_timeout_seconds, 0.001),
+            tls_context=tls_context,
+            create_tls_context=create_tls_context,
             use_direct_routing=use_direct_routing,
+            max_concurrent_attempts=max_concurrent_attempts,
         )
-        self._http: HttpClient = self._http_class(
-            verify=ssl.create_default_context(cafile=ca_certificate_path),
-            limits=httpx.Limits(max_connections=None),
-            trust_env=False,
-        )
+        self._is_closed = False
+        self._initialize_state()
+
+    @abstractmethod
+    def _initialize_state(self) -> None:
+        """Set the attributes of the subclass."""

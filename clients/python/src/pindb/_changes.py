@@ -5,7 +5,7 @@ from dataclasses import asdict, dataclass
 from operator import itemgetter
 from typing import Any, Literal, NamedTuple
 
-from ._requests import READ_ONLY, Request
+from ._requests import CLUSTER_TARGET, READ_ONLY, Request
 
 POLL_INTERVAL_SECONDS = 1
 
@@ -59,4 +59,4 @@ def build_changes_request(query: ChangeQuery) -> Request[ChangePage]:
 
     parameters = asdict(query)
     parameters["class"] = parameters.pop("class_name")
-    return Request("/v1", "changes", json.dumps(parameters).encode(), READ_ONLY, convert_response)
+    return Request(CLUSTER_TARGET, "changes", json.dumps(parameters).encode(), READ_ONLY, convert_response)

@@ -1,16 +1,17 @@
 """The blocking client."""
 
+import os
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
-import httpx
-
 from ._base_client import BaseClient
 from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
-from ._errors import PindbError
+from ._errors import CLIENT_CLOSED_MESSAGE
 from ._requests import (
+    DEFAULT_OPTIONS,
     READ_ONLY,
     CallResponse,
     Location,
@@ -20,25 +21,25 @@ from ._requests import (
     SqlResponse,
     Statement,
     StatementResult,
+    Target,
     build_call_request,
     build_location_request,
     build_sql_request,
-    format_entity_path,
+    create_entity_target,
 )
-from ._retries import Attempts, RetryContext
+from ._transport_thread import TransportThread
 
 
 class Entity:
     """A handle to one entity. Its methods raise ``PindbError``."""
 
-    def __init__(self, http: httpx.Client, context: RetryContext, path: str) -> None:
-        self._http = http
-        self._context = context
-        self._path = path
+    def __init__(self, client: "Client", target: Target) -> None:
+        self._client = client
+        self._target = target
 
     def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""
-        return self.call_with_options(method, arguments, RequestOptions()).result
+        return self.call_with_options(method, arguments, DEFAULT_OPTIONS).result
 
     def read(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which fails with ``forbidden`` if it tries to write. A retry runs it again."""
@@ -47,11 +48,11 @@ class Entity:
     def call_with_options(
         self, method: str, arguments: Sequence[Any], options: RequestOptions
     ) -> CallResponse:
-        return self._send_request(build_call_request(self._path, method, arguments, options))
+        return self._client._send_request(build_call_request(self._target, method, arguments, options))
 
     def execute_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements``, each SQL text or a pair of text and parameters, as one transaction."""
-        return self.execute_sql_with_options(statements, RequestOptions()).results
+        return self.execute_sql_with_options(statements, DEFAULT_OPTIONS).results
 
     def query_sql(self, *statements: Statement) -> list[StatementResult]:
         """Run ``statements`` that do not write, as ``read`` does for a method."""
@@ -60,33 +61,26 @@ class Entity:
     def execute_sql_with_options(
         self, statements: Sequence[Statement], options: RequestOptions
     ) -> SqlResponse:
-        return self._send_request(build_sql_request(self._path, statements, options))
+        return self._client._send_request(build_sql_request(self._target, statements, options))
 
     def get_location(self) -> Location:
-        return self._send_request(build_location_request(self._path))
-
-    def _send_request(self, request: Request[Result]) -> Result:
-        attempts = Attempts(self._context, request)
-        while True:
-            try:
-                return attempts.handle_response(self._http.send(attempts.start_attempt()))
-            except (PindbError, httpx.RequestError) as error:
-                time.sleep(attempts.handle_failure(error))
+        return self._client._send_request(build_location_request(self._target))
 
 
-class Client(BaseClient[httpx.Client]):
+class Client(BaseClient):
     """A client that threads can share."""
 
-    _http_class = httpx.Client
+    def _initialize_state(self) -> None:
+        # Each process starts its own thread at its first request, so a client survives a fork.
+        self._threads_by_process_id: dict[int, TransportThread] = {}
 
     def get_entity(self, class_name: str, name: str) -> Entity:
         """Return a handle without contacting the cluster."""
-        return Entity(self._http, self._context, format_entity_path(class_name, name))
+        return Entity(self, create_entity_target(class_name, name))
 
     def read_changes(self, query: ChangeQuery) -> ChangePage:
         """Read one page of the change feed."""
-        sender = Entity(self._http, self._context, "")
-        return sender._send_request(build_changes_request(query))
+        return self._send_request(build_changes_request(query))
 
     def follow_changes(self, query: ChangeQuery) -> Iterator[ChangePage]:
         """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
@@ -98,10 +92,28 @@ class Client(BaseClient[httpx.Client]):
                 time.sleep(POLL_INTERVAL_SECONDS)
 
     def close(self) -> None:
-        self._http.close()
+        self._is_closed = True
+        if thread := self._threads_by_process_id.get(os.getpid()):
+            thread.close()
 
     def __enter__(self) -> "Client":
         return self
 
     def __exit__(self, *_exception_info: object) -> None:
         self.close()
+
+    def _send_request(self, request: Request[Result]) -> Result:
+        if self._is_closed:
+            raise RuntimeError(CLIENT_CLOSED_MESSAGE)
+        thread = self._threads_by_process_id.get(os.getpid()) or self._start_thread()
+        return request.decode_result(thread.deliver_request(request))
+
+    def _start_thread(self) -> TransportThread:
+        """Concurrent callers agree through ``setdefault``, because a fork could inherit a held lock."""
+        new_thread = TransportThread(self._config)
+        thread = self._threads_by_process_id.setdefault(os.getpid(), new_thread)
+        if thread is new_thread:
+            weakref.finalize(self, thread.request_stop).atexit = False
+        else:
+            new_thread.close()
+        return thread

@@ -1,8 +1,8 @@
 """Errors, and what they say about a request's effect."""
 
-from typing import Literal
+from typing import Any, Literal
 
-import httpx
+CLIENT_CLOSED_MESSAGE = "cannot send a request, because the client has been closed"
 
 Outcome = Literal["not_applied", "unknown"]
 ErrorKind = Literal[
@@ -42,6 +42,8 @@ class PindbError(Exception):
         outcome: ``not_applied`` if no attempt had or will have an effect, and otherwise ``unknown``.
         retry_after_seconds: The delay that the server asked for.
         idempotency_key: The request's key. Sending the request again with it resolves an unknown outcome.
+        exception: What the method threw, if ``code`` is ``application_error``: its ``name``, ``message``,
+            ``cause`` and own fields, such as ``code``.
     """
 
     def __init__(self, kind: ErrorKind, code: str, message: str, outcome: Outcome) -> None:
@@ -52,6 +54,7 @@ class PindbError(Exception):
         self.outcome = outcome
         self.retry_after_seconds: float | None = None
         self.idempotency_key: str | None = None
+        self.exception: dict[str, Any] | None = None
 
     def __str__(self) -> str:
         return f"{self.message} (code: {self.code}, outcome: {self.outcome})"
@@ -66,28 +69,12 @@ def create_invalid_request_error(message: str) -> PindbError:
     return PindbError("invalid_request", "bad_request", message, "not_applied")
 
 
-def decode_error(response: httpx.Response) -> PindbError:
-    """A body that pindb did not write, such as a proxy's, has an unknown outcome."""
-    kind = _KINDS_BY_STATUS.get(response.status_code, "internal")
-    try:
-        body = response.json()["error"]
-        outcome: Outcome = "not_applied" if body["outcome"] == "not_applied" else "unknown"
-        error = PindbError(kind, body["code"], body["message"], outcome)
-    except (KeyError, TypeError, ValueError):
-        message = f"status {response.status_code}: {response.text[:200]}"
-        error = PindbError(kind, "invalid_response", message, "unknown")
-    if (retry_after := response.headers.get("retry-after", "")).isdecimal():
-        error.retry_after_seconds = float(retry_after)
-    return error
-
-
-def convert_transport_error(cause: httpx.RequestError) -> PindbError:
-    """Only a connection that never opened is known to have sent nothing."""
-    if isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout):
-        error = PindbError("connection", "connection_failed", repr(cause), "not_applied")
-    elif isinstance(cause, httpx.TimeoutException):
-        error = PindbError("timeout", "timeout", repr(cause), "unknown")
-    else:
-        error = PindbError("connection", "connection_failed", repr(cause), "unknown")
+def create_connection_error(url: str, cause: Exception, *, is_sent: bool) -> PindbError:
+    message = f"the connection to {url} failed: {cause!r}"
+    error = PindbError("connection", "connection_failed", message, "unknown" if is_sent else "not_applied")
     error.__cause__ = cause
     return error
+
+
+def get_error_kind(status: int) -> ErrorKind:
+    return _KINDS_BY_STATUS.get(status, "internal")

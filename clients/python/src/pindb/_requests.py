@@ -3,12 +3,15 @@
 import base64
 import json
 import math
-from collections.abc import Callable, Sequence
+import os
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
-from ._errors import PindbError, create_invalid_request_error
+from xxhash import xxh3_64_intdigest
+
+from ._errors import Outcome, PindbError, create_invalid_request_error, get_error_kind
 
 SqlValue = int | float | str | bytes | None
 Statement = str | tuple[str, Sequence[SqlValue]]
@@ -31,7 +34,12 @@ class RequestOptions:
     is_quorum_read: bool = False
     timeout_seconds: float | None = None
 
+    def __post_init__(self) -> None:
+        if self.timeout_seconds is not None and math.isnan(self.timeout_seconds):
+            raise create_invalid_request_error("timeout_seconds must not be NaN")
 
+
+DEFAULT_OPTIONS = RequestOptions()
 READ_ONLY = RequestOptions(is_read_only=True)
 
 
@@ -62,22 +70,79 @@ class Location:
     relays: list[str]
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
+class Target:
+    """An entity, or the cluster. Requests with the same ``path`` share a queue.
+
+    Attributes:
+        hash: Selects an entity's partition.
+        site: The site of an entity's placement group, or None for the default group.
+    """
+
+    path: str
+    hash: int = 0
+    site: str | None = None
+
+
+CLUSTER_TARGET = Target("/v1")
+
+
 class Request(Generic[Result]):
-    """A POST with ``body``, or a GET without one."""
+    """A POST with ``body``, or a GET without one. It has a key or is read-only, so it is repeatable."""
 
-    entity_path: str
-    suffix: str
-    body: bytes | None
-    options: RequestOptions
-    convert_response: Callable[[Any], Result]
+    def __init__(
+        self,
+        target: Target,
+        suffix: str,
+        body: bytes | None,
+        options: RequestOptions,
+        convert_response: Callable[[Any], Result],
+    ) -> None:
+        self.target = target
+        self.path = f"{target.path}/{suffix}"
+        self.body = body
+        self.options = options
+        self.idempotency_key = options.idempotency_key
+        self._convert_response = convert_response
+        if self.idempotency_key is not None:
+            check_header_value("idempotency_key", self.idempotency_key)
+        elif not options.is_read_only:
+            self.idempotency_key = os.urandom(16).hex()
 
-    def decode_response(self, content: bytes) -> Result:
-        try:
-            return self.convert_response(json.loads(content, object_hook=_decode_blob))
-        except (KeyError, TypeError, ValueError) as error:
-            message = f"cannot decode the response: {error!r}"
-            raise PindbError("internal", "invalid_response", message, "unknown") from error
+    def decode_result(self, result: bytes | PindbError) -> Result:
+        """Decode the body of a successful response, or raise the request's final error."""
+        if isinstance(result, bytes):
+            try:
+                return self._convert_response(_JSON_DECODER.decode(result.decode()))
+            except (KeyError, TypeError, ValueError) as cause:
+                message = f"cannot decode the response: {cause!r}"
+                result = PindbError("internal", "invalid_response", message, "unknown")
+                result.__cause__ = cause
+        result.idempotency_key = self.idempotency_key
+        raise result
+
+
+def check_header_value(name: str, value: str) -> str:
+    if not (value and value.isascii() and value.isprintable() and value == value.strip()):
+        raise create_invalid_request_error(f"{name} must be printable ASCII without surrounding spaces")
+    return value
+
+
+def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbError:
+    """A body that pindb did not write, such as a proxy's, has an unknown outcome."""
+    kind, text = get_error_kind(status), body.decode(errors="replace")
+    try:
+        fields = _JSON_DECODER.decode(text)["error"]
+        outcome: Outcome = "not_applied" if fields["outcome"] == "not_applied" else "unknown"
+        error = PindbError(kind, fields["code"], fields["message"], outcome)
+        error.exception = fields.get("exception")
+        if (retry_after_ms := fields.get("retry_after_ms")) is not None:
+            error.retry_after_seconds = retry_after_ms / 1000
+    except (KeyError, RecursionError, TypeError, ValueError):
+        error = PindbError(kind, "invalid_response", f"status {status}: {text[:200]}", "unknown")
+    if error.retry_after_seconds is None and (retry_after := headers.get("retry-after", "")).isdecimal():
+        error.retry_after_seconds = float(retry_after)
+    return error
 
 
 def _decode_blob(value: dict[str, Any]) -> Any:
@@ -91,6 +156,10 @@ def _encode_blob(value: object) -> dict[str, str]:
     return {"$base64": base64.b64encode(value).decode()}
 
 
+_JSON_DECODER = json.JSONDecoder(object_hook=_decode_blob)
+_JSON_ENCODER = json.JSONEncoder(default=_encode_blob, allow_nan=False, ensure_ascii=False)
+
+
 def _encode_parameter(value: SqlValue) -> object:
     return {"$float": json.dumps(value)} if isinstance(value, float) and math.isinf(value) else value
 
@@ -101,7 +170,7 @@ def _decode_rows(rows: list[list[Any]]) -> list[list[SqlValue]]:
 
 def _encode_json(value: object) -> bytes:
     try:
-        return json.dumps(value, default=_encode_blob, allow_nan=False, ensure_ascii=False).encode()
+        return _JSON_ENCODER.encode(value).encode()
     except (TypeError, ValueError) as error:
         raise create_invalid_request_error(f"cannot encode the request: {error}") from error
 
@@ -113,22 +182,25 @@ def _encode_path_segment(text: str) -> str:
     return quote(text, safe="")
 
 
-def format_entity_path(class_name: str, name: str) -> str:
-    return f"/v1/entities/{_encode_path_segment(class_name)}/{_encode_path_segment(name)}"
+def create_entity_target(class_name: str, name: str) -> Target:
+    path = f"/v1/entities/{_encode_path_segment(class_name)}/{_encode_path_segment(name)}"
+    parts = name.split(":", 2)
+    site = parts[1] if len(parts) == 3 and parts[0] == "site" else None
+    return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site)
 
 
 def build_call_request(
-    entity_path: str, method: str, arguments: Sequence[Any], options: RequestOptions
+    target: Target, method: str, arguments: Sequence[Any], options: RequestOptions
 ) -> Request[CallResponse]:
     def convert_response(body: Any) -> CallResponse:
         return CallResponse(body["result"], body["sequence"])
 
     suffix = f"call/{_encode_path_segment(method)}"
-    return Request(entity_path, suffix, _encode_json(arguments), options, convert_response)
+    return Request(target, suffix, _encode_json(arguments), options, convert_response)
 
 
 def build_sql_request(
-    entity_path: str, statements: Sequence[Statement], options: RequestOptions
+    target: Target, statements: Sequence[Statement], options: RequestOptions
 ) -> Request[SqlResponse]:
     def convert_response(body: Any) -> SqlResponse:
         results = [
@@ -141,11 +213,11 @@ def build_sql_request(
     encoded = [{"sql": sql, "params": list(map(_encode_parameter, params))} for sql, params in pairs]
     content = _encode_json({"statements": encoded})
     suffix = "query" if options.is_read_only else "sql"
-    return Request(entity_path, suffix, content, options, convert_response)
+    return Request(target, suffix, content, options, convert_response)
 
 
-def build_location_request(entity_path: str) -> Request[Location]:
+def build_location_request(target: Target) -> Request[Location]:
     def convert_response(body: Any) -> Location:
         return Location(body["owner"], body["url"], body["epoch"], body["relays"])
 
-    return Request(entity_path, "location", None, READ_ONLY, convert_response)
+    return Request(target, "location", None, READ_ONLY, convert_response)

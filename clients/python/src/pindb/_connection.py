@@ -1,0 +1,65 @@
+"""The interface between a node and its HTTP/2 or HTTP/1.1 connection."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from ._errors import PindbError
+from ._requests import Request
+
+CONNECT_TIMEOUT_SECONDS = 3
+# A node is silent while a round trip of its handshake takes longer.
+MAX_HANDSHAKE_STEP_SECONDS = 0.25
+
+Header = tuple[str, str]
+
+
+@dataclass(slots=True)
+class Response:
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+ResultHandler = Callable[[Response | PindbError], None]
+
+
+class Connection(Protocol):
+    stream_limit: int
+    default_max_concurrent_attempts: float
+
+    def send_request(
+        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+    ) -> Callable[[], object]:
+        """Return a function that cancels the request. ``handle_result`` is never called synchronously."""
+
+    def record_timeout(self) -> None:
+        """Report that an attempt has had no response for ``attempt_timeout_seconds``."""
+
+
+class ConnectionListener(Protocol):
+    def handle_ready(self, connection: Connection) -> None:
+        """The connection has opened, has a new ``stream_limit``, or is no longer silent."""
+
+    def handle_silence(self) -> None: ...
+
+    def handle_close(self, cause: Exception | None) -> None:
+        """The connection accepts no more requests. ``cause`` is None after a graceful shutdown."""
+
+
+def build_headers(request: Request[Any], authorization: str, remaining_seconds: float) -> list[Header]:
+    """Return the headers whose values repeat between requests, which excludes the idempotency key."""
+    # The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
+    timeout_ms = max(int(1000 * (remaining_seconds - min(remaining_seconds / 10, 0.25))), 1)
+    # Only the six highest bits are kept, so that HPACK can index the value.
+    shift = max(timeout_ms.bit_length() - 6, 0)
+    headers = [
+        ("authorization", authorization),
+        ("content-type", "application/json"),
+        ("pindb-timeout-ms", str(timeout_ms >> shift << shift)),
+    ]
+    if request.options.is_read_only:
+        headers.append(("pindb-read-only", "true"))
+    if request.options.is_quorum_read:
+        headers.append(("pindb-read", "quorum"))
+    return headers

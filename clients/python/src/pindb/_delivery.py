@@ -1,0 +1,295 @@
+"""Delivers requests: first attempts, copies for when a node is silent, and retries after failures.
+
+docs/clients.md specifies the algorithm. All of it runs in the callbacks of one event loop.
+"""
+
+import asyncio
+import math
+import random
+import time
+from typing import Any, Literal
+
+from ._connection import Response
+from ._errors import PindbError
+from ._network import Config, Network
+from ._node import Attempt, Node
+from ._requests import CLUSTER_TARGET, Request, decode_error
+from ._retry_budget import RetryBudget
+from ._route_discovery import CompletionHandler, RouteDiscovery
+from ._routes import NO_ROUTE, Route, Routes, RouteTable
+
+_INITIAL_BACKOFF_SECONDS = 0.02
+_MAX_BACKOFF_SECONDS = 0.5
+_MAX_TIMEOUT_SECONDS = 365 * 86_400
+# How long a request waits for its group's first table, before it is sent without a route.
+_MAX_TABLE_WAIT_SECONDS = 1
+# The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
+_FIRST_LOOKUP_AGE_SECONDS = 0.5
+_MIN_LOOKUP_INTERVAL_SECONDS = 0.25
+
+
+class Transport:
+    """The state that a client's requests share. It belongs to the event loop that creates it."""
+
+    def __init__(self, config: Config) -> None:
+        self.network = Network(config, self._notify_change)
+        self.routes = Routes(self.network)
+        self.discovery = RouteDiscovery(self.network, self.routes, self.start_delivery)
+        self.retry_budget = RetryBudget()
+        # The requests that have not ended, in their order of arrival.
+        self.deliveries: dict[Request[Any], _Delivery] = {}
+        self._is_change_pending = False
+
+    def start_delivery(self, request: Request[Any], handle_completion: CompletionHandler) -> None:
+        delivery = self.deliveries[request] = _Delivery(self, request, handle_completion)
+        self.retry_budget.record_request()
+        delivery.start()
+
+    def cancel_delivery(self, request: Request[Any]) -> None:
+        if delivery := self.deliveries.get(request):
+            message = "the request was cancelled, or its client was closed"
+            delivery.finish(PindbError("connection", "connection_failed", message, "not_applied"))
+
+    async def aclose(self) -> None:
+        for request in list(self.deliveries):
+            self.cancel_delivery(request)
+        await self.network.aclose()
+
+    def _notify_change(self) -> None:
+        if not self._is_change_pending:
+            self._is_change_pending = True
+            self.network.loop.call_soon(self._broadcast_change)
+
+    def _broadcast_change(self) -> None:
+        self._is_change_pending = False
+        for delivery in list(self.deliveries.values()):
+            delivery.handle_change()
+
+
+def _is_stalled(attempt: Attempt, route: Route) -> bool:
+    """Whether the attempt's node is silent, or has been replaced as the owner."""
+    return not attempt.node.is_usable or (attempt.is_direct and route.owner not in (None, attempt.node))
+
+
+# Attempts start only in the state "sending". In "draining", only those that were sent can still succeed.
+_State = Literal["awaiting_table", "sending", "backing_off", "awaiting_token", "draining", "ended"]
+
+
+class _Delivery:
+    def __init__(
+        self, transport: Transport, request: Request[Any], handle_completion: CompletionHandler
+    ) -> None:
+        config, timeout = transport.network.config, request.options.timeout_seconds
+        self._transport = transport
+        self._request = request
+        self._handle_completion = handle_completion
+        self._state: _State = "sending"
+        # Present if the request follows its entity's route.
+        self._table: RouteTable | None = None
+        self._timeout_seconds = min(
+            _MAX_TIMEOUT_SECONDS, config.timeout_seconds if timeout is None else timeout
+        )
+        self._start_time = now = time.monotonic()
+        self._deadline = now + self._timeout_seconds
+        # No attempt is sent after this, since it would have too little time to be answered.
+        self._send_deadline = now + 0.9 * self._timeout_seconds
+        self._lookup_time = now + _FIRST_LOOKUP_AGE_SECONDS
+        # When "awaiting_table" or "backing_off" ends.
+        self._resume_time = math.inf
+        # When the latest attempt becomes overdue, if it was sent at once.
+        self._copy_time = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        # At most two: the oldest that still runs, and its latest copy.
+        self._attempts: list[Attempt] = []
+        self._attempt_timeout_seconds = config.attempt_timeout_seconds
+        self._backoff_seconds = _INITIAL_BACKOFF_SECONDS
+        self._has_taken_token = False
+        self._last_error: PindbError | None = None
+        self._avoided_node: Node | None = None
+        # Whether an attempt that has ended or was cancelled may have had an effect.
+        self._is_outcome_unknown = False
+
+    def start(self) -> None:
+        target = self._request.target
+        if target is not CLUSTER_TARGET and self._transport.network.config.use_direct_routing:
+            self._table = self._transport.discovery.refresh_table(target.site, self._start_time)
+        if self._table and not self._table.is_initialized:
+            self._state = "awaiting_table"
+            self._resume_time = self._start_time + min(_MAX_TABLE_WAIT_SECONDS, self._timeout_seconds / 4)
+        else:
+            self._start_next_attempt()
+        self._schedule_timer()
+
+    def handle_change(self) -> None:
+        """React to a change of a route, or of whether a node is usable."""
+        if self._state == "awaiting_table" and self._table and self._table.is_initialized:
+            self._start_next_attempt()
+        elif not self._bypass_stalled_attempts():
+            return
+        self._schedule_timer()
+
+    def finish(self, result: bytes | PindbError) -> None:
+        self._cancel_retry("ended")
+        self._cancel_attempts(0)
+        if self._timer:
+            self._timer.cancel()
+        del self._transport.deliveries[self._request]
+        if isinstance(result, PindbError) and self._is_outcome_unknown:
+            result.outcome = "unknown"
+        self._handle_completion(result)
+
+    def _find_route(self) -> Route:
+        return self._table.get_route(self._request.target.hash) if self._table else NO_ROUTE
+
+    def _schedule_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if self._state == "ended":
+            return
+        wake_time = min(self._send_deadline, self._resume_time, self._lookup_time, self._copy_time)
+        delay_seconds = (self._deadline if self._state == "draining" else wake_time) - time.monotonic()
+        self._timer = self._transport.network.loop.call_later(delay_seconds, self._handle_timer)
+
+    def _start_next_attempt(self) -> None:
+        """Start an attempt on the best node, preferably not one that has the request or has failed it."""
+        routes, route = self._transport.routes, self._find_route()
+        node = (
+            routes.find_usable_node(
+                route, [self._avoided_node, *[attempt.node for attempt in self._attempts]]
+            )
+            or routes.find_usable_node(route)
+            or routes.select_fallback_node()
+        )
+        self._state, self._resume_time = "sending", math.inf
+        self._start_attempt(node, route)
+
+    def _bypass_stalled_attempts(self) -> bool:
+        """If every attempt is stalled, start one on another usable node. Return whether one started."""
+        if self._state != "sending" or time.monotonic() >= self._send_deadline:
+            return False
+        route = self._find_route()
+        if not all(_is_stalled(attempt, route) for attempt in self._attempts):
+            return False
+        node = self._transport.routes.find_usable_node(route, [attempt.node for attempt in self._attempts])
+        if node:
+            self._start_attempt(node, route)
+        return node is not None
+
+    def _start_attempt(self, node: Node, route: Route) -> None:
+        if self._attempts:
+            self._cancel_attempts(1 if self._attempts[0].is_sent else 0)
+        attempt = Attempt(node, self._request, self._deadline, self._handle_result)
+        attempt.is_direct = route.owner is node
+        self._attempts.append(attempt)
+        self._copy_time = time.monotonic() + self._attempt_timeout_seconds
+
+    def _cancel_attempts(self, kept_count: int) -> None:
+        """Cancel all attempts but the first ``kept_count``. One that was sent may still take effect."""
+        while len(self._attempts) > kept_count:
+            attempt = self._attempts.pop()
+            self._is_outcome_unknown |= attempt.is_sent
+            attempt.cancel()
+
+    def _handle_result(self, attempt: Attempt, response: Response | PindbError) -> None:
+        self._attempts.remove(attempt)
+        result = response if isinstance(response, PindbError) else self._read_response(attempt.node, response)
+        if isinstance(result, PindbError) and result.is_transient:
+            self._handle_failure(attempt.node, result)
+            self._bypass_stalled_attempts()
+            self._schedule_timer()
+            return
+        self.finish(result)
+        if self._has_taken_token:
+            self._transport.retry_budget.record_successful_retry()
+
+    def _read_response(self, node: Node, response: Response) -> bytes | PindbError:
+        if self._table:
+            self._transport.discovery.check_route(self._table, self._request.target, node, response)
+        if response.status < 300:
+            return response.body
+        return decode_error(response.status, response.headers, response.body)
+
+    def _handle_failure(self, node: Node, error: PindbError) -> None:
+        now, route = time.monotonic(), self._find_route()
+        is_unreachable = error.outcome == "not_applied" and not node.is_usable
+        can_retry_at_once = error.kind == "connection" and (self._last_error is None or is_unreachable)
+        # A later refusal says nothing about an earlier attempt that may still be in transit.
+        self._is_outcome_unknown |= error.outcome == "unknown"
+        self._last_error = error
+        # An overloaded owner is not avoided, since forwarding would spread its overload.
+        self._avoided_node = node if error.kind in ("unavailable", "timeout") else None
+        retry_time = now + (error.retry_after_seconds or 0) + self._backoff_seconds * random.uniform(0.5, 1)
+        self._backoff_seconds = min(2 * self._backoff_seconds, _MAX_BACKOFF_SECONDS)
+        needs_retry = all(attempt.is_overdue or _is_stalled(attempt, route) for attempt in self._attempts)
+        if self._state == "draining" or retry_time >= self._send_deadline:
+            self._stop_sending(now)
+        elif self._state == "sending" and needs_retry:
+            if can_retry_at_once and self._transport.routes.find_usable_node(route):
+                self._start_next_attempt()
+            else:
+                self._state, self._resume_time = "backing_off", retry_time
+
+    def _handle_timer(self) -> None:
+        now = time.monotonic()
+        if self._state == "draining" or now >= self._send_deadline:
+            self._stop_sending(now)
+        else:
+            if now >= self._resume_time:
+                self._resume_sending()
+            if now >= self._lookup_time:
+                self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
+                if self._table:
+                    self._transport.discovery.look_for_successor(self._table, self._request.target)
+            if now >= self._copy_time:
+                self._copy_overdue_attempt(now)
+            self._bypass_stalled_attempts()
+        self._schedule_timer()
+
+    def _resume_sending(self) -> None:
+        if self._state == "awaiting_table":
+            self._start_next_attempt()
+        else:
+            self._state, self._resume_time = "awaiting_token", math.inf
+            self._transport.retry_budget.add_waiter(self._request.target.path, self._start_retry)
+
+    def _start_retry(self) -> None:
+        self._has_taken_token = True
+        self._start_next_attempt()
+        self._schedule_timer()
+
+    def _cancel_retry(self, next_state: _State) -> None:
+        if self._state == "awaiting_token":
+            self._transport.retry_budget.remove_waiter(self._request.target.path, self._start_retry)
+        self._state = next_state
+
+    def _copy_overdue_attempt(self, now: float) -> None:
+        self._copy_time = now + self._attempt_timeout_seconds
+        if not self._attempts or (attempt := self._attempts[-1]).send_time is None:
+            return
+        if now < attempt.send_time + self._attempt_timeout_seconds:
+            self._copy_time = attempt.send_time + self._attempt_timeout_seconds
+            return
+        attempt.is_overdue = True
+        if attempt.node.link and attempt.node.link.connection:
+            attempt.node.link.connection.record_timeout()
+        if self._state == "sending" and self._transport.retry_budget.try_take_token():
+            self._attempt_timeout_seconds *= 2
+            self._start_next_attempt()
+
+    def _stop_sending(self, now: float) -> None:
+        """Cancel whatever has not been sent, and fail unless a sent attempt can still be answered in time."""
+        self._cancel_retry("draining")
+        unsent_attempt = self._attempts.pop() if self._attempts and not self._attempts[-1].is_sent else None
+        if unsent_attempt:
+            unsent_attempt.cancel()
+        if self._attempts:
+            if now >= self._deadline:
+                message = f"no response within {self._timeout_seconds} s"
+                self.finish(PindbError("timeout", "timeout", message, "unknown"))
+        elif self._last_error:
+            self.finish(self._last_error)
+        elif unsent_attempt and not unsent_attempt.node.is_connected:
+            self.finish(unsent_attempt.node.create_connection_error())
+        else:
+            message = f"the request was queued in the client for most of its {self._timeout_seconds} s"
+            self.finish(PindbError("overloaded", "client_overloaded", message, "not_applied"))

@@ -1,0 +1,57 @@
+"""Requests to a server without HTTP/2, such as some proxies."""
+
+from collections.abc import Callable
+from typing import Any
+
+import httpx
+
+from ._connection import CONNECT_TIMEOUT_SECONDS, ConnectionListener, Header, Response, ResultHandler
+from ._errors import create_connection_error
+from ._network import Network
+from ._requests import Request
+
+
+class Http1Connection:
+    def __init__(self, url: str, listener: ConnectionListener, network: Network) -> None:
+        self.stream_limit = 4096
+        # Each attempt needs a socket, and the cost of httpx's pool is quadratic in their number.
+        self.default_max_concurrent_attempts: float = 16
+        self._url = url
+        self._listener = listener
+        self._network = network
+        self._pool = network.get_http1_pool()
+
+    async def probe_server(self) -> None:
+        """A server that is exiting or full also rejects HTTP/2, so HTTP/1.1 must prove to work."""
+        await self._pool.get(f"{self._url}/healthz", timeout=CONNECT_TIMEOUT_SECONDS)
+        self._listener.handle_ready(self)
+
+    def send_request(
+        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+    ) -> Callable[[], object]:
+        return self._network.start_task(self._fetch_response(request, headers, handle_result)).cancel
+
+    def record_timeout(self) -> None:
+        """There are no pings, so only the next handshake shows whether the server is silent."""
+        self._listener.handle_close(None)
+
+    async def _fetch_response(
+        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+    ) -> None:
+        if request.idempotency_key:
+            headers = [*headers, ("idempotency-key", request.idempotency_key)]
+        try:
+            response = await self._pool.request(
+                "POST" if request.body else "GET",
+                self._url + request.path,
+                headers=headers,
+                content=request.body,
+                timeout=httpx.Timeout(None, connect=CONNECT_TIMEOUT_SECONDS),
+            )
+        except (httpx.RequestError, OSError) as cause:
+            self._listener.handle_close(cause)
+            # Only a connection that never opened is known to have sent nothing.
+            is_sent = not isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
+            handle_result(create_connection_error(self._url, cause, is_sent=is_sent))
+        else:
+            handle_result(Response(response.status_code, response.headers, response.content))

@@ -1,0 +1,218 @@
+"""A node or a load balancer as the client sees it: its connection, and whether calls should go to it."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import closing
+from typing import Any
+
+import httpx
+
+from ._connection import (
+    CONNECT_TIMEOUT_SECONDS,
+    MAX_HANDSHAKE_STEP_SECONDS,
+    Connection,
+    Response,
+    build_headers,
+)
+from ._errors import PindbError, create_connection_error
+from ._http1 import Http1Connection
+from ._http2 import Http2Connection
+from ._network import Network
+from ._requests import Request
+from ._stream_queue import StreamQueue
+
+_MIN_RECONNECT_INTERVAL_SECONDS = 0.1
+_MAX_RECONNECT_INTERVAL_SECONDS = 5
+# The interval between connections to nodes from the routes while none of them is reachable.
+_PROBE_INTERVAL_SECONDS = 0.1
+
+
+class Attempt:
+    """One transmission of a request to one node. ``handle_result`` runs at most once, never synchronously."""
+
+    def __init__(
+        self,
+        node: "Node",
+        request: Request[Any],
+        deadline: float,
+        handle_result: Callable[["Attempt", Response | PindbError], None],
+    ) -> None:
+        self.node = node
+        # None while the attempt waits for a connection or a stream, and so can be cancelled without effect.
+        self.send_time: float | None = None
+        # Whether the route named the node as the owner when the attempt started.
+        self.is_direct = False
+        # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
+        self.is_overdue = False
+        self._request = request
+        self._deadline = deadline
+        self._handle_result = handle_result
+        self._cancel_stream: Callable[[], object] | None = None
+        self._has_ended = False
+        node.start_connection()
+        node.queue.add_item(request.target.path, self)
+
+    @property
+    def is_sent(self) -> bool:
+        return self.send_time is not None
+
+    def send(self, connection: Connection, authorization: str) -> None:
+        self.send_time = time.monotonic()
+        headers = build_headers(self._request, authorization, self._deadline - self.send_time)
+        self._cancel_stream = connection.send_request(self._request, headers, self.complete)
+
+    def complete(self, result: Response | PindbError) -> None:
+        if not self._has_ended:
+            self._leave_queue(is_refused=isinstance(result, Response) and result.status == 429)
+            self._handle_result(self, result)
+
+    def cancel(self) -> None:
+        if self._cancel_stream:
+            self._cancel_stream()
+        if not self._has_ended:
+            self._leave_queue(is_refused=False)
+
+    def _leave_queue(self, *, is_refused: bool) -> None:
+        self._has_ended = True
+        self._cancel_stream = None
+        self.node.queue.remove_item(self._request.target.path, self, is_refused=is_refused)
+
+
+class Node:
+    def __init__(self, url: str, network: Network) -> None:
+        self.url = url
+        self.is_configured = url in network.config.urls
+        self.queue: StreamQueue[Attempt] = StreamQueue(self._send_attempt)
+        self.link: _Link | None = None
+        # Why the node last failed or became silent, unless it has responded since.
+        self.failure: Exception | None = None
+        self.failure_time = -math.inf
+        self._network = network
+        self._reconnect_interval_seconds = 0.0
+
+    @property
+    def is_connected(self) -> bool:
+        return self.failure is None and self.link is not None and self.link.connection is not None
+
+    @property
+    def is_usable(self) -> bool:
+        return self.failure is None and (self.is_configured or self._network.direct_access != "failing")
+
+    def start_connection(self) -> None:
+        """Connect unless a connection is opening or open."""
+        if not self.link:
+            self.link = _Link(self, self._network)
+            self._network.start_task(self.link.run_connection())
+
+    def reconnect_if_due(self) -> None:
+        """Start a connection to an unusable node, unless the last one failed too recently."""
+        now = time.monotonic()
+        if self.link or now < self.failure_time + self._reconnect_interval_seconds:
+            return
+        if not self.is_configured and self._network.direct_access == "failing":
+            if now < self._network.next_probe_time:
+                return
+            self._network.next_probe_time = now + _PROBE_INTERVAL_SECONDS
+        self.start_connection()
+
+    def create_connection_error(self) -> PindbError:
+        """Return the error of a request that was not sent because of this node's failure."""
+        cause = self.failure or TimeoutError("the handshake has not ended")
+        return create_connection_error(self.url, cause, is_sent=False)
+
+    def record_ready(self, connection: Connection) -> None:
+        if not self.is_usable:
+            self._network.notify_change()
+        if not self.is_configured:
+            self._network.direct_access = "available"
+        self.failure = None
+        self._reconnect_interval_seconds = 0
+        recent_limit = self._network.config.max_concurrent_attempts
+        self.queue.set_limits(
+            connection.stream_limit, recent_limit or connection.default_max_concurrent_attempts
+        )
+
+    def mark_unusable(self, cause: Exception) -> None:
+        if self.is_usable:
+            self._network.notify_change()
+        self.failure, self.failure_time = cause, time.monotonic()
+        self.queue.set_limits(0)
+        if not self.is_configured and self._network.direct_access == "untried":
+            self._network.direct_access = "failing"
+
+    def record_close(self, cause: Exception | None, *, has_sent: bool) -> None:
+        self.link = None
+        self.queue.set_limits(0)
+        waiting_attempts = self.queue.list_waiting_items()
+        if cause or (waiting_attempts and not has_sent):
+            self.mark_unusable(
+                cause or ConnectionError("the server closed the connection before any request")
+            )
+            interval_seconds = max(2 * self._reconnect_interval_seconds, _MIN_RECONNECT_INTERVAL_SECONDS)
+            self._reconnect_interval_seconds = min(interval_seconds, _MAX_RECONNECT_INTERVAL_SECONDS)
+            for attempt in waiting_attempts:
+                attempt.complete(self.create_connection_error())
+        elif waiting_attempts:
+            self.start_connection()
+
+    def _send_attempt(self, attempt: Attempt) -> None:
+        if not (self.link and self.link.connection):
+            raise AssertionError(f"the stream limit of {self.url} is not 0 without a connection")
+        self.link.has_sent = True
+        attempt.send(self.link.connection, self._network.config.authorization)
+
+
+class _Link:
+    """Opens one connection, and passes its events to the node until it closes."""
+
+    def __init__(self, node: Node, network: Network) -> None:
+        self.connection: Connection | None = None
+        self.has_sent = False
+        self._node = node
+        self._network = network
+        self._url = httpx.URL(node.url)
+        # asyncio runs the TCP and TLS handshakes as one step.
+        self._start_handshake_timer(round_trip_count=2 if self._url.scheme == "https" else 1)
+
+    async def run_connection(self) -> None:
+        # An eager task factory must not report a failure before the first attempt is queued.
+        await asyncio.sleep(0)
+        node, network, uses_tls = self._node, self._network, self._url.scheme == "https"
+        try:
+            handshake = network.loop.create_connection(
+                lambda: Http2Connection(node.url, self),
+                self._url.raw_host.decode(),
+                self._url.port or (443 if uses_tls else 80),
+                ssl=network.config.tls_context if uses_tls else None,
+                happy_eyeballs_delay=MAX_HANDSHAKE_STEP_SECONDS,
+            )
+            _, connection = await asyncio.wait_for(handshake, CONNECT_TIMEOUT_SECONDS)
+            self._handshake_timer.cancel()
+            if not self.connection:
+                self._start_handshake_timer(round_trip_count=1)
+            with closing(connection):
+                is_rejected = await connection.closed
+            if is_rejected:
+                await Http1Connection(node.url, self, network).probe_server()
+        except Exception as cause:
+            self.handle_close(cause)
+
+    def handle_ready(self, connection: Connection) -> None:
+        self._handshake_timer.cancel()
+        if self._node.link is self:
+            self.connection = connection
+            self._node.record_ready(connection)
+
+    def handle_silence(self) -> None:
+        if self._node.link is self:
+            self._node.mark_unusable(TimeoutError("the server does not respond"))
+
+    def handle_close(self, cause: Exception | None) -> None:
+        if self._node.link is self:
+            self._node.record_close(cause, has_sent=self.has_sent)
+
+    def _start_handshake_timer(self, round_trip_count: int) -> None:
+        delay_seconds = round_trip_count * MAX_HANDSHAKE_STEP_SECONDS
+        self._handshake_timer = self._network.loop.call_later(delay_seconds, self.handle_silence)

@@ -1,0 +1,114 @@
+"""Loads the routes of placement groups, and repairs single routes. Both run in the background."""
+
+import json
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+from urllib.parse import quote
+
+from ._connection import Response
+from ._errors import PindbError
+from ._network import Network
+from ._node import Attempt, Node
+from ._requests import CLUSTER_TARGET, READ_ONLY, Request, RequestOptions, Target
+from ._routes import NO_ROUTE, Route, Routes, RouteTable, normalize_url
+
+_LOAD_OPTIONS = RequestOptions(is_read_only=True, timeout_seconds=5)
+_LOOKUP_TIMEOUT_SECONDS = 1
+_MIN_LOOKUP_INTERVAL_SECONDS = 0.2
+# A body that pindb did not write, such as a proxy's, leaves the routes unchanged.
+_DECODING_ERRORS = (AttributeError, LookupError, TypeError, ValueError)
+
+# Receives the body of a successful response, or a request's final error.
+CompletionHandler = Callable[[bytes | PindbError], None]
+
+
+class RouteDiscovery:
+    def __init__(
+        self,
+        network: Network,
+        routes: Routes,
+        start_delivery: Callable[[Request[Any], CompletionHandler], object],
+    ) -> None:
+        self._network = network
+        self._routes = routes
+        self._start_delivery = start_delivery
+
+    def refresh_table(self, site: str | None, now: float) -> RouteTable:
+        """Return the table of ``site``, and start a load if one is due."""
+        table = self._routes.get_table(site)
+        if now >= table.next_load_time:
+            table.postpone_load()
+            suffix = "routes" if site is None else f"routes?site={quote(site, safe='')}"
+            request = Request(CLUSTER_TARGET, suffix, None, _LOAD_OPTIONS, dict)
+            self._start_delivery(request, partial(self._finish_load, table))
+        return table
+
+    def check_route(self, table: RouteTable, target: Target, node: Node, response: Response) -> None:
+        """Repair the route of ``target`` if ``response`` from ``node`` contradicts it."""
+        route = table.get_route(target.hash)
+        if route.owner is None:
+            is_confirmed = False
+        elif owner_url := response.headers.get("pindb-owner-url"):
+            is_confirmed = route.owner.url == normalize_url(owner_url)
+        else:
+            # Behind a load balancer even the owner's responses come from another URL than the route's.
+            is_behind_proxy = not route.owner.is_configured and self._network.direct_access == "failing"
+            is_confirmed = route.owner is node or is_behind_proxy
+        if not is_confirmed and time.monotonic() >= route.next_lookup_time:
+            self._start_lookup(table, route, target, node)
+
+    def look_for_successor(self, table: RouteTable, target: Target) -> None:
+        """Ask a node other than the owner whether ``target`` has a new one."""
+        route = table.get_route(target.hash)
+        if time.monotonic() >= route.next_lookup_time:
+            # The standby learns of a failover first, but it can be isolated together with the owner.
+            preferred_route = route if random.random() < 0.75 else NO_ROUTE
+            if node := self._routes.find_usable_node(preferred_route, [route.owner]):
+                self._start_lookup(table, route, target, node)
+
+    def _finish_load(self, table: RouteTable, result: bytes | PindbError) -> None:
+        if isinstance(result, bytes):
+            with suppress(*_DECODING_ERRORS):
+                body = json.loads(result)
+                nodes = dict(enumerate(map(self._routes.register_node, body["urls"])))
+                routes = [
+                    Route(int(first_hash, 16), nodes.get(owner_index), nodes.get(standby_index))
+                    for first_hash, owner_index, standby_index in body["partitions"]
+                ]
+                if routes and routes[0].first_hash == 0:
+                    table.routes = routes
+        table.is_initialized = True
+        table.postpone_load()
+        self._routes.remove_unused_nodes()
+        self._network.notify_change()
+
+    def _start_lookup(self, table: RouteTable, route: Route, target: Target, node: Node) -> None:
+        def handle_result(_attempt: Attempt, result: Response | PindbError) -> None:
+            route.next_lookup_time = start_time + _MIN_LOOKUP_INTERVAL_SECONDS
+            if isinstance(result, Response) and result.status == 200:
+                with suppress(*_DECODING_ERRORS):
+                    self._apply_location(table, route, json.loads(result.body))
+
+        start_time = time.monotonic()
+        route.next_lookup_time = deadline = start_time + _LOOKUP_TIMEOUT_SECONDS
+        # With the cluster as its target, the lookup does not wait behind the entity's backlog.
+        suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
+        attempt = Attempt(
+            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), deadline, handle_result
+        )
+        self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
+
+    def _apply_location(self, table: RouteTable, previous_route: Route, location: Any) -> None:
+        _, first_hash, last_hash = location["partition"].rsplit("-", 2)
+        if owner := self._routes.register_node(location["url"]):
+            standby = self._routes.register_node(location.get("standby_url") or "")
+            route = Route(
+                int(first_hash, 16), owner, standby, location["epoch"], previous_route.next_lookup_time
+            )
+            table.insert_route(route, int(last_hash, 16))
+            if owner is not previous_route.owner:
+                self._network.notify_change()

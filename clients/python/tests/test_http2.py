@@ -1,0 +1,178 @@
+"""The HTTP/2 connection, routes and queueing, against scripted servers of the h2 library."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager, closing, suppress
+from dataclasses import dataclass, field
+from functools import wraps
+from typing import Any, ParamSpec
+
+import pytest
+from h2 import events
+from h2.config import H2Configuration
+from h2.connection import H2Connection
+from h2.errors import ErrorCodes
+from h2.settings import SettingCodes, Settings
+
+from pindb import AsyncClient, Outcome, PindbError
+
+Parameters = ParamSpec("Parameters")
+
+
+@dataclass
+class Call:
+    connection: H2Connection
+    stream_id: int
+    headers: dict[Any, Any]
+    body: bytes = b""
+
+    def send_response(self, status: int, body: object) -> None:
+        self.connection.send_headers(self.stream_id, [(":status", str(status))])
+        content = json.dumps(body).encode()
+        for start in range(0, len(content), 16_000):
+            self.connection.send_data(self.stream_id, content[start : start + 16_000], pad_length=3)
+        self.connection.end_stream(self.stream_id)
+
+
+Handler = Callable[[Call], object]
+
+
+@dataclass
+class ScriptedNode:
+    url: str
+    calls: list[Call] = field(default_factory=list)
+    route_table: object = None
+    is_silent: bool = False
+
+    def create_client(self, **options: Any) -> AsyncClient:
+        return AsyncClient(self.url, "token", attempt_timeout_seconds=60, **options)
+
+
+def echo_arguments(call: Call) -> None:
+    call.send_response(200, {"result": json.loads(call.body), "sequence": 1})
+
+
+def refuse_with(status: int, **fields: object) -> Handler:
+    error = {"code": "scripted", "message": "", "outcome": "not_applied", **fields}
+    return lambda call: call.send_response(status, {"error": error})
+
+
+def run_in_event_loop(test: Callable[Parameters, Coroutine[None, None, None]]) -> Callable[Parameters, None]:
+    @wraps(test)
+    def run_test(*arguments: Parameters.args, **keywords: Parameters.kwargs) -> None:
+        asyncio.run(test(*arguments, **keywords))
+
+    return run_test
+
+
+@asynccontextmanager
+async def start_node(handle_call: Handler, stream_limit: int = 1000) -> AsyncIterator[ScriptedNode]:
+    def handle_request(call: Call) -> None:
+        if call.headers[":method"] == "POST":
+            node.calls.append(call)
+            handle_call(call)
+        else:
+            has_table = node.route_table and call.headers[":path"].startswith("/v1/routes")
+            call.send_response(200 if has_table else 404, node.route_table)
+
+    async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        connection = H2Connection(H2Configuration(client_side=False, header_encoding="ascii"))
+        connection.local_settings = Settings(False, {SettingCodes.MAX_CONCURRENT_STREAMS: stream_limit})
+        connection.initiate_connection()
+        calls: dict[int, Call] = {}
+        with closing(writer), suppress(ConnectionError):
+            while data := await reader.read(65_536):
+                for event in connection.receive_data(data):
+                    if isinstance(event, events.RequestReceived):
+                        calls[event.stream_id] = Call(connection, event.stream_id, dict(event.headers))
+                    elif isinstance(event, events.DataReceived):
+                        calls[event.stream_id].body += event.data
+                        connection.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
+                    elif isinstance(event, events.StreamEnded):
+                        handle_request(calls[event.stream_id])
+                if not node.is_silent:
+                    writer.write(connection.data_to_send())
+
+    with closing(await asyncio.start_server(serve_connection, "127.0.0.1", 0)) as server:
+        node = ScriptedNode(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        yield node
+
+
+@run_in_event_loop
+async def test_bodies_larger_than_the_window_go_to_the_owner_of_the_documented_hash() -> None:
+    async with (
+        start_node(echo_arguments) as seed,
+        start_node(echo_arguments) as owner,
+        seed.create_client() as client,
+    ):
+        partitions = [["0" * 16, 0, None], ["119f1e2eac058770", 1, None], ["119f1e2eac058771", 0, None]]
+        seed.route_table = {"urls": [seed.url, owner.url], "partitions": partitions}
+        entity = client.get_entity("Flight", "site:lhr:Zürich ✈")
+        arguments = [[f"✈{index}" * 50_000] for index in range(8)]
+        assert await asyncio.gather(*[entity.call("echo", *values) for values in arguments]) == arguments
+    assert len(owner.calls) == 8
+
+
+@run_in_event_loop
+async def test_a_silent_owners_call_is_copied_to_the_standby_and_stays_unknown() -> None:
+    exception = {"name": "SoldOutError", "code": 5, "cause": {"message": "full"}}
+    async with (
+        start_node(echo_arguments) as owner,
+        start_node(refuse_with(422, exception=exception)) as standby,
+        owner.create_client() as client,
+    ):
+        owner.route_table = {"urls": [owner.url, standby.url], "partitions": [["0" * 16, 0, 1]]}
+        entity = client.get_entity("Flight", "a")
+        await entity.call("hold")
+        owner.is_silent = True
+        with pytest.raises(PindbError, match="scripted, outcome: unknown") as raised:
+            await entity.call("hold")
+        with pytest.raises(PindbError, match="scripted, outcome: not_applied"):
+            await entity.call("hold")
+    assert raised.value.exception == exception
+    [_, unanswered_call] = owner.calls
+    assert standby.calls[0].headers["idempotency-key"] == unanswered_call.headers["idempotency-key"]
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"), [(ErrorCodes.REFUSED_STREAM, "not_applied"), (ErrorCodes.INTERNAL_ERROR, "unknown")]
+)
+@run_in_event_loop
+async def test_only_a_refused_stream_counts_as_not_sent(code: ErrorCodes, expected: Outcome) -> None:
+    handlers: list[Handler] = [
+        lambda call: call.connection.reset_stream(call.stream_id, code),
+        refuse_with(422),
+    ]
+    async with start_node(lambda call: handlers.pop(0)(call)) as node, node.create_client() as client:
+        with pytest.raises(PindbError, match=f"scripted, outcome: {expected}"):
+            await client.get_entity("Flight", "a").call("hold")
+
+
+@run_in_event_loop
+async def test_a_backlog_takes_half_of_the_streams_until_it_is_cancelled() -> None:
+    def answer_fast_calls(call: Call) -> None:
+        if call.headers[":path"].endswith("fast"):
+            echo_arguments(call)
+
+    async with (
+        start_node(answer_fast_calls, stream_limit=8) as node,
+        node.create_client(use_direct_routing=False) as client,
+    ):
+        backlog = [asyncio.create_task(client.get_entity("Flight", "a").call("slow")) for _ in range(100)]
+        for name in "bcd":
+            await client.get_entity("Flight", name).call("fast")
+        assert len(node.calls) == 4 + 3
+        assert all(task.cancel() for task in backlog)
+        await client.get_entity("Flight", "a").call("fast")
+    assert len(node.calls) == 4 + 3 + 1
+
+
+@run_in_event_loop
+async def test_the_retry_budget_bounds_the_attempts_of_failing_calls() -> None:
+    async with start_node(refuse_with(503)) as node, node.create_client(timeout_seconds=2) as client:
+        calls = [client.get_entity("Flight", "a").call("hold") for _ in range(200)]
+        assert all(
+            isinstance(error, PindbError) for error in await asyncio.gather(*calls, return_exceptions=True)
+        )
+    assert 200 < len(node.calls) <= 200 + 100 + 20 + 20

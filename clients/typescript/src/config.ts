@@ -1,0 +1,28 @@
+export interface ClientConfig {
+  /** The base URLs of one or more hosts, or of a load balancer. */
+  urls: string | readonly string[];
+  token: string;
+  /** The deadline of a request over all its attempts. The default is 30,000. */
+  timeoutMs?: number;
+  /** How long an attempt waits before a copy is sent. The default is 3,000, and it doubles each time. */
+  attemptTimeoutMs?: number;
+  /**
+   * The number of attempts on one node, under a second old, at which further ones wait. The default is 256 with
+   * `fetch`, and no limit with the client's own HTTP/2 connections.
+   */
+  maxConcurrentAttempts?: number;
+  /** Whether to connect to the owners that routes name. Set it to false if only `urls` are reachable. */
+  useDirectRouting?: boolean;
+  /** Sends every request through this function, instead of the client's own connections or the global `fetch`. */
+  fetch?: typeof fetch;
+}
+
+export interface RequestOptions {
+  /** The key that every attempt carries. The default is a new one. */
+  idempotencyKey?: string;
+  /** Makes the server refuse any effect. The request then needs no key, and so causes no commit. */
+  isReadOnly?: boolean;
+  /** Confirms a read with the relays instead of the owner's lease. */
+  isQuorumRead?: boolean;
+  timeoutMs?: number;
+}

@@ -1,0 +1,32 @@
+// The interface between a node and its HTTP/2 or fetch connection.
+import type { PindbError } from "./error.ts";
+import type { Request, Response } from "./request.ts";
+
+export const CONNECT_TIMEOUT_MS = 3000;
+/** A node is silent while a round trip of its handshake takes longer. */
+export const MAX_HANDSHAKE_STEP_MS = 250;
+
+export type ResultHandler = (result: Response | PindbError) => void;
+
+export interface Connection {
+  readonly streamLimit: number;
+  /** The default of `ClientConfig.maxConcurrentAttempts`. */
+  readonly defaultMaxConcurrentAttempts: number;
+  /** Returns a function that cancels the request. It never calls `handleResult` synchronously. */
+  sendRequest(request: Request, remainingMs: number, handleResult: ResultHandler): () => void;
+  /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
+  recordTimeout?(): void;
+}
+
+export interface ConnectionListener {
+  /** One round trip of the handshake has ended. */
+  onHandshakeStep(): void;
+  /** The connection has opened, has a new `streamLimit`, or is no longer silent. */
+  onReady(connection: Connection): void;
+  onSilent(): void;
+  /** The connection accepts no more requests. `cause` is absent after a graceful shutdown. */
+  onClose(cause?: unknown): void;
+}
+
+/** Starts a connection. It never calls `listener` synchronously. */
+export type Connector = (url: string, listener: ConnectionListener) => void;

@@ -1,0 +1,274 @@
+// Delivers one request: its first attempt, copies for when a node is silent, and retries after failures.
+// docs/clients.md specifies the algorithm.
+import { PindbError } from "./error.ts";
+import { Attempt, type Node } from "./node.ts";
+import { decodeError, type Request, type Response } from "./request.ts";
+import { findRoute } from "./route-discovery.ts";
+import type { Route, RouteTable } from "./route-table.ts";
+import { setBackgroundTimeout, type Timer } from "./timer.ts";
+import type { Transport } from "./transport.ts";
+
+const INITIAL_BACKOFF_MS = 20;
+const MAX_BACKOFF_MS = 500;
+/** How long a request waits for its group's first table, before it is sent without a route. */
+const MAX_TABLE_WAIT_MS = 1000;
+/** The age at which a request first asks whether its owner has been replaced. No failover ends sooner. */
+const FIRST_LOOKUP_AGE_MS = 500;
+const MIN_LOOKUP_INTERVAL_MS = 250;
+
+/** Whether the attempt's node is silent, or has been replaced as the owner. */
+function isStalled({ node, isDirect }: Attempt, route: Route | undefined): boolean {
+  return !node.isUsable || (isDirect && route?.owner !== undefined && route.owner !== node);
+}
+
+export class Delivery {
+  readonly #transport: Transport;
+  readonly #request: Request;
+  readonly #isBackground: boolean;
+  readonly #resolve: (body: string) => void;
+  readonly #reject: (error: PindbError) => void;
+  /** The position in `Transport.deliveries`. */
+  #index = 0;
+  /** Present if the request follows its entity's route. */
+  #table: RouteTable | undefined;
+  /** Attempts start only in the state `sending`. In `draining`, only those that were sent can still succeed. */
+  #state: "awaiting_table" | "sending" | "backing_off" | "awaiting_token" | "draining" | "ended" = "sending";
+  /** When `awaiting_table` or `backing_off` ends. */
+  #resumeTime = Infinity;
+  /** No attempt is sent after this, since it would have too little time to be answered. */
+  readonly #sendDeadline: number;
+  #lookupTime: number;
+  /** When the latest attempt becomes overdue, if it was sent at once. */
+  #copyTime = Infinity;
+  #timer: Timer | undefined;
+  /** At most two: the oldest that still runs, and its latest copy. */
+  readonly #attempts: Attempt[] = [];
+  #attemptTimeoutMs: number;
+  #backoffMs = INITIAL_BACKOFF_MS;
+  #tokenWaiter: (() => void) | undefined;
+  #hasTakenToken = false;
+  #lastFailure: { node: Node; error: PindbError } | undefined;
+  /** Whether an attempt that has ended or was cancelled may have had an effect. */
+  #isOutcomeUnknown = false;
+
+  constructor(
+    transport: Transport,
+    request: Request,
+    isBackground: boolean,
+    resolve: (body: string) => void,
+    reject: (error: PindbError) => void,
+  ) {
+    this.#transport = transport;
+    this.#request = request;
+    this.#isBackground = isBackground;
+    this.#resolve = resolve;
+    this.#reject = reject;
+    this.#sendDeadline = request.startTime + 0.9 * this.#timeoutMs;
+    this.#lookupTime = request.startTime + FIRST_LOOKUP_AGE_MS;
+    this.#attemptTimeoutMs = transport.attemptTimeoutMs;
+  }
+
+  start(): void {
+    const { target, startTime } = this.#request;
+    if (target.routingKey !== undefined && this.#transport.useDirectRouting)
+      this.#table = this.#transport.discovery.refreshTable(target.site, startTime);
+    this.#index = this.#transport.deliveries.push(this) - 1;
+    this.#transport.retryBudget.recordRequest();
+    if (this.#table?.isInitialized === false) {
+      this.#state = "awaiting_table";
+      this.#resumeTime = startTime + Math.min(MAX_TABLE_WAIT_MS, this.#timeoutMs / 4);
+    } else this.#startNextAttempt();
+    this.#scheduleTimer(startTime);
+  }
+
+  /** Reacts to a change of a route, or of whether a node is usable. */
+  handleChange(): void {
+    if (this.#state === "awaiting_table" && this.#table?.isInitialized) this.#startNextAttempt();
+    else if (!this.#bypassStalledAttempts()) return;
+    this.#scheduleTimer(performance.now());
+  }
+
+  get #timeoutMs(): number {
+    return Math.round(this.#request.deadline - this.#request.startTime);
+  }
+
+  #findRoute(): Route | undefined {
+    return this.#table && findRoute(this.#table, this.#request.target);
+  }
+
+  #hasAttemptOn(node: Node): boolean {
+    return this.#attempts.some((attempt) => attempt.node === node);
+  }
+
+  #scheduleTimer(now: number): void {
+    if (this.#state === "ended") return;
+    clearTimeout(this.#timer);
+    const wakeTime =
+      this.#state === "draining"
+        ? this.#request.deadline
+        : Math.min(this.#sendDeadline, this.#resumeTime, this.#lookupTime, this.#copyTime);
+    const startTimer = this.#isBackground ? setBackgroundTimeout : setTimeout;
+    this.#timer = startTimer(() => this.#handleTimer(), Math.max(Math.round(wakeTime - now), 1));
+  }
+
+  /** Starts an attempt on the best node, preferably not one that has the request already or has just failed it. */
+  #startNextAttempt(): void {
+    const { routes } = this.#transport;
+    const route = this.#findRoute();
+    // An overloaded owner is not avoided, since forwarding would spread its overload.
+    const kind = this.#lastFailure?.error.kind;
+    const failedNode = kind === "unavailable" || kind === "timeout" ? this.#lastFailure?.node : undefined;
+    const node =
+      routes.findUsableNode(route, (node) => node === failedNode || this.#hasAttemptOn(node)) ??
+      routes.findUsableNode(route) ??
+      routes.selectFallbackNode();
+    this.#state = "sending";
+    this.#resumeTime = Infinity;
+    this.#startAttempt(node, route);
+  }
+
+  /** If every attempt is stalled, starts one on another usable node. Returns whether it did. */
+  #bypassStalledAttempts(): boolean {
+    if (this.#state !== "sending") return false;
+    const route = this.#findRoute();
+    if (!this.#attempts.every((attempt) => isStalled(attempt, route))) return false;
+    const node = this.#transport.routes.findUsableNode(route, (node) => this.#hasAttemptOn(node));
+    if (!node || performance.now() >= this.#sendDeadline) return false;
+    this.#startAttempt(node, route);
+    return true;
+  }
+
+  #startAttempt(node: Node, route: Route | undefined): void {
+    this.#cancelAttempts(this.#attempts[0]?.isSent ? 1 : 0);
+    const attempt: Attempt = new Attempt(node, this.#request, (result) =>
+      this.#handleResult(attempt, result),
+    );
+    attempt.isDirect = route?.owner === node;
+    this.#attempts.push(attempt);
+    this.#copyTime = (attempt.sendTime ?? performance.now()) + this.#attemptTimeoutMs;
+  }
+
+  /** Cancels all attempts but the first `keptCount`. One that was sent may still take effect. */
+  #cancelAttempts(keptCount: number): void {
+    if (this.#attempts.length <= keptCount) return;
+    for (const attempt of this.#attempts.splice(keptCount)) {
+      this.#isOutcomeUnknown ||= attempt.isSent;
+      attempt.cancel();
+    }
+  }
+
+  #handleResult(attempt: Attempt, result: Response | PindbError): void {
+    this.#attempts.splice(this.#attempts.indexOf(attempt), 1);
+    let bodyOrError: string | PindbError;
+    if (result instanceof PindbError) bodyOrError = result;
+    else {
+      if (this.#table)
+        this.#transport.discovery.checkRoute(this.#table, this.#request.target, attempt.node, result);
+      bodyOrError = result.status >= 200 && result.status < 300 ? result.body : decodeError(result);
+    }
+    if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
+      this.#handleFailure(attempt.node, bodyOrError);
+      this.#bypassStalledAttempts();
+      return this.#scheduleTimer(performance.now());
+    }
+    this.#finish(bodyOrError);
+    if (this.#hasTakenToken) this.#transport.retryBudget.recordSuccessfulRetry();
+  }
+
+  #handleFailure(node: Node, error: PindbError): void {
+    const now = performance.now();
+    const isUnreachable = error.outcome === "not_applied" && !node.isUsable;
+    const canRetryAtOnce = error.kind === "connection" && (!this.#lastFailure || isUnreachable);
+    // A later refusal says nothing about an earlier attempt that may still be in transit.
+    this.#isOutcomeUnknown ||= error.outcome === "unknown";
+    this.#lastFailure = { node, error };
+    const retryTime = now + (error.retryAfterMs ?? 0) + this.#backoffMs * (0.5 + Math.random() / 2);
+    this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
+    if (this.#state === "draining" || retryTime >= this.#sendDeadline) return this.#stopSending(now);
+    if (this.#state !== "sending") return;
+    const route = this.#findRoute();
+    if (this.#attempts.some((attempt) => !attempt.isOverdue && !isStalled(attempt, route))) return;
+    if (canRetryAtOnce && this.#transport.routes.findUsableNode(route)) return this.#startNextAttempt();
+    this.#state = "backing_off";
+    this.#resumeTime = retryTime;
+  }
+
+  #handleTimer(): void {
+    const now = performance.now();
+    if (this.#state === "draining" || now >= this.#sendDeadline) this.#stopSending(now);
+    else {
+      if (now >= this.#resumeTime) this.#resumeSending();
+      if (now >= this.#lookupTime) {
+        this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
+        if (this.#table) this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target);
+      }
+      if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
+      this.#bypassStalledAttempts();
+    }
+    this.#scheduleTimer(now);
+  }
+
+  #resumeSending(): void {
+    if (this.#state === "awaiting_table") return this.#startNextAttempt();
+    this.#state = "awaiting_token";
+    this.#resumeTime = Infinity;
+    this.#tokenWaiter = () => {
+      this.#hasTakenToken = true;
+      this.#startNextAttempt();
+      this.#scheduleTimer(performance.now());
+    };
+    this.#transport.retryBudget.addWaiter(this.#request.target.path, this.#tokenWaiter);
+  }
+
+  #cancelRetry(): void {
+    if (this.#tokenWaiter)
+      this.#transport.retryBudget.removeWaiter(this.#request.target.path, this.#tokenWaiter);
+  }
+
+  #copyOverdueAttempt(now: number): void {
+    const attempt = this.#attempts.at(-1);
+    this.#copyTime = (attempt?.sendTime ?? now) + this.#attemptTimeoutMs;
+    if (!attempt || now < this.#copyTime) return;
+    this.#copyTime = now + this.#attemptTimeoutMs;
+    attempt.isOverdue = true;
+    attempt.node.recordTimeout();
+    if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
+    this.#attemptTimeoutMs *= 2;
+    this.#startNextAttempt();
+  }
+
+  /** Cancels whatever has not been sent, and fails unless a sent attempt can still be answered in time. */
+  #stopSending(now: number): void {
+    this.#state = "draining";
+    this.#cancelRetry();
+    const unsentAttempt = this.#attempts.at(-1)?.isSent ? undefined : this.#attempts.pop();
+    unsentAttempt?.cancel();
+    if (this.#attempts.length > 0) {
+      if (now < this.#request.deadline) return;
+      return this.#finish(
+        new PindbError("timeout", "timeout", `no response within ${this.#timeoutMs} ms`, "unknown"),
+      );
+    }
+    if (this.#lastFailure) return this.#finish(this.#lastFailure.error);
+    if (unsentAttempt?.node.isConnected === false)
+      return this.#finish(unsentAttempt.node.createConnectionError());
+    const message = `the request was queued in the client for most of its ${this.#timeoutMs} ms`;
+    this.#finish(new PindbError("overloaded", "client_overloaded", message, "not_applied"));
+  }
+
+  #finish(bodyOrError: string | PindbError): void {
+    this.#state = "ended";
+    clearTimeout(this.#timer);
+    this.#cancelRetry();
+    this.#cancelAttempts(0);
+    const lastDelivery = this.#transport.deliveries.pop();
+    if (lastDelivery && lastDelivery !== this) {
+      lastDelivery.#index = this.#index;
+      this.#transport.deliveries[this.#index] = lastDelivery;
+    }
+    if (typeof bodyOrError === "string") return this.#resolve(bodyOrError);
+    if (this.#isOutcomeUnknown) bodyOrError.outcome = "unknown";
+    bodyOrError.idempotencyKey = this.#request.idempotencyKey;
+    this.#reject(bodyOrError);
+  }
+}

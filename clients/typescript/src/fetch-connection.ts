@@ -1,0 +1,64 @@
+// Requests through `fetch`: in browsers, with `ClientConfig.fetch`, and for servers without HTTP/2.
+import { CONNECT_TIMEOUT_MS, type Connection, type ConnectionListener } from "./connection.ts";
+import { createConnectionError } from "./error.ts";
+import { createTimeoutHeader, type Request, type Response } from "./request.ts";
+
+/** Only a connection that never opened is known to have sent nothing. */
+function isConnectFailure(cause: unknown): boolean {
+  if (cause instanceof AggregateError) return cause.errors.every(isConnectFailure);
+  const { syscall, code = "" } = (cause ?? {}) as { syscall?: string; code?: string };
+  return (
+    syscall === "connect" || syscall === "getaddrinfo" || /CONNECT_TIMEOUT|CERT|UNABLE_TO_VERIFY/.test(code)
+  );
+}
+
+function getCause(error: unknown): unknown {
+  return error instanceof Error ? (error.cause ?? error) : String(error);
+}
+
+export function connectWithFetch(
+  url: string,
+  listener: ConnectionListener,
+  fetchUrl: typeof fetch = fetch,
+): void {
+  async function fetchResponse(
+    request: Request,
+    remainingMs: number,
+    signal: AbortSignal,
+  ): Promise<Response> {
+    const { path, body, idempotencyKey } = request;
+    const headers = Object.fromEntries([...request.headers, createTimeoutHeader(remainingMs)]);
+    if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
+    const method = body ? "POST" : "GET";
+    const response = await fetchUrl(url + path, { method, headers, body, redirect: "manual", signal });
+    return { status: response.status, headers: response.headers, body: await response.text() };
+  }
+
+  /** Any status shows that the server is reachable. The path is under `/v1/`, where CORS applies. */
+  async function probeServer(): Promise<void> {
+    const signal = AbortSignal.timeout(CONNECT_TIMEOUT_MS);
+    await (await fetchUrl(`${url}/v1/`, { redirect: "manual", signal })).text();
+  }
+
+  const connection: Connection = {
+    streamLimit: 4096,
+    // Each attempt may need a socket, and thousands of new ones time out together.
+    defaultMaxConcurrentAttempts: 256,
+    sendRequest(request, remainingMs, handleResult) {
+      const controller = new AbortController();
+      fetchResponse(request, remainingMs, controller.signal).then(handleResult, (error: unknown) => {
+        if (controller.signal.aborted) return;
+        const cause = getCause(error);
+        listener.onClose(cause);
+        handleResult(createConnectionError(url, cause, isConnectFailure(cause) ? "not_applied" : "unknown"));
+      });
+      return () => controller.abort();
+    },
+    // There are no pings, so only the next probe shows whether the server is silent.
+    recordTimeout: () => listener.onClose(),
+  };
+  probeServer().then(
+    () => listener.onReady(connection),
+    (error: unknown) => listener.onClose(getCause(error)),
+  );
+}

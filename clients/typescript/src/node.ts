@@ -1,0 +1,183 @@
+// A node or a load balancer as the client sees it: its connection, and whether calls should go to it.
+import { type Connection, type Connector, MAX_HANDSHAKE_STEP_MS, type ResultHandler } from "./connection.ts";
+import { createConnectionError, PindbError } from "./error.ts";
+import type { Request, Response } from "./request.ts";
+import { type Permit, StreamQueue } from "./stream-queue.ts";
+import { setBackgroundTimeout, type Timer } from "./timer.ts";
+
+const MIN_RECONNECT_INTERVAL_MS = 100;
+const MAX_RECONNECT_INTERVAL_MS = 5000;
+/** The interval between connections to nodes from the routes while none of them is reachable. */
+const PROBE_INTERVAL_MS = 100;
+
+/** The state that a client's nodes share. */
+export interface Network {
+  readonly connect: Connector;
+  readonly maxConcurrentAttempts: number | undefined;
+  /** Signals that a node has become usable or unusable, or that a route has changed. */
+  readonly notifyChange: () => void;
+  /** Whether the nodes that only routes name are reachable, which they are not from behind a load balancer. */
+  directAccess: "untried" | "available" | "failing";
+  nextProbeTime: number;
+}
+
+/** One transmission of a request to one node. `handleResult` is called at most once, and never synchronously. */
+export class Attempt {
+  /** Absent while the attempt waits for a connection or a stream, and so can be cancelled without any effect. */
+  sendTime: number | undefined;
+  /** Whether the route named `node` as the owner when the attempt started. */
+  isDirect = false;
+  /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
+  isOverdue = false;
+  readonly node: Node;
+  readonly #request: Request;
+  readonly #handleResult: ResultHandler;
+  readonly #permit: Permit<Attempt>;
+  #cancelStream: (() => void) | undefined;
+
+  constructor(node: Node, request: Request, handleResult: ResultHandler) {
+    this.node = node;
+    this.#request = request;
+    this.#handleResult = handleResult;
+    node.startConnection();
+    this.#permit = node.queue.requestPermit(request.target.path, this);
+  }
+
+  get isSent(): boolean {
+    return this.sendTime !== undefined;
+  }
+
+  send(connection: Connection): void {
+    this.sendTime = performance.now();
+    const remainingMs = this.#request.deadline - this.sendTime;
+    this.#cancelStream = connection.sendRequest(this.#request, remainingMs, (result) =>
+      this.complete(result),
+    );
+  }
+
+  complete(result: Response | PindbError): void {
+    const status = result instanceof PindbError ? undefined : result.status;
+    if (this.node.queue.releasePermit(this.#permit, status)) this.#handleResult(result);
+  }
+
+  cancel(): void {
+    if (this.node.queue.releasePermit(this.#permit)) this.#cancelStream?.();
+  }
+}
+
+/** A connection that is opening or open. */
+interface Link {
+  connection?: Connection;
+  handshakeTimer?: Timer;
+  hasSent: boolean;
+}
+
+export class Node {
+  readonly queue = new StreamQueue<Attempt>((attempt) => this.#sendAttempt(attempt));
+  /** When and why the node last failed or became silent, unless it has responded since. */
+  failure: { time: number; cause: unknown } | undefined;
+  readonly #network: Network;
+  #link: Link | undefined;
+  #reconnectIntervalMs = 0;
+
+  constructor(
+    readonly url: string,
+    /** Whether the node is one of `ClientConfig.urls`. */
+    readonly isConfigured: boolean,
+    network: Network,
+  ) {
+    this.#network = network;
+  }
+
+  get isConnected(): boolean {
+    return !this.failure && this.#link?.connection !== undefined;
+  }
+
+  get isUsable(): boolean {
+    return !this.failure && (this.isConfigured || this.#network.directAccess !== "failing");
+  }
+
+  /** Starts a connection to an unusable node, unless the last one failed too recently. */
+  reconnectIfDue(): void {
+    const now = performance.now();
+    if (this.#link || (this.failure && now < this.failure.time + this.#reconnectIntervalMs)) return;
+    if (!this.isConfigured && this.#network.directAccess === "failing") {
+      if (now < this.#network.nextProbeTime) return;
+      this.#network.nextProbeTime = now + PROBE_INTERVAL_MS;
+    }
+    this.startConnection();
+  }
+
+  recordTimeout(): void {
+    this.#link?.connection?.recordTimeout?.();
+  }
+
+  /** The error of a request that was not sent because of this node's failure. */
+  createConnectionError(): PindbError {
+    return createConnectionError(
+      this.url,
+      this.failure?.cause ?? "the handshake has not ended",
+      "not_applied",
+    );
+  }
+
+  /** Connects unless a connection is opening or open. */
+  startConnection(): void {
+    if (this.#link) return;
+    const link: Link = (this.#link = { hasSent: false });
+    const onSilent = (): void => {
+      if (this.#link === link) this.#recordFailure("the server does not respond");
+    };
+    const onHandshakeStep = (): void => {
+      clearTimeout(link.handshakeTimer);
+      link.handshakeTimer = setBackgroundTimeout(onSilent, MAX_HANDSHAKE_STEP_MS);
+    };
+    onHandshakeStep();
+    this.#network.connect(this.url, {
+      onHandshakeStep,
+      onSilent,
+      onReady: (connection) => this.#handleReady(link, connection),
+      onClose: (cause) => this.#handleClose(link, cause),
+    });
+  }
+
+  #sendAttempt(attempt: Attempt): void {
+    if (!this.#link?.connection)
+      throw new Error(`the stream limit of ${this.url} is not 0 without a connection`);
+    this.#link.hasSent = true;
+    attempt.send(this.#link.connection);
+  }
+
+  #recordFailure(cause: unknown): void {
+    if (this.isUsable) this.#network.notifyChange();
+    this.failure = { time: performance.now(), cause };
+    this.queue.setLimits(0);
+    if (!this.isConfigured && this.#network.directAccess === "untried")
+      this.#network.directAccess = "failing";
+  }
+
+  #handleReady(link: Link, connection: Connection): void {
+    if (this.#link !== link) return;
+    clearTimeout(link.handshakeTimer);
+    if (!this.isUsable) this.#network.notifyChange();
+    if (!this.isConfigured) this.#network.directAccess = "available";
+    link.connection = connection;
+    this.failure = undefined;
+    this.#reconnectIntervalMs = 0;
+    const recentLimit = this.#network.maxConcurrentAttempts ?? connection.defaultMaxConcurrentAttempts;
+    this.queue.setLimits(connection.streamLimit, recentLimit);
+  }
+
+  #handleClose(link: Link, cause: unknown): void {
+    if (this.#link !== link) return;
+    this.#link = undefined;
+    this.queue.setLimits(0);
+    const waitingAttempts = this.queue.listWaitingItems();
+    if (cause === undefined && waitingAttempts.length === 0) return;
+    if (cause === undefined && link.hasSent) return this.startConnection();
+    this.#recordFailure(cause ?? "the server closed the connection before the first request");
+    const intervalMs = Math.max(2 * this.#reconnectIntervalMs, MIN_RECONNECT_INTERVAL_MS);
+    this.#reconnectIntervalMs = Math.min(intervalMs, MAX_RECONNECT_INTERVAL_MS);
+    for (const attempt of waitingAttempts) attempt.complete(this.createConnectionError());
+  }
+}

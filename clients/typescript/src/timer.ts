@@ -1,0 +1,8 @@
+export type Timer = ReturnType<typeof setTimeout>;
+
+/** Starts a timer that does not keep a Node.js process alive. In a browser, a timer is a number. */
+export function setBackgroundTimeout(callback: () => void, delayMs: number): Timer {
+  const timer = setTimeout(callback, delayMs);
+  timer.unref?.();
+  return timer;
+}

@@ -1,0 +1,192 @@
+// The HTTP/2 connection, routes and queueing, against scripted servers of node:http2.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import {
+  constants,
+  createServer,
+  type IncomingHttpHeaders,
+  type ServerHttp2Stream,
+  type ServerOptions,
+} from "node:http2";
+import {
+  type AddressInfo,
+  connect,
+  createServer as createTcpServer,
+  type Server,
+  type Socket,
+} from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+
+import { Client, type ClientConfig } from "../src/index.ts";
+import { RouteTable } from "../src/route-table.ts";
+
+type Handler = (stream: ServerHttp2Stream, headers: IncomingHttpHeaders) => unknown;
+
+interface ScriptedNode {
+  url: string;
+  calls: IncomingHttpHeaders[];
+  routeTable?: object;
+  /** While this is set, nothing that the server sends reaches the client. */
+  isSilent: boolean;
+}
+
+function respond(stream: ServerHttp2Stream, status: number, body: object): void {
+  stream.respond({ ":status": status });
+  stream.end(JSON.stringify(body));
+}
+
+const succeed = (stream: ServerHttp2Stream): void => respond(stream, 200, { result: 7, sequence: 1 });
+
+function refuseWith(status: number, fields: object = {}): Handler {
+  return (stream) =>
+    respond(stream, status, { error: { code: "scripted", message: "", outcome: "not_applied", ...fields } });
+}
+
+async function listenOnFreePort(server: Server): Promise<number> {
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return (server.address() as AddressInfo).port;
+}
+
+async function startNode(
+  context: TestContext,
+  handleCall: Handler,
+  options: ServerOptions = {},
+): Promise<ScriptedNode> {
+  const server = createServer(options).on("stream", (stream, headers) => {
+    stream.on("error", () => stream.destroy());
+    if (headers[":method"] === "POST") return node.calls.push(headers) && handleCall(stream, headers);
+    const routeTable = headers[":path"]?.startsWith("/v1/routes") && node.routeTable;
+    respond(stream, routeTable ? 200 : 404, routeTable || {});
+  });
+  const port = await listenOnFreePort(server);
+  const sockets: Socket[] = [];
+  const proxy = createTcpServer({ noDelay: true }, (clientSocket) => {
+    const serverSocket = clientSocket.pipe(connect({ host: "127.0.0.1", port, noDelay: true }));
+    serverSocket.on("data", (data) => node.isSilent || clientSocket.write(data));
+    for (const socket of [clientSocket, serverSocket])
+      sockets.push(socket.on("error", () => socket.destroy()));
+  });
+  context.after(() => sockets.forEach((socket) => socket.destroy()));
+  const node: ScriptedNode = {
+    url: `http://127.0.0.1:${await listenOnFreePort(proxy)}`,
+    calls: [],
+    isSilent: false,
+  };
+  return node;
+}
+
+function createClient(node: ScriptedNode, config: Partial<ClientConfig> = {}): Client {
+  return new Client({ urls: node.url, token: "token", attemptTimeoutMs: Infinity, ...config });
+}
+
+test("large bodies and headers pass small windows, padding and a disabled header table", async (context) => {
+  const echoBody: Handler = async (stream) => {
+    const body = await text(stream);
+    stream.additionalHeaders({ ":status": 103 });
+    stream.respond({ "x-large": "~".repeat(20_000), "x-indexed": String(Math.random()).repeat(50) });
+    stream.end(`{"result": ${body}}`);
+  };
+  for (const headerTableSize of [0, 4096]) {
+    const settings = { headerTableSize, initialWindowSize: 5000 };
+    const node = await startNode(context, echoBody, {
+      settings,
+      paddingStrategy: constants.PADDING_STRATEGY_MAX,
+    });
+    const entity = createClient(node).getEntity("Flight", "a");
+    const values = Array.from({ length: 8 }, (_, index) => `✈${index}`.repeat(50_000));
+    const idempotencyKey = "k".repeat(20_000);
+    const responses = await Promise.all(
+      values.map((value) => entity.callWithOptions("echo", [value], { idempotencyKey })),
+    );
+    assert.deepEqual(
+      responses.flatMap(({ result }) => result),
+      values,
+    );
+    assert.ok(
+      node.calls.every(
+        (call) => call.authorization === "Bearer token" && call["idempotency-key"] === idempotencyKey,
+      ),
+    );
+  }
+});
+
+test("a first call goes to the owner of the documented hash", async (context) => {
+  const [seed, owner] = [await startNode(context, succeed), await startNode(context, succeed)];
+  const firstHashes = ["0000000000000000", "119f1e2eac058770", "119f1e2eac058771"];
+  seed.routeTable = {
+    urls: [seed.url, owner.url],
+    partitions: firstHashes.map((hash, index) => [hash, index % 2, null]),
+  };
+  await createClient(seed).getEntity("Flight", "site:lhr:Zürich ✈").call("hold");
+  assert.equal(owner.calls.length, 1);
+});
+
+test("a silent owner's call is copied to the standby, whose refusal leaves the outcome unknown", async (context) => {
+  const exception = { name: "SoldOutError", code: 5, cause: { message: "full" } };
+  const [owner, standby] = [
+    await startNode(context, succeed),
+    await startNode(context, refuseWith(422, { exception })),
+  ];
+  owner.routeTable = { urls: [owner.url, standby.url], partitions: [["0000000000000000", 0, 1]] };
+  const entity = createClient(owner).getEntity("Flight", "a");
+  await entity.call("hold");
+  owner.isSilent = true;
+  await assert.rejects(entity.call("hold"), { kind: "application", outcome: "unknown", exception });
+  assert.equal(standby.calls[0]["idempotency-key"], owner.calls[1]["idempotency-key"]);
+  await assert.rejects(entity.call("hold"), { kind: "application", outcome: "not_applied" });
+  assert.equal(owner.calls.length, 2);
+});
+
+test("only a refused stream, or one past a GOAWAY, counts as not sent", async (context) => {
+  const cases: [Handler, string][] = [
+    [(stream) => stream.close(constants.NGHTTP2_REFUSED_STREAM), "not_applied"],
+    [(stream) => stream.session?.goaway(0, 1), "not_applied"],
+    [(stream) => stream.close(constants.NGHTTP2_INTERNAL_ERROR), "unknown"],
+  ];
+  for (const [failCall, outcome] of cases) {
+    const handlers = [failCall, refuseWith(422)];
+    const node = await startNode(context, (stream, headers) => handlers.shift()?.(stream, headers));
+    await assert.rejects(createClient(node).getEntity("Flight", "a").call("hold"), {
+      kind: "application",
+      outcome,
+    });
+  }
+});
+
+test("one entity's backlog leaves half of the streams to others", async (context) => {
+  let heldStreams: ServerHttp2Stream[] | undefined = [];
+  const holdSlowCalls: Handler = (stream, headers) =>
+    heldStreams && headers[":path"]?.includes("slow") ? heldStreams.push(stream) : succeed(stream);
+  const client = createClient(
+    await startNode(context, holdSlowCalls, { settings: { maxConcurrentStreams: 8 } }),
+    { useDirectRouting: false },
+  );
+  const backlog = Array.from({ length: 100 }, () => client.getEntity("Flight", "slow").call("hold"));
+  for (const name of "abc") await client.getEntity("Flight", name).call("hold");
+  assert.equal(heldStreams.length, 4);
+  heldStreams.forEach(succeed);
+  heldStreams = undefined;
+  await Promise.all(backlog);
+});
+
+test("the retry budget bounds the attempts of failing calls", async (context) => {
+  const node = await startNode(context, refuseWith(503));
+  const entity = createClient(node, { timeoutMs: 2000 }).getEntity("Flight", "a");
+  await Promise.all(Array.from({ length: 200 }, () => assert.rejects(entity.call("hold"))));
+  assert.ok(
+    node.calls.length > 200 && node.calls.length <= 200 + 100 + 20 + 20,
+    `${node.calls.length} attempts`,
+  );
+});
+
+test("a repaired route replaces its part of a split partition", () => {
+  const table = new RouteTable();
+  table.insertRoute({ firstHash: "4000000000000000", epoch: 2, nextLookupTime: 0 }, "7fffffffffffffff");
+  table.insertRoute({ firstHash: "4000000000000000", epoch: 1, nextLookupTime: 0 }, "ffffffffffffffff");
+  const hashes = ["3fffffffffffffff", "4000000000000000", "7fffffffffffffff", "8000000000000000"];
+  assert.deepEqual(
+    hashes.map((hash) => table.getRoute(hash).epoch),
+    [0, 2, 2, 0],
+  );
+});
