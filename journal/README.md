@@ -34,6 +34,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
+| | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |

@@ -1,49 +1,22 @@
-//! Applies `patches/*.patch`, in the order of their names, to a copy of the `quickjs.c` in `rquickjs-sys`, and
-//! compiles the result.
-//!
-//! The object file is linked whole, before the archive of `rquickjs-sys`. It defines every symbol of that archive's
-//! `quickjs.o`, so the linker never extracts the unpatched one. If it did, the link would fail with duplicate symbols.
+//! Compiles a patched copy of the `quickjs.c` in `rquickjs-sys`.
 
-use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
+use pindb_source_patch::{Result, create_patched_build};
+
 const SOURCE_PACKAGE: &str = "rquickjs-sys";
 
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
-
 fn main() -> Result<()> {
-    println!("cargo::rerun-if-changed=patches");
-    let output_directory = PathBuf::from(env::var("OUT_DIR")?);
-    let source_directory = locate_package(&output_directory.join("locator"))?.join("quickjs");
-    let mut source = fs::read_to_string(source_directory.join("quickjs.c"))?;
-
-    let mut patch_paths =
-        fs::read_dir("patches")?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    patch_paths.retain(|path| path.extension().is_some_and(|extension| extension == "patch"));
-    patch_paths.sort();
-    for path in patch_paths {
-        source = apply_patch(&source, &path)
-            .map_err(|error| format!("cannot apply {} to quickjs.c: {error}", path.display()))?;
-    }
-
-    let patched_path = output_directory.join("quickjs.c");
-    fs::write(&patched_path, source)?;
-    cc::Build::new()
-        .file(patched_path)
-        .include(source_directory)
+    let scratch_directory = PathBuf::from(env::var("OUT_DIR")?).join("locator");
+    create_patched_build(&locate_package(&scratch_directory)?.join("quickjs"), "quickjs.c")?
         .define("_GNU_SOURCE", None)
         .define("NDEBUG", None)
-        .warnings(false)
-        .link_lib_modifier("+whole-archive")
+        // Without this, GCC inlines no exported function, not even the one that drops a reference.
+        .flag_if_supported("-fno-semantic-interposition")
         .try_compile("quickjs_patched")?;
     Ok(())
-}
-
-fn apply_patch(source: &str, patch_path: &Path) -> Result<String> {
-    let text = fs::read_to_string(patch_path)?.replace("\r\n", "\n");
-    Ok(diffy::apply(source, &diffy::Patch::from_str(&text)?)?)
 }
 
 /// Returns the directory into which Cargo has unpacked `SOURCE_PACKAGE`.

@@ -3,11 +3,15 @@
 //! `cargo run --release -p pindb-javascript --example call_cost [CALL_COUNT] [LABEL]...`
 //!
 //! Labels select the measurements to run. `cold hold` needs `new flight` too.
+//!
+//! With `EVICTION_MIB=N`, calls run one at a time, and N MiB of memory are written between them. Under `taskset` with
+//! one CPU, each call then starts with cold CPU caches, as it does at moderate request rates.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pindb_javascript::{JavaScriptConfig, bundle_example, load_application};
+use pindb_protocol::page_delta::iterate_deltas;
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{HostConfig, Request};
 use rustix::time::{ClockId, clock_gettime};
@@ -27,8 +31,9 @@ fn create_request(flight: u32, method: &str, arguments: Value) -> Request {
 }
 
 fn create_hold(flight: u32, seat: u32) -> Request {
-    let hold_id = format!("hold-{seat:08}");
-    let mut request = create_request(flight, "holdSeat", json!([seat, hold_id, "Ada Lovelace"]));
+    let hold_id = format!("1a2f6c0e4b79d31-{seat:010}");
+    let passenger = format!("passenger-{:08x}", seat.wrapping_mul(0x9e37_79b9));
+    let mut request = create_request(flight, "holdSeat", json!([seat, hold_id, passenger]));
     request.idempotency_key = Some(hold_id);
     request
 }
@@ -43,17 +48,29 @@ async fn measure_calls(
     if !selected_labels.is_empty() && !selected_labels.iter().any(|selected| selected == label) {
         return;
     }
+    let eviction_mib: usize = std::env::var("EVICTION_MIB")
+        .map_or(0, |text| text.parse().expect("EVICTION_MIB must be an integer"));
+    let mut eviction_buffer = vec![0_u8; eviction_mib << 20];
+    host.log.take_confirmed_records();
+    let (mut delta_bytes, mut page_count) = (0, 0);
     let initial_cpu_time = get_worker_cpu_time();
     let mut results = stream::iter(0..call_count)
         .map(|index| host.execute_json(create_request(index)))
-        .buffer_unordered(64);
+        .buffer_unordered(if eviction_mib == 0 { 64 } else { 1 });
     while let Some(result) = results.next().await {
         assert_ne!(result.expect("every call must succeed")["held"], false);
-        host.log.take_confirmed_records();
+        for record in host.log.take_confirmed_records() {
+            delta_bytes += record.deltas.len();
+            page_count += iterate_deltas(&record.deltas).count();
+        }
+        eviction_buffer.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+        std::hint::black_box(&eviction_buffer);
     }
     println!(
-        "{label:16}{:>8.1?} of worker CPU per call",
-        (get_worker_cpu_time() - initial_cpu_time) / call_count
+        "{label:16}{:>8.1?} of worker CPU, {:.1} pages and {} bytes of deltas per call",
+        (get_worker_cpu_time() - initial_cpu_time) / call_count,
+        page_count as f64 / f64::from(call_count),
+        delta_bytes / call_count as usize
     );
 }
 

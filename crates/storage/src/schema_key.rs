@@ -11,6 +11,7 @@ use pindb_protocol::page_delta::Page;
 use crate::Database;
 use crate::error::{Result, StorageError};
 use crate::layout::Layout;
+use crate::sqlite::tokenize_sql;
 
 const FILE_HEADER_BYTES: usize = 100;
 const INTERIOR_TABLE_PAGE: u8 = 5;
@@ -20,7 +21,8 @@ const LEAF_TABLE_PAGE: u8 = 13;
 pub(crate) enum SchemaKey {
     /// A keyed hash of everything from which SQLite builds its in-memory schema, root pages included.
     Shared([u64; 2]),
-    /// A connection would keep data of this database in memory: statistics, or the state of a virtual table.
+    /// A connection would keep data of this database in memory: statistics, or the state of a virtual table
+    /// other than FTS5.
     Dedicated,
 }
 
@@ -131,7 +133,16 @@ fn classify_row(record: &[u8]) -> Result<Sharing> {
     let is_virtual_table = kind.eq_ignore_ascii_case(b"table") && root_page.iter().all(|&byte| byte == 0);
     let is_statistics_table =
         name.get(..11).is_some_and(|prefix| prefix.eq_ignore_ascii_case(b"sqlite_stat"));
-    Ok(if is_virtual_table || is_statistics_table { Sharing::Forbidden } else { Sharing::Allowed })
+    let keeps_data = is_statistics_table || (is_virtual_table && !is_fts5_table(read_column()?));
+    Ok(if keeps_data { Sharing::Forbidden } else { Sharing::Allowed })
+}
+
+/// FTS5 forgets what it has read whenever SQLite's page cache is reset. SQLite stores `sql` in the form
+/// `CREATE VIRTUAL TABLE name USING module`, without a schema name or `IF NOT EXISTS`.
+fn is_fts5_table(sql: &[u8]) -> bool {
+    let sql = String::from_utf8_lossy(sql).to_ascii_lowercase();
+    let tokens: Vec<_> = tokenize_sql(&sql).take(6).collect();
+    matches!(tokens[..], ["create", "virtual", "table", _, "using", "fts5" | "fts5vocab"])
 }
 
 fn read_bytes<'a>(input: &mut &'a [u8], byte_count: usize) -> Result<&'a [u8]> {

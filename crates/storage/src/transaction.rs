@@ -49,15 +49,12 @@ impl Transaction {
             .read_page(self.layout.file_start + file_page_index, |page, _| output.copy_from_slice(page))
     }
 
-    /// Whether `page` equals the committed header page but for the file change counter and its copy. The counter
-    /// only serves other processes that share the file, so storing it would add a page to each commit for nothing.
+    /// SQLite writes the header page even if a pragma sets the value that it already has.
     fn is_unchanged_header_page(&self, page: &Page) -> Result<bool> {
         if self.layout.file_page_count == 0 || self.pending.contains_page(self.layout.file_start) {
             return Ok(false);
         }
-        self.database.read_page(self.layout.file_start, |committed, _| {
-            [0..24, 28..92, 96..PAGE_BYTES].into_iter().all(|range| page[range.clone()] == committed[range])
-        })
+        self.database.read_page(self.layout.file_start, |committed, _| page == committed)
     }
 
     /// Computes the deltas, after SQLite has committed. Returns `None` if it wrote nothing.

@@ -39,9 +39,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("setEventsBlocked", |ctx: Ctx<'js>, is_blocked: bool| {
         use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
     })?;
-    host.define("getReadOnlyCall", |ctx: Ctx<'js>| {
-        use_turn(&ctx, |turn| turn.get_read_only_call().map(|call_id| call_id.0))
-    })?;
+    host.define_native(c"getReadOnlyCall", get_read_only_call)?;
     host.define("setReadOnlyCall", |ctx: Ctx<'js>, call_id: Option<u64>| {
         use_turn(&ctx, |turn| turn.set_read_only_call(call_id.map(CallId)))
     })?;
@@ -49,16 +47,22 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 }
 
 fn get_alarm<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    with_raw_turn(call.context, |turn| Ok(convert_time(call.context, turn.get_alarm_time_ms())))
+    with_raw_turn(call.context, |turn| Ok(convert_optional_integer(call.context, turn.get_alarm_time_ms())))
+}
+
+fn get_read_only_call<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    with_raw_turn(call.context, |turn| {
+        Ok(convert_optional_integer(call.context, turn.get_read_only_call().map(|call_id| call_id.0)))
+    })
 }
 
 fn get_time<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     let time_ms = with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten();
-    Ok(convert_time(call.context, time_ms))
+    Ok(convert_optional_integer(call.context, time_ms))
 }
 
-fn convert_time(context: RawContext<'_>, time_ms: Option<u64>) -> OwnedValue<'_> {
-    time_ms.map_or_else(|| context.create_undefined(), |time_ms| context.create_number(time_ms as f64))
+fn convert_optional_integer(context: RawContext<'_>, integer: Option<u64>) -> OwnedValue<'_> {
+    integer.map_or_else(|| context.create_undefined(), |integer| context.create_number(integer as f64))
 }
 
 /// [`with_turn`] for a `body` that cannot fail.

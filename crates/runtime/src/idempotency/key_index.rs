@@ -50,11 +50,12 @@ fn read_row_id_range(session: &Session) -> Result<RangeInclusive<i64>> {
     session.prepare_internal(SELECT)?.query_row([], |row| Ok(row.get(0)?..=row.get(1)?))
 }
 
-/// The bucket that covers one hash.
+/// What a lookup has found in the bucket that covers one hash.
 pub(crate) struct Bucket {
     hash: u32,
     first_hash: u32,
-    entries: Vec<Entry>,
+    matching_entries: Vec<Entry>,
+    free_entry_index: Option<usize>,
 }
 
 impl Bucket {
@@ -63,12 +64,17 @@ impl Bucket {
             "SELECT first_hash, entries FROM _pindb_keys WHERE first_hash <= ? ORDER BY 1 DESC LIMIT 1";
         // No entry in use may equal `FREE_ENTRY`.
         let hash = hash.max(1);
+        let has_hash = |entry: &Entry| entry[..4] == hash.to_be_bytes();
         session.prepare_internal(SELECT)?.query_row([hash], |row| {
-            Ok(Self {
-                hash,
-                first_hash: row.get(0)?,
-                entries: row.get_ref(1)?.as_blob()?.as_chunks().0.to_vec(),
-            })
+            let entries: &[Entry] = row.get_ref(1)?.as_blob()?.as_chunks().0;
+            let used_entries = &entries[..entries.partition_point(|entry| *entry != FREE_ENTRY)];
+            let mut matching_entries = Vec::new();
+            // Without an early exit the scan is vectorized.
+            if used_entries.iter().fold(false, |is_found, entry| is_found | has_hash(entry)) {
+                matching_entries.extend(used_entries.iter().copied().filter(has_hash));
+            }
+            let free_entry_index = (used_entries.len() < entries.len()).then_some(used_entries.len());
+            Ok(Self { hash, first_hash: row.get(0)?, matching_entries, free_entry_index })
         })
     }
 
@@ -78,52 +84,45 @@ impl Bucket {
 
     /// The ids of all rows with this hash. The list can also have ids of other rows and of deleted ones.
     pub fn list_row_ids(&self, session: &Session) -> Result<Vec<i64>> {
-        let has_hash = |entry: &Entry| entry[..4] == self.hash.to_be_bytes();
-        // Without an early exit the scan is vectorized.
-        if !self.entries.iter().fold(false, |is_found, entry| is_found | has_hash(entry)) {
+        if self.matching_entries.is_empty() {
             return Ok(Vec::new());
         }
         let row_ids = read_row_id_range(session)?;
-        Ok(self
-            .entries
-            .iter()
-            .filter(|entry| has_hash(entry))
-            .filter_map(|entry| find_row_id(entry, &row_ids))
-            .collect())
+        Ok(self.matching_entries.iter().filter_map(|entry| find_row_id(entry, &row_ids)).collect())
     }
 
-    pub fn insert_row_id(mut self, session: &Session, row_id: i64) -> Result<()> {
+    pub fn insert_row_id(self, session: &Session, row_id: i64) -> Result<()> {
         let entry = (u64::from(self.hash) << 32 | u64::from(row_id as u32)).to_be_bytes();
-        let used_count = self.entries.partition_point(|entry| *entry != FREE_ENTRY);
-        if used_count < self.entries.len() {
-            let (row_id, offset) = (self.first_hash.into(), used_count * size_of::<Entry>());
-            let location = BlobLocation { table: c"_pindb_keys", column: c"entries", row_id, offset };
-            return session.write_internal_blob(location, &entry);
-        }
-        self.entries.push(entry);
-        self.reorganize(session)?;
-        let mut update =
-            session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
-        update.execute((self.entries.as_flattened(), self.first_hash)).map(drop)
+        let Some(entry_index) = self.free_entry_index else {
+            return insert_into_full_bucket(session, self.first_hash, entry);
+        };
+        let (row_id, offset) = (self.first_hash.into(), entry_index * size_of::<Entry>());
+        let location = BlobLocation { table: c"_pindb_keys", column: c"entries", row_id, offset };
+        session.write_internal_blob(location, &entry)
     }
+}
 
-    /// Drops expired entries, and then grows or splits the bucket unless a quarter of it is free.
-    fn reorganize(&mut self, session: &Session) -> Result<()> {
-        let row_ids = read_row_id_range(session)?;
-        self.entries.retain(|entry| find_row_id(entry, &row_ids).is_some());
-        if self.entries.len() > MAX_BUCKET_ENTRIES * 3 / 4 {
-            self.entries.sort_unstable_by_key(get_hash);
-            let median_hash = get_hash(&self.entries[self.entries.len() / 2]);
-            let lower_count = self.entries.partition_point(|entry| get_hash(entry) < median_hash);
-            if lower_count > 0 {
-                let mut upper_entries = self.entries.split_off(lower_count);
-                add_free_entries(&mut upper_entries);
-                insert_bucket(session, median_hash, &upper_entries)?;
-            }
+/// Drops expired entries, and then grows or splits the bucket unless a quarter of it is free.
+fn insert_into_full_bucket(session: &Session, first_hash: u32, new_entry: Entry) -> Result<()> {
+    let mut entries: Vec<Entry> = session
+        .prepare_internal("SELECT entries FROM _pindb_keys WHERE first_hash = ?")?
+        .query_row([first_hash], |row| Ok(row.get_ref(0)?.as_blob()?.as_chunks().0.to_vec()))?;
+    entries.push(new_entry);
+    let row_ids = read_row_id_range(session)?;
+    entries.retain(|entry| find_row_id(entry, &row_ids).is_some());
+    if entries.len() > MAX_BUCKET_ENTRIES * 3 / 4 {
+        entries.sort_unstable_by_key(get_hash);
+        let median_hash = get_hash(&entries[entries.len() / 2]);
+        let lower_count = entries.partition_point(|entry| get_hash(entry) < median_hash);
+        if lower_count > 0 {
+            let mut upper_entries = entries.split_off(lower_count);
+            add_free_entries(&mut upper_entries);
+            insert_bucket(session, median_hash, &upper_entries)?;
         }
-        add_free_entries(&mut self.entries);
-        Ok(())
     }
+    add_free_entries(&mut entries);
+    let mut update = session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
+    update.execute((entries.as_flattened(), first_hash)).map(drop)
 }
 
 fn add_free_entries(entries: &mut Vec<Entry>) {

@@ -86,6 +86,31 @@ pub fn measure_cold_flights() -> Result<()> {
     Ok(())
 }
 
+pub fn measure_full_text_search() -> Result<()> {
+    const HOLD_COUNT: usize = 20_000;
+    for (label, max_idle_connections) in [("shared connection", 128), ("no connection reuse", 0)] {
+        let storage = create_storage(2048, max_idle_connections)?;
+        let flights = install_flights(&storage, 2_000, 20)?;
+        for flight in &flights {
+            run_sql(&storage, flight, "CREATE VIRTUAL TABLE notes USING fts5 (body)")?;
+        }
+        let select_flight = |index| &flights[hash_index(index) % flights.len()];
+        measure_operation(&format!("hold, {label}"), HOLD_COUNT, |index| {
+            run_hold(&storage, select_flight(index), index)
+        })?;
+        for (name, sql) in [
+            ("insert", "INSERT INTO notes VALUES ('a window seat near the exit')"),
+            ("search", "SELECT rowid FROM notes ('window') ORDER BY rank"),
+        ] {
+            measure_operation(&format!("{name}, {label}"), HOLD_COUNT, |index| {
+                run_sql(&storage, select_flight(index), sql)
+            })?;
+        }
+        verify_hold_count(&storage, &flights, HOLD_COUNT)?;
+    }
+    Ok(())
+}
+
 pub fn measure_threads() -> Result<()> {
     const HOLD_COUNT: usize = 480_000;
     for thread_count in [1, 8] {

@@ -1,7 +1,7 @@
 //! Micro-benchmarks of the storage layer, without JavaScript, replication or a network.
 //!
 //! ```text
-//! cargo run --release -p pindb-storage --example benchmark -- hot | cold | threads | host | large GIGABYTES
+//! cargo run --release -p pindb-storage --example benchmark -- hot | cold | search | threads | host | large GIGABYTES
 //! ```
 
 mod capacity;
@@ -16,9 +16,10 @@ fn main() -> anyhow::Result<()> {
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["hot"] => latency::measure_hot_flight(),
         ["cold"] => latency::measure_cold_flights(),
+        ["search"] => latency::measure_full_text_search(),
         ["threads"] => latency::measure_threads(),
         ["host"] => capacity::measure_host(),
         ["large", gigabytes] => capacity::measure_large_database(gigabytes.parse()?),
-        _ => anyhow::bail!("expected one of: hot, cold, threads, host, large GIGABYTES"),
+        _ => anyhow::bail!("expected one of: hot, cold, search, threads, host, large GIGABYTES"),
     }
 }

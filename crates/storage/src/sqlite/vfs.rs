@@ -58,7 +58,6 @@ impl VfsConnection {
             cache: cache.clone(),
             main: RefCell::new(MainFile::Temporary(file)),
             journal: RefCell::default(),
-            file_version: Cell::default(),
             failure: Default::default(),
         };
         let vfs =
@@ -319,5 +318,8 @@ extern "C" fn get_sector_size(_handle: *mut ffi::sqlite3_file) -> c_int {
 }
 
 extern "C" fn get_device_characteristics(_handle: *mut ffi::sqlite3_file) -> c_int {
-    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE | ffi::SQLITE_IOCAP_SAFE_APPEND | ffi::SQLITE_IOCAP_SUBPAGE_READ
+    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+        | ffi::SQLITE_IOCAP_SAFE_APPEND
+        | ffi::SQLITE_IOCAP_SUBPAGE_READ
+        | pindb_sqlite::SQLITE_IOCAP_PRIVATE
 }

@@ -1,6 +1,6 @@
 //! The files of one connection, in safe code. `vfs` adapts them to SQLite's C interface.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -45,48 +45,6 @@ pub(crate) enum MainFile {
     Temporary(TemporaryFile),
 }
 
-/// The header bytes by which SQLite decides, at the start of a transaction, whether its cached pages are stale.
-const FILE_VERSION_RANGE: Range<usize> = 24..40;
-type FileVersion = [u8; 16];
-
-/// A transaction does not store every change counter, so the stored file version would look like another process's
-/// write. SQLite gets the one that it last read or wrote instead; the connection drops stale pages by itself.
-struct EntityFile<'a> {
-    transaction: &'a mut Transaction,
-    file_version: &'a Cell<FileVersion>,
-}
-
-impl EntityFile<'_> {
-    fn record_file_version(&self, offset: u64, bytes: &[u8]) {
-        if (offset, bytes.len()) == (0, PAGE_BYTES) {
-            self.file_version.set(bytes[FILE_VERSION_RANGE].try_into().expect("the lengths are equal"));
-        }
-    }
-}
-
-impl VirtualFile for EntityFile<'_> {
-    fn get_size_bytes(&self) -> u64 {
-        self.transaction.get_size_bytes()
-    }
-
-    fn read(&self, offset: u64, output: &mut [u8]) -> Result<()> {
-        if (offset as usize..offset as usize + output.len()) == FILE_VERSION_RANGE {
-            output.copy_from_slice(&self.file_version.get());
-            return Ok(());
-        }
-        self.transaction.read(offset, output).inspect(|()| self.record_file_version(offset, output))
-    }
-
-    fn write(&mut self, offset: u64, input: &[u8]) -> Result<()> {
-        self.record_file_version(offset, input);
-        self.transaction.write(offset, input)
-    }
-
-    fn truncate(&mut self, size_bytes: u64) -> Result<()> {
-        self.transaction.truncate(size_bytes)
-    }
-}
-
 pub(super) enum OpenFile {
     Main,
     Journal,
@@ -97,7 +55,6 @@ pub(crate) struct FileSet {
     pub cache: Arc<Cache>,
     pub main: RefCell<MainFile>,
     pub(super) journal: RefCell<Journal>,
-    pub(super) file_version: Cell<FileVersion>,
     /// The first error of any file, which SQLite only reports as a result code. It ends the connection's use.
     pub failure: OnceCell<StorageError>,
 }
@@ -110,9 +67,7 @@ impl FileSet {
     ) -> Result<T> {
         match (file, &mut *self.main.borrow_mut()) {
             (OpenFile::Temporary(file), _) | (OpenFile::Main, MainFile::Temporary(file)) => operation(file),
-            (OpenFile::Main, MainFile::Entity(transaction)) => {
-                operation(&mut EntityFile { transaction, file_version: &self.file_version })
-            }
+            (OpenFile::Main, MainFile::Entity(transaction)) => operation(transaction),
             (OpenFile::Journal, MainFile::Entity(transaction)) => {
                 operation(&mut JournalFile { journal: &mut self.journal.borrow_mut(), transaction })
             }

@@ -3,8 +3,10 @@
 mod cache;
 mod differential;
 mod erasure;
+mod full_text_search;
 mod guard;
 mod import;
+mod leaf_splits;
 mod replacement;
 mod session;
 mod snapshot;
