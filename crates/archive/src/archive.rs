@@ -10,7 +10,7 @@ use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
-use crate::disk_cache::DiskCache;
+use crate::disk_cache::{DiskCache, DownloadPacer};
 use crate::error::{ArchiveError, Result};
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
@@ -63,8 +63,7 @@ pub(crate) struct SharedState {
     pub read_cache: ReadCache,
     /// Only a host has one.
     pub disk_cache: OnceLock<Arc<DiskCache>>,
-    /// No paced download into the disk cache starts before this monotonic time.
-    pub next_download_time: parking_lot::Mutex<Duration>,
+    pub download_pacer: DownloadPacer,
     /// Notified when the view of any open partition has changed.
     pub view_changed: Notify,
     /// Limits the threads that decode data for restores.
@@ -115,7 +114,7 @@ impl Archive {
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
             disk_cache: OnceLock::new(),
-            next_download_time: Default::default(),
+            download_pacer: DownloadPacer::default(),
             view_changed: Notify::new(),
             decode_permits: Arc::new(Semaphore::new(DECODE_THREAD_COUNT)),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),

@@ -22,6 +22,7 @@ pub struct ArchiveConfig {
     /// Local disk for the partitions of which this host is the standby. The cache also leaves 3 GiB of the disk free.
     pub disk_cache_mib: u64,
     /// The rate at which this host downloads those partitions, unless a move or a failover waits for them.
+    /// It falls to an eighth as the host's cores become busy.
     pub standby_download_mib_per_second: u64,
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -14,8 +13,9 @@ use crate::restore::pieces::{MAX_GAP_BYTES, extract_frame};
 use crate::restore::run::BlockAddress;
 use crate::store::read_cache::ReadMode;
 
-/// The size of one download and of its file, unless a single block is larger.
-const MAX_FILE_BYTES: u64 = 4 << 20;
+/// The size of one download and of its file, unless a single block is larger. A download arrives as one burst, which
+/// delays the log's packets.
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
 impl BlockAddress {
     fn get_range_in_part(&self) -> Range<u64> {
@@ -93,22 +93,5 @@ impl Archive {
             slices => reservation.write_file(&range.part, range.offset_in_part, &slices.concat()),
         };
         tasks.run_blocking(write_file).await.map_err(convert_disk_error)
-    }
-
-    /// On a background handle, waits until `archive.standby_download_mib_per_second` allows `size_bytes` more.
-    pub(crate) async fn pace_download(&self, size_bytes: u64) {
-        metrics::counter!("pindb_standby_downloaded_bytes_total").increment(size_bytes);
-        if !self.is_background || size_bytes == 0 {
-            return;
-        }
-        let bytes_per_second = self.config().standby_download_mib_per_second.max(1) as f64 * 1_048_576.0;
-        let now = self.get_monotonic_time();
-        let delay = {
-            let mut next_time = self.shared.next_download_time.lock();
-            let start_time = now.max(*next_time);
-            *next_time = start_time + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second);
-            start_time - now
-        };
-        tokio::time::sleep(delay).await;
     }
 }

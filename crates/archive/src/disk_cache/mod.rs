@@ -9,6 +9,7 @@
 
 mod blocks;
 mod disk;
+mod pacing;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::blocks::{convert_disk_error, plan_downloads};
 pub use self::disk::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
+pub(crate) use self::pacing::DownloadPacer;
 use crate::Archive;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);

@@ -14,7 +14,7 @@ use crate::restore::reader::ReaderState;
 use crate::restore::run::{BlockAddress, compute_fingerprint};
 
 /// The downloads of one partition that run at once while a move or a takeover waits for them.
-const CONCURRENT_URGENT_DOWNLOADS: usize = 8;
+const CONCURRENT_URGENT_DOWNLOADS: usize = 16;
 
 /// The ranges of a partition's layers that the disk cache lacks.
 pub(super) struct LayerDownloads {

@@ -21,8 +21,10 @@ use crate::restore::run::LogRun;
 use crate::restore::view::View;
 use crate::store::read_cache::ReadMode;
 
-/// One step reads this many chunks from the layers, which is 8 MiB of pages.
-const CHUNKS_PER_STEP: u32 = 32;
+/// One step reads this many chunks from the layers, which is 2 MiB of pages.
+const BACKGROUND_STEP_CHUNKS: u32 = 8;
+/// Steps are serial, so they are larger while a move or a takeover waits.
+const URGENT_STEP_CHUNKS: u32 = 64;
 /// One step reads this many blocks from segments, which is up to 32 MiB of deltas.
 const BLOCKS_PER_STEP: usize = 256;
 
@@ -89,11 +91,12 @@ impl PreparedEntity {
             }
         }
         let metadata = newest.ok_or_else(|| ArchiveError::from_damage(key, "no layer has its chunk 0"))?;
+        let step_chunks = if archive.is_background { BACKGROUND_STEP_CHUNKS } else { URGENT_STEP_CHUNKS };
         let steps: BTreeSet<u32> = (layers.iter().flat_map(|layer| layer.summary.find_spans(key)))
-            .flat_map(|span| span.first_chunk / CHUNKS_PER_STEP..=span.last_chunk / CHUNKS_PER_STEP)
+            .flat_map(|span| span.first_chunk / step_chunks..=span.last_chunk / step_chunks)
             .collect();
-        for first_chunk in steps.into_iter().map(|step| step * CHUNKS_PER_STEP) {
-            let chunks = first_chunk..=first_chunk + (CHUNKS_PER_STEP - 1);
+        for first_chunk in steps.into_iter().map(|step| step * step_chunks) {
+            let chunks = first_chunk..=first_chunk + (step_chunks - 1);
             let pieces = read_pieces(archive, PieceQuery::new(key, chunks, layers.clone())).await?;
             let deltas = pieces.into_iter().map(|piece| (piece.get_chunk_index().unwrap_or(0), piece.data));
             self.pages

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::{CatchUpMode, PartitionStandby};
-use pindb_protocol::{LogManifest, PartitionId};
+use pindb_protocol::{CpuUsage, LogManifest, PartitionId};
 use tokio::sync::watch;
 
 use crate::Cluster;
@@ -104,7 +104,8 @@ pub(crate) fn apply_update(
 ) -> Vec<StandbyReport> {
     let (membership, now, log) = (&cluster.membership, cluster.membership.get_time(), &update.log);
     let usage = cluster.get_owned_log().map(|owned| owned.host.get_cpu_usage()).unwrap_or_default();
-    let is_saturated = usage.busy_cores > 0.0 && usage.idle_cores < MIN_IDLE_CORES;
+    let idle_cores = if usage == CpuUsage::default() { f64::INFINITY } else { usage.idle_cores };
+    cluster.archive.adapt_download_rate(idle_cores);
     let follow_partition = |partition: Arc<FollowedPartition>| {
         let (id, epoch) = (partition.manifest.partition, partition.manifest.epoch);
         if cluster.get_owned_log().and_then(|owned| owned.get_served_epoch(id)) > Some(epoch) {
@@ -130,7 +131,7 @@ pub(crate) fn apply_update(
         let progress = *follower.progress.borrow();
         StandbyReport {
             is_seeded: progress.has_caught_up && follower.standby.is_seeded(),
-            is_overloaded: is_saturated || follower.standby.has_disk_failed(),
+            is_overloaded: idle_cores < MIN_IDLE_CORES || follower.standby.has_disk_failed(),
             lag: now.saturating_sub(progress.behind_since.unwrap_or(now)),
         }
     };
