@@ -31,6 +31,8 @@ fn are_standbys_ready(fleet: &Fleet) -> bool {
 fn standbys_in_other_sites_take_over_after_a_crash_or_a_shutdown() {
     run_scenario(27, 3, async |fleet| {
         for (host, is_planned) in [(4, false), (7, true)] {
+            // A partition that is returning home has no standby for a few seconds.
+            assert_within(fleet, 30, "the return", is_every_entity_at_home).await;
             assert_within(fleet, 20, "seeding the standbys", are_standbys_ready).await;
             sleep(Duration::from_secs(1)).await;
             let keys = list_owned_keys(fleet, host);
@@ -46,6 +48,27 @@ fn standbys_in_other_sites_take_over_after_a_crash_or_a_shutdown() {
                 assert_eq!(list_partition_counts(fleet).iter().filter(|&&count| count == 36).count(), 8);
             }
         }
+    });
+}
+
+#[test]
+fn a_standby_that_fails_with_its_owner_is_replaced_before_the_log_is_closed() {
+    run_scenario(9, 9, async |fleet| {
+        let keys = list_owned_keys(fleet, 4);
+        // A relay that fails too can delay the recovery itself.
+        let mut standbys = keys.iter().filter_map(|key| find_standby(fleet, key));
+        let standby = standbys.find(|standby| !fleet.get_relays(4).contains(standby)).unwrap();
+        fleet.set_store_latency(Duration::from_millis(5));
+        // Neither host refuses a connection, so only a timeout shows that the standby is lost.
+        fleet.block_links(move |sender, recipient| {
+            [4, standby].iter().any(|&lost| (lost == sender) != (lost == recipient))
+        });
+        let count_moved = |fleet: &Fleet| {
+            keys.iter().filter(|key| fleet.get_owner(key).is_some_and(|owner| owner != 4)).count()
+        };
+        assert_within(fleet, 2, "the first claim", |fleet| count_moved(fleet) > 0).await;
+        let is_complete = |fleet: &Fleet| count_moved(fleet) == keys.len();
+        assert!(fleet.wait_until(Duration::from_millis(120), is_complete).await.is_some());
     });
 }
 
