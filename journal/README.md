@@ -56,6 +56,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
+| | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
 | | [admission](admission.md) | Telling a burst from an overload, and what refusals cost |
 | | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |

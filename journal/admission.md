@@ -1,5 +1,7 @@
 # Admission by queue time, and backpressure on connections
 
+[Flow control](flow-control.md) has replaced these mechanisms.
+
 Unless stated, figures are single runs of 3 to 6 s with 2,000 flights, data in RAM and no link-time optimization, on 10 dedicated
 cores of a machine whose other cores were busy. "One core" confines the owner alone. Its capacity varied by a factor of two with
 the neighbors: 6,600 to 14,100 holds/s on one flight, and 5,900 to 9,800 over many. So only large differences count.

@@ -1,91 +1,247 @@
-//! Clients that flood one entity and never back off lose their connections, and cost the others nothing.
+//! A host contains floods, long and endless turns, and clients that stop reading.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use futures::future::join_all;
 use pindb_client::Method;
 use pindb_test_support::{TestCluster, send_request, wait_until};
+use reqwest::RequestBuilder;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 
 const APPLICATION: &str = r#"
 import { Entity } from "pindb:runtime";
 
 export class Ledger extends Entity {
-  static migrations = ["CREATE TABLE entries (note TEXT)"];
+  static migrations = ["CREATE TABLE entries (id INTEGER PRIMARY KEY)"];
 
-  append(note) {
-    for (let index = 0; index < 200_000; index++);
-    this.ctx.storage.sql.exec("INSERT INTO entries VALUES (?)", note);
+  append(iterationCount) {
+    for (let index = 0; index < iterationCount; index++);
+    this.ctx.storage.sql.exec("INSERT INTO entries DEFAULT VALUES");
   }
 
   countEntries() {
     return this.ctx.storage.sql.exec("SELECT count(*) AS count FROM entries").one().count;
   }
+
+  createText(length) { return "x".repeat(length); }
+
+  scheduleAlarm(byteCount) {
+    this.ctx.storage.kv.put("byteCount", byteCount);
+    this.ctx.storage.setAlarm(Date.now());
+  }
+
+  alarm() {
+    const [byteCount, buffers] = [this.ctx.storage.kv.get("byteCount"), []];
+    for (;;) if (byteCount > 0) buffers.push(new Uint8Array(byteCount).fill(1));
+  }
+
+  fetch() {
+    const [client, server] = Object.values(new WebSocketPair());
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+
+  webSocketMessage(socket) {
+    this.append(200_000);
+    socket.send("k");
+  }
+
+  broadcast(length) {
+    for (const socket of this.ctx.getWebSockets()) if (socket.readyState === 1) socket.send(this.createText(length));
+  }
 }
 "#;
-const CONNECTION_COUNT: usize = 20;
-const REQUESTS_PER_CONNECTION: usize = 50;
+/// The only host of `site-1`, and so the owner of every entity here.
+const OWNER: &str = "node-1";
 
-/// Returns the numbers of acknowledged calls and of those with an unknown outcome.
-async fn repeat_request(
-    client: reqwest::Client,
-    request: reqwest::Request,
-    is_stopped: Arc<AtomicBool>,
-) -> (u64, u64) {
-    let (mut acknowledged_count, mut unknown_count) = (0, 0);
-    while !is_stopped.load(Ordering::Relaxed) {
-        match client.execute(request.try_clone().unwrap()).await {
-            Ok(response) if response.status() == 200 => acknowledged_count += 1,
-            Ok(response) => assert!(
-                response.status() == 429 && response.headers().contains_key("retry-after"),
-                "{response:?}"
-            ),
-            Err(_) => unknown_count += 1,
+async fn start_cluster(settings: &str) -> TestCluster {
+    let arguments =
+        format!("--nodes 6 --sites 6 --set host.worker_threads=1 --set node.io_threads=1 {settings}");
+    let cluster =
+        TestCluster::start_with_source(APPLICATION, &arguments.split_whitespace().collect::<Vec<_>>()).await;
+    cluster.wait_for_full_ensemble(&cluster.get_entity("Ledger", "site:site-1:cold")).await;
+    cluster
+}
+
+fn build_call(
+    cluster: &TestCluster,
+    node_id: &str,
+    name: &str,
+    method: &str,
+    argument: u64,
+) -> RequestBuilder {
+    let path = format!("/v1/entities/Ledger/site:site-1:{name}/call/{method}");
+    cluster.build_request(node_id, Method::POST, &path).json(&[argument])
+}
+
+async fn call_method(cluster: &TestCluster, name: &str, method: &str, argument: u64) -> serde_json::Value {
+    let (status, mut body) = send_request(build_call(cluster, OWNER, name, method, argument)).await;
+    assert_eq!(status, 200, "{method} of {name}: {body}");
+    body["result"].take()
+}
+
+fn create_http2_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap()
+}
+
+async fn open_web_socket(cluster: &TestCluster, name: &str) -> reqwest::Upgraded {
+    let request = cluster
+        .build_request(OWNER, Method::GET, &format!("/v1/entities/Ledger/site:site-1:{name}/websocket"))
+        .header("connection", "upgrade")
+        .header("upgrade", "websocket")
+        .header("sec-websocket-version", "13")
+        .header("sec-websocket-key", "AAAAAAAAAAAAAAAAAAAAAA==");
+    request.send().await.unwrap().upgrade().await.unwrap()
+}
+
+/// Until the first refusal, each answer brings two calls, which is twice the capacity of any host. The calls are then
+/// repeated without a backoff while another entity is called. Every call must get 200 or 429 on its one connection.
+async fn check_overload(cluster: &TestCluster, node_id: &str, entity_count: usize, iteration_count: u64) {
+    let names: Vec<_> = (0..entity_count).map(|index| format!("{node_id}-{entity_count}-{index}")).collect();
+    let (client, has_refusal, is_stopped) =
+        (create_http2_client(), AtomicBool::new(false), AtomicBool::new(false));
+    let send_flood = async {
+        let (mut calls, mut next_names, mut success_count) = (JoinSet::new(), names.iter().cycle(), 0);
+        loop {
+            let call_count =
+                2 - [&has_refusal, &is_stopped].iter().filter(|flag| flag.load(Ordering::Relaxed)).count();
+            for name in next_names.by_ref().take(call_count) {
+                calls.spawn(
+                    client.execute(
+                        build_call(cluster, node_id, name, "append", iteration_count).build().unwrap(),
+                    ),
+                );
+            }
+            let Some(response) = calls.join_next().await else { return success_count };
+            let response = response.unwrap().unwrap();
+            if response.status() == 200 {
+                success_count += 1;
+            } else {
+                assert!(
+                    response.status() == 429 && response.headers().contains_key("retry-after"),
+                    "{response:?}"
+                );
+                has_refusal.store(true, Ordering::Relaxed);
+            }
+            response.bytes().await.unwrap();
         }
-    }
-    (acknowledged_count, unknown_count)
+    };
+    let call_other_entity = async {
+        wait_until("a call is refused", async || has_refusal.load(Ordering::Relaxed).then_some(())).await;
+        for _ in 0..100 {
+            call_method(cluster, "cold", "countEntries", 0).await;
+        }
+        is_stopped.store(true, Ordering::Relaxed);
+    };
+    let (success_count, ()) = tokio::join!(send_flood, call_other_entity);
+    let counts = join_all(names.iter().map(|name| call_method(cluster, name, "countEntries", 0))).await;
+    assert_eq!(counts.iter().map(|count| count.as_u64().unwrap()).sum::<u64>(), success_count);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_flood_of_refused_calls_is_shed_while_other_calls_succeed() {
-    let arguments = "--nodes 6 --sites 6 --set host.max_queued_requests_per_entity=8 --set http.max_refusals_per_second=20";
-    let cluster =
-        TestCluster::start_with_source(APPLICATION, &arguments.split(' ').collect::<Vec<_>>()).await;
-    let entity = cluster.get_entity("Ledger", "hot");
-    let location = cluster.wait_for_full_ensemble(&entity).await;
-    let build_request = |name: &str, note_bytes: usize| {
-        let path = format!("/v1/entities/Ledger/{name}/call/append");
-        cluster.build_request(&location.owner, Method::POST, &path).json(&["x".repeat(note_bytes)])
-    };
-    let (mut floods, is_stopped) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
-    for _ in 0..CONNECTION_COUNT {
-        let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
-        for _ in 0..REQUESTS_PER_CONNECTION {
-            floods.spawn(repeat_request(
-                client.clone(),
-                build_request("hot", 1).build().unwrap(),
-                is_stopped.clone(),
-            ));
-        }
-    }
-    wait_until("the owner has closed a connection", async || {
-        (cluster.get_metric(&location.owner, "pindb_http_shed_connections_total").await > 0.0).then_some(())
-    })
+async fn an_overload_is_refused_without_effect_and_costs_no_connection() {
+    let cluster = start_cluster("").await;
+    let entity = cluster.get_entity("Ledger", "site:site-1:cold");
+    let epoch = entity.get_location().await.unwrap().epoch;
+    check_overload(&cluster, OWNER, 1, 200_000).await;
+    check_overload(&cluster, "node-2", 1, 200_000).await;
+    check_overload(&cluster, OWNER, 100, 3_000_000).await;
+
+    // Each socket sends masked text frames with one byte, and must get an answer to each.
+    let mut sockets = join_all((0..100).map(|_| open_web_socket(&cluster, "room"))).await;
+    join_all(sockets.iter_mut().map(async |socket| {
+        socket.write_all(&b"\x81\x81\0\0\0\0m".repeat(5)).await.unwrap();
+        let mut answers = [0; 15];
+        socket.read_exact(&mut answers).await.unwrap();
+        assert_eq!(answers[..], b"\x81\x01k".repeat(5));
+    }))
     .await;
+    assert_eq!(entity.get_location().await.unwrap().epoch, epoch);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn looping_alarms_hold_up_neither_calls_nor_an_operator() {
+    let cluster = start_cluster("--set host.max_turn_cpu_ms=300000").await;
+    let names: Vec<_> = (0..600).map(|index| index.to_string()).collect();
+    for chunk in names.chunks(20) {
+        join_all(chunk.iter().map(|name| call_method(&cluster, name, "scheduleAlarm", 0))).await;
+    }
     for index in 0..20 {
-        let (status, body) = send_request(build_request(&format!("cold-{index}"), 1 << index)).await;
-        assert_eq!(status, 200, "{body}");
+        call_method(&cluster, &format!("cold-{index}"), "append", 0).await;
+    }
+    let thread_count =
+        std::fs::read_dir(format!("/proc/{}/task", cluster.get_node(OWNER).pid)).unwrap().count();
+    assert!(thread_count < 100, "{thread_count} threads");
+
+    // The first alarms run or are suspended, and the last have not started.
+    for method in [Method::GET, Method::DELETE] {
+        join_all((0..20).chain(595..600).map(async |index| {
+            let path = format!("/v1/entities/Ledger/site:site-1:{index}");
+            let (status, body) = send_request(cluster.build_request(OWNER, method.clone(), &path)).await;
+            assert_eq!(status, 200, "{method} {path}: {body}");
+        }))
+        .await;
+    }
+    assert_eq!(call_method(&cluster, "0", "countEntries", 0).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_readers_and_allocating_alarms_stay_within_the_memory_budget() {
+    const TEXT_BYTES: u64 = 12 << 20;
+    let cluster = start_cluster("--set node.memory_mib=768").await;
+    let get_metric = |name| cluster.get_metric(OWNER, name);
+    for client in [reqwest::Client::builder().no_proxy().build().unwrap(), create_http2_client()] {
+        let (initial_count, mut responses) =
+            (get_metric("pindb_http_stalled_connections_total").await, Vec::new());
+        while responses.last().is_none_or(|response: &reqwest::Response| response.status() == 200)
+            && responses.len() < 30
+        {
+            let request = build_call(&cluster, OWNER, "text", "createText", TEXT_BYTES).build().unwrap();
+            responses.push(client.execute(request).await.unwrap());
+            assert!(get_metric("pindb_node_message_bytes").await <= f64::from(64 << 20));
+        }
+        call_method(&cluster, "cold", "append", 0).await;
+        wait_until("a stalled reader is disconnected", async || {
+            let is_freed = get_metric("pindb_node_message_bytes").await <= f64::from(32 << 20);
+            (is_freed && get_metric("pindb_http_stalled_connections_total").await > initial_count)
+                .then_some(())
+        })
+        .await;
     }
 
-    is_stopped.store(true, Ordering::Relaxed);
-    let (acknowledged_counts, unknown_counts): (Vec<u64>, Vec<u64>) =
-        floods.join_all().await.into_iter().unzip();
-    let min_count: u64 = acknowledged_counts.iter().sum();
-    let expected = min_count..=min_count + unknown_counts.iter().sum::<u64>();
-    let entry_count = entity.read("countEntries", json!([])).await.unwrap();
-    assert!(min_count > 0 && expected.contains(&entry_count), "{entry_count} entries, expected {expected:?}");
-    assert_eq!(entity.get_location().await.unwrap().epoch, location.epoch);
+    let _sockets = join_all((0..40).map(|_| open_web_socket(&cluster, "room"))).await;
+    for _ in 0..150 {
+        call_method(&cluster, "room", "broadcast", 64 << 10).await;
+        assert!(get_metric("pindb_node_message_bytes").await <= f64::from(64 << 20));
+    }
+
+    for index in 0..100 {
+        let entity = cluster.get_entity("Ledger", &format!("site:site-1:{index}"));
+        entity.call::<serde_json::Value>("scheduleAlarm", json!([1 << 20])).await.unwrap();
+    }
+    wait_until("the alarms have failed", async || {
+        (get_metric("pindb_host_alarm_retries_total").await >= 20.0).then_some(())
+    })
+    .await;
+    let peak_bytes = get_metric("process_peak_resident_memory_bytes").await;
+    assert!(peak_bytes < f64::from(768 << 20), "{peak_bytes} bytes");
+}
+
+#[tokio::test]
+async fn an_isolated_host_is_not_ready() {
+    let cluster = start_cluster("").await;
+    cluster.wait_until_ready(OWNER).await;
+    cluster.set_node_faults(OWNER, json!({ "isolated": true })).await;
+    wait_until("/readyz fails", async || {
+        let request = cluster.build_request(OWNER, Method::GET, "/readyz").timeout(Duration::from_secs(10));
+        (request.send().await.unwrap().status() == 503).then_some(())
+    })
+    .await;
+    cluster.set_node_faults(OWNER, json!({})).await;
+    cluster.wait_until_ready(OWNER).await;
 }
 
 #[tokio::test]

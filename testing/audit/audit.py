@@ -33,8 +33,8 @@ SETTINGS = [
     "archive.checkpoint_replay_kib=2048",
     "archive.garbage_collection_interval_seconds=30",
 ]
-# These let one Python process overload a host, and make it shed connections. An earlier version may refuse the keys.
-OVERLOAD_SETTINGS = ["host.worker_threads=4", "http.max_refusals_per_second=2000"]
+# This lets one Python process overload a host. An earlier version may refuse the key.
+OVERLOAD_SETTINGS = ["host.worker_threads=4"]
 # A host uploads a segment after 10 s.
 ARCHIVE_WAIT_SECONDS = 13
 

@@ -23,7 +23,7 @@ BURST_SECONDS = 6
 FAULT_DELAY_SECONDS = 2.5
 CALL_TIMEOUT_MS = 2000
 RESPONSE_TIMEOUT_SECONDS = 8
-# An overload ends 0.5 s after its last refusal. Calls of closed connections can remain until CALL_TIMEOUT_MS.
+# An overload ends 1 s after its last late call. Calls of closed connections can remain until CALL_TIMEOUT_MS.
 RECOVERY_SECONDS = 2.5
 MAX_CONNECTIONS_PER_NODE = 200
 HTTP1_CONNECTION_COUNT = 12

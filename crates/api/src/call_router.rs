@@ -5,19 +5,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route};
-use pindb_protocol::{EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
-use pindb_runtime::{CallError, ErrorCode, Outcome, Request, RequestOrigin, Response, Router, Runtime};
+use pindb_flow_control::{MemoryBudget, RefusalPacer};
+use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime};
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use self::forwarding_limits::ForwardingLimits;
+use self::forwarding_credits::ForwardingCredits;
 use crate::deployments::Deployments;
 
-mod forwarding_limits;
+mod forwarding_credits;
 
 const MESSAGE_VERSION: u8 = 1;
+/// The version of a reply that is a refusal followed by a number of credits. It needs [`ProtocolVersion::V2`].
+const GRANT_VERSION: u8 = 2;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -48,7 +52,9 @@ pub(crate) struct CallRouter {
     deployments: Arc<Deployments>,
     default_timeout_ms: u64,
     forwarded_count: metrics::Counter,
-    limits: ForwardingLimits,
+    memory: Arc<MemoryBudget>,
+    credits: ForwardingCredits,
+    refusal_pacer: Mutex<RefusalPacer>,
 }
 
 impl CallRouter {
@@ -57,6 +63,7 @@ impl CallRouter {
         cluster: Arc<Cluster>,
         runtime: Option<Arc<Runtime>>,
         deployments: Arc<Deployments>,
+        memory: Arc<MemoryBudget>,
         default_timeout_ms: u64,
     ) -> Arc<Self> {
         let forwarded_count = metrics::counter!("pindb_forwarded_requests_total");
@@ -67,16 +74,17 @@ impl CallRouter {
             deployments,
             default_timeout_ms,
             forwarded_count,
-            limits: ForwardingLimits::default(),
+            memory,
+            credits: ForwardingCredits::default(),
+            refusal_pacer: Mutex::default(),
         });
         let receiver = router.clone();
-        let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
+        let handler = move |sender: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
             if let Some(responder) = responder {
-                let (router, ready_time) = (receiver.clone(), Instant::now());
+                let (router, sender) = (receiver.clone(), sender.clone());
                 // The request stays on the event loop of its connection.
                 tokio::spawn(async move {
-                    let origin = RequestOrigin { read_delay: ready_time.elapsed() };
-                    responder(origin.attach_to(router.answer_forwarded_request(payload)).await);
+                    responder(router.answer_forwarded_request(sender, payload).await);
                 });
             }
         };
@@ -121,10 +129,32 @@ impl CallRouter {
                 || !is_repeatable
                 || !matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner)
             {
+                if error.code == ErrorCode::Overloaded && request.call_depth == 0 {
+                    drop(request);
+                    Box::pin(self.delay_refusal(deadline)).await;
+                }
                 return Err(error);
             }
+            let Some(_charge) = self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
+            else {
+                let message = format!("{} has no owner, and too many requests wait for one", request.key);
+                return Err(CallError {
+                    outcome: earlier_outcome,
+                    ..CallError::not_applied(ErrorCode::NoOwner, message)
+                });
+            };
             let next_route = Box::pin(self.refresh_route(&request.key, &route, deadline)).await;
             route = next_route.map_err(|error| CallError { outcome: earlier_outcome, ..error })?;
+        }
+    }
+
+    async fn delay_refusal(&self, deadline: Instant) {
+        let now = Instant::now().into_std();
+        let time = self.refusal_pacer.lock().schedule_refusal(now, deadline.into());
+        if time > now
+            && let Some(_charge) = self.memory.try_charge_waiting_request(0)
+        {
+            tokio::time::sleep_until(time.into()).await;
         }
     }
 
@@ -181,11 +211,14 @@ impl CallRouter {
         request: &mut Request,
         deadline: Instant,
     ) -> CallResult {
+        let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
         let payload =
             encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
-        let permit = self.limits.admit_request(owner, &request.key)?;
+        // The request is kept beside its encoded form, for another attempt.
+        let _charge =
+            self.memory.try_charge_waiting_request(2 * payload.len()).ok_or_else(CallError::out_of_memory)?;
         self.forwarded_count.increment(1);
         let exchange = async {
             let reply = self.send_payload(owner, payload.clone(), deadline).await;
@@ -213,11 +246,16 @@ impl CallRouter {
             () = replacement => Err(RequestError::NoReply),
         };
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
+        if let Ok((error, credit_count)) = decode_versioned(GRANT_VERSION, &reply) {
+            self.credits.handle_grant(owner, request, credit_count);
+            return Err(error);
+        }
+        if reply.len() > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(reply.len(), 0) {
+            return Err(CallError::unknown(ErrorCode::Unavailable, CallError::out_of_memory().message));
+        }
         let result: CallResult = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
             CallError::unknown(ErrorCode::Internal, format!("invalid reply from node {owner}: {error}"))
         })?;
-        let is_refusal = result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
-        self.limits.record_reply(owner, &request.key, permit, is_refusal);
         result.map_err(|error| {
             if error.code != ErrorCode::Internal || !error.message.starts_with(UNDECODABLE_REQUEST_MESSAGE) {
                 return error;
@@ -238,14 +276,40 @@ impl CallRouter {
         self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout).await
     }
 
-    async fn answer_forwarded_request(&self, payload: Bytes) -> Bytes {
+    /// A reply may pass through a relay to any node, so it has a grant only once every node can decode one.
+    fn encode_refusal(&self, forwarder: NodeId, handler_id: u64, error: CallError) -> Bytes {
+        let can_grant = self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2;
+        match self
+            .runtime
+            .as_ref()
+            .filter(|_| can_grant)
+            .and_then(|runtime| runtime.get_concurrency_limit(handler_id))
+        {
+            Some(limit) => {
+                encode_versioned(GRANT_VERSION, &(error, self.credits.compute_grant(forwarder, limit)))
+            }
+            None => encode_versioned(MESSAGE_VERSION, &CallResult::Err(error)),
+        }
+    }
+
+    async fn answer_forwarded_request(&self, sender: NodeInstance, payload: Bytes) -> Bytes {
         let result = match decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload) {
             Err(error) => Err(CallError::not_applied(
                 ErrorCode::Internal,
                 format!("{UNDECODABLE_REQUEST_MESSAGE}: {error}"),
             )),
-            Ok(ForwardedRequest { owner, request }) if owner == self.context.instance.node_id => {
-                self.execute_locally(request).await
+            Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
+                request.client_id = sender.boot_id.0;
+                let (handler_id, deadline) =
+                    (request.get_handler_id(), self.compute_deadline(request.timeout_ms));
+                match self.execute_locally(request).await {
+                    Err(error) if error.code == ErrorCode::Overloaded => {
+                        drop(payload);
+                        self.delay_refusal(deadline).await;
+                        return self.encode_refusal(sender.node_id, handler_id, error);
+                    }
+                    result => result,
+                }
             }
             Ok(ForwardedRequest { owner, request }) => {
                 match self.send_payload(&owner, payload, self.compute_deadline(request.timeout_ms)).await {

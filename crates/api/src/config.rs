@@ -14,16 +14,11 @@ use crate::cors::AllowedOrigin;
 pub struct HttpConfig {
     /// The largest request body, database imports aside.
     pub max_body_mib: usize,
-    /// The total size of the requests in progress, past which new ones get 429.
-    pub max_buffered_mib: usize,
-    /// Past this rate of `overloaded` responses, the connections that get them are paused, and may be closed. 0 selects
-    /// 2,000 per core.
-    pub max_refusals_per_second: u32,
     /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files.
     pub max_connections: usize,
     /// The time in which a client must send its first request, and each request's body.
     pub read_timeout_ms: u64,
-    /// The time after which an unused connection is closed.
+    /// The time after which a connection is closed if it is unused or does not read its responses.
     pub idle_timeout_ms: u64,
     /// The deadline of a request without a `Pindb-Timeout-Ms` header.
     pub default_timeout_ms: u64,
@@ -35,8 +30,6 @@ impl Default for HttpConfig {
     fn default() -> Self {
         Self {
             max_body_mib: 16,
-            max_buffered_mib: 256,
-            max_refusals_per_second: 0,
             max_connections: 50_000,
             read_timeout_ms: 20_000,
             idle_timeout_ms: 300_000,

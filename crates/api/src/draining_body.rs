@@ -8,33 +8,44 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
 use hyper::{Request, header};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) struct DrainingBody {
+/// The body of a request in either version of HTTP.
+pub(crate) trait ClientBody:
+    Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Unpin + Send + 'static
+{
+}
+
+impl<B: Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Unpin + Send + 'static> ClientBody
+    for B
+{
+}
+
+pub(crate) struct DrainingBody<B: ClientBody> {
     /// `None` once the body has ended or failed.
-    inner: Option<Incoming>,
+    inner: Option<B>,
     /// Whether the client waits for `100 Continue`, which the first read sends.
     is_withheld: bool,
 }
 
-impl DrainingBody {
-    pub fn wrap_request(request: Request<Incoming>) -> Request<Self> {
+impl<B: ClientBody> DrainingBody<B> {
+    pub fn wrap_request(request: Request<B>) -> Request<Self> {
         let is_withheld = request.headers().contains_key(header::EXPECT);
         request.map(|body| Self { inner: Some(body), is_withheld })
     }
 }
 
-impl Body for DrainingBody {
+impl<B: ClientBody> Body for DrainingBody<B> {
     type Data = Bytes;
-    type Error = hyper::Error;
+    type Error = B::Error;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
         self.is_withheld = false;
         let Some(inner) = &mut self.inner else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(inner).poll_frame(context));
@@ -45,15 +56,15 @@ impl Body for DrainingBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.inner.as_ref().is_none_or(Incoming::is_end_stream)
+        self.inner.as_ref().is_none_or(B::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.inner.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+        self.inner.as_ref().map_or(SizeHint::with_exact(0), B::size_hint)
     }
 }
 
-impl Drop for DrainingBody {
+impl<B: ClientBody> Drop for DrainingBody<B> {
     fn drop(&mut self) {
         if let Some(mut body) = self.inner.take_if(|body| !self.is_withheld && !body.is_end_stream())
             && let Ok(runtime) = tokio::runtime::Handle::try_current()

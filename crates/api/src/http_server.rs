@@ -8,21 +8,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderName, HeaderValue, Method, Request, Uri, Version};
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderName, HeaderValue, Method, Request, Uri, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
-use pindb_executor::count_cores;
-use pindb_runtime::{ErrorCode, RequestOrigin};
+use http_body_util::BodyExt;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
@@ -30,38 +27,40 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-use self::backpressure::Backpressure;
-use self::refusals::RefusalObserver;
-use self::throttled_socket::ThrottledSocket;
+pub(crate) use self::connection::wait_for_stall_timeout;
+use self::connection::{Connection, MeteredStream};
 use crate::SecurityConfig;
-use crate::draining_body::DrainingBody;
+use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
-use crate::routes::{LoggedError, call_method, parse_timeout_ms, split_call_path};
+use crate::routes::{ClientId, LoggedError, call_method, split_call_path};
 
-mod backpressure;
-mod refusals;
-mod throttled_socket;
-mod wake_timer;
+mod connection;
+mod http2;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
 const MAX_HEADER_BYTES: usize = 64 << 10;
-const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 /// Replaces `http.idle_timeout_ms` while connections are refused.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// A refusal costs about 25 µs. These are a twentieth of a core.
-const REFUSALS_PER_CORE_SECOND: usize = 2_000;
+/// The start of HTTP/2's connection preface. No HTTP/1.1 method begins with it.
+const HTTP2_PREFIX: [u8; 3] = *b"PRI";
+
+enum Closure {
+    /// The requests in progress are answered first.
+    Graceful,
+    Immediate,
+}
 
 pub struct HttpServer {
     router: Router,
     node: Arc<Node>,
     tls_acceptor: Option<TlsAcceptor>,
-    builder: auto::Builder<TokioExecutor>,
+    read_timeout: Duration,
+    idle_timeout: Duration,
     connections: TaskTracker,
     max_connections: usize,
     connection_refused: Notify,
-    backpressure: Arc<Backpressure>,
     shutdown: CancellationToken,
 }
 
@@ -96,14 +95,6 @@ pub fn create_tls_acceptor(
     Ok(Arc::new(tls_config).into())
 }
 
-/// Returns refusals per second.
-fn compute_refusal_budget(node: &Node) -> u32 {
-    match node.http_config.max_refusals_per_second {
-        0 => (count_cores() * REFUSALS_PER_CORE_SECOND) as u32,
-        budget => budget,
-    }
-}
-
 impl HttpServer {
     pub fn start(
         listener: TcpListener,
@@ -111,36 +102,18 @@ impl HttpServer {
         router: Router,
         node: Arc<Node>,
     ) -> std::io::Result<Arc<Self>> {
-        let idle_timeout = Duration::from_millis(node.http_config.idle_timeout_ms);
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder
-            .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(idle_timeout)
-            .max_buf_size(MAX_HEADER_BYTES);
-        builder
-            .http2()
-            .timer(TokioTimer::new())
-            .keep_alive_interval(idle_timeout)
-            .max_header_list_size(MAX_HEADER_BYTES as u32)
-            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-            .initial_connection_window_size(8 << 20);
-        let (connections, shutdown) = (TaskTracker::new(), CancellationToken::new());
-        let backpressure = Backpressure::new(compute_refusal_budget(&node));
-        node.context.tasks.spawn(backpressure.clone().resume_connections());
         // The other file descriptors are for peers and the object store, without which the host would lose its log.
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let server = Arc::new(Self {
             max_connections: node.http_config.max_connections.min(descriptor_limit / 4 * 3),
             connection_refused: Notify::new(),
+            read_timeout: Duration::from_millis(node.http_config.read_timeout_ms),
+            idle_timeout: Duration::from_millis(node.http_config.idle_timeout_ms),
             router,
             node,
             tls_acceptor,
-            builder,
-            connections,
-            backpressure,
-            shutdown,
+            connections: TaskTracker::new(),
+            shutdown: CancellationToken::new(),
         });
         tokio::spawn(server.clone().accept_connections(listener));
         Ok(server)
@@ -168,81 +141,121 @@ impl HttpServer {
             self.connection_refused.notify_waiters();
             return Ok(());
         }
-        let observer = RefusalObserver::new(self.backpressure.clone(), rand::random());
-        let connection = self.clone().serve_socket(socket.into_std()?, observer.clone()).boxed();
-        let connection = observer.wake_timer.time_wake_ups(connection);
-        self.node.context.tasks.select_call_scope().spawn(self.connections.track_future(connection));
+        let connection = self.connections.track_future(self.clone().serve_socket(socket.into_std()?));
+        self.node.context.tasks.select_call_scope().get_runtime().spawn(connection);
         Ok(())
     }
 
-    async fn serve_socket(
-        self: Arc<Self>,
-        socket: std::net::TcpStream,
-        observer: Arc<RefusalObserver>,
-    ) -> std::io::Result<()> {
+    async fn serve_socket(self: Arc<Self>, socket: std::net::TcpStream) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
-        let socket = ThrottledSocket::new(socket, observer.clone());
-        let read_timeout = Duration::from_millis(self.node.http_config.read_timeout_ms);
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, read_timeout, &observer).await,
+            None => self.serve_connection(socket).await,
             Some(acceptor) => {
-                let stream = tokio::time::timeout(read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), read_timeout, &observer).await;
+                let stream = tokio::time::timeout(self.read_timeout, acceptor.accept(socket)).await??;
+                self.serve_connection(Box::new(stream)).await
             }
-        }
-        Ok(())
-    }
-
-    /// Calls bypass the router, which would copy their path segments. The future is boxed so that it is copied only
-    /// once, and freed before a refusal's delay.
-    fn route_request(&self, request: Request<Body>) -> BoxFuture<'static, Response> {
-        if request.method() == Method::POST && split_call_path(request.uri().path()).is_some() {
-            call_method(State(self.node.clone()), request).map(IntoResponse::into_response).boxed()
-        } else {
-            self.router.clone().call(request).map(|Ok(response)| response).boxed()
-        }
-    }
-
-    fn serve_request(
-        &self,
-        request: Request<hyper::body::Incoming>,
-        observer: Arc<RefusalObserver>,
-    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-        let ready_time = observer.wake_timer.get_current_poll().ready_time;
-        observer.request_count.fetch_add(1, Ordering::Relaxed);
-        observer.is_sequential.store(request.version() < Version::HTTP_2, Ordering::Relaxed);
-        let timeout_ms = parse_timeout_ms(request.headers()).ok().flatten();
-        let timeout = Duration::from_millis(timeout_ms.unwrap_or(self.node.http_config.default_timeout_ms));
-        let request = DrainingBody::wrap_request(request).map(Body::new);
-        let origins = &self.node.http_config.cors_origins;
-        let handler = crate::cors::apply_policy(origins, request, |request| self.route_request(request));
-        async move {
-            let mut response = RequestOrigin { read_delay: ready_time.elapsed() }.attach_to(handler).await;
-            let error = response.extensions_mut().remove::<LoggedError>();
-            let error_code =
-                error.inspect(|error| error.write_log(&request_id, uri.path())).map(|error| error.0.code);
-            response.headers_mut().insert(REQUEST_ID, request_id);
-            if error_code == Some(ErrorCode::Overloaded) {
-                drop((uri, std::mem::take(response.extensions_mut())));
-                observer.delay_refusal((ready_time + timeout * 3 / 4).into()).await;
-            }
-            Ok(response)
         }
     }
 
     async fn serve_connection(
         &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> std::io::Result<()> {
+        let mut prefix = [0; HTTP2_PREFIX.len()];
+        let connection =
+            Connection::new(self.node.context.environment.generate_random(), self.node.memory.clone());
+        tokio::select! {
+            result = stream.read_exact(&mut prefix) => result.map(drop)?,
+            _ = self.wait_for_closure(&connection) => return Ok(()),
+        }
+        let stream = MeteredStream {
+            inner: stream,
+            prefix: Bytes::copy_from_slice(&prefix),
+            connection: connection.clone(),
+        };
+        if prefix == HTTP2_PREFIX {
+            connection
+                .run_until_stalled(self.idle_timeout, self.serve_http2(stream, &connection).boxed())
+                .await;
+        } else {
+            connection
+                .run_until_stalled(self.idle_timeout, self.serve_http1(stream, &connection).boxed())
+                .await;
+        }
+        Ok(())
+    }
+
+    async fn serve_http1(
+        &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        read_timeout: Duration,
-        observer: &Arc<RefusalObserver>,
+        connection: &Arc<Connection>,
     ) {
-        let service = hyper::service::service_fn(|request| self.serve_request(request, observer.clone()));
-        let mut connection = pin!(self.builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-        let count_requests = || observer.request_count.load(Ordering::Relaxed);
+        let service = hyper::service::service_fn(|request| {
+            async {
+                let (mut response, connection) =
+                    (self.serve_request(request, connection).await, connection.clone());
+                // The mapped body no longer knows its size.
+                if let Some(byte_count @ 1..) = response.body().size_hint().exact() {
+                    response.headers_mut().insert(header::CONTENT_LENGTH, byte_count.into());
+                }
+                let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
+                    frame.map_data(|bytes| connection.charge_output(bytes))
+                };
+                Ok::<_, Infallible>(response.map(|body| Body::new(body.map_frame(charge_frame))))
+            }
+            .boxed()
+        });
+        let session = hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.idle_timeout)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut session = pin!(session.with_upgrades());
+        let closure = tokio::select! {
+            biased;
+            _ = &mut session => return,
+            closure = self.wait_for_closure(connection) => closure,
+        };
+        if let Closure::Graceful = closure {
+            session.as_mut().graceful_shutdown();
+            _ = session.await;
+        }
+    }
+
+    async fn serve_request(&self, request: Request<impl ClientBody>, connection: &Connection) -> Response {
+        connection.request_count.fetch_add(1, Ordering::Relaxed);
+        let (request_id, uri) = (get_request_id(&request), request.uri().clone());
+        let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
+        // Calls bypass the router, which would copy their path segments.
+        let is_direct_call = request.method() == Method::POST
+            && split_call_path(uri.path()).is_some()
+            && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
+        let mut response = if is_direct_call {
+            call_method(&self.node, client_id, DrainingBody::wrap_request(request)).await.into_response()
+        } else {
+            let route_request = |mut request: Request<Body>| {
+                request.extensions_mut().insert(client_id);
+                self.router.clone().call(request).map(|Ok(response)| response).boxed()
+            };
+            crate::cors::apply_policy(
+                origins,
+                DrainingBody::wrap_request(request).map(Body::new),
+                route_request,
+            )
+            .await
+        };
+        if let Some(error) = response.extensions_mut().remove::<LoggedError>() {
+            error.write_log(&request_id, uri.path());
+        }
+        response.headers_mut().insert(REQUEST_ID, request_id);
+        response
+    }
+
+    async fn wait_for_closure(&self, connection: &Connection) -> Closure {
+        let count_requests = || connection.request_count.load(Ordering::Relaxed);
         let first_request_timeout = async {
-            tokio::time::sleep(read_timeout).await;
+            tokio::time::sleep(self.read_timeout).await;
             count_requests() > 0
         };
         let eviction = async {
@@ -255,17 +268,13 @@ impl HttpServer {
                 }
             }
         };
-        // A child token has its own lock, which every poll of this task takes.
+        // A child token has its own lock, which every poll of this future takes.
         let shutdown = self.shutdown.child_token();
         tokio::select! {
-            biased;
-            _ = &mut connection => return,
-            false = first_request_timeout => return,
-            () = shutdown.cancelled() => {}
-            () = eviction => {}
+            false = first_request_timeout => Closure::Immediate,
+            () = shutdown.cancelled() => Closure::Graceful,
+            () = eviction => Closure::Graceful,
         }
-        connection.as_mut().graceful_shutdown();
-        let _ = connection.await;
     }
 }
 

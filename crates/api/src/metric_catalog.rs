@@ -83,7 +83,7 @@ define_catalog! {
     Gauge pindb_cluster_unowned_partitions: "Partitions without a serving owner, in this node's routing table.";
     Gauge pindb_cluster_unreachable_sites: "Sites that this site's coordinator cannot reach.";
 
-    Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation, bounded by host.max_requests.";
+    Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation.";
     Counter pindb_host_alarm_retries_total: "Runs of alarm handlers that follow a failed one.";
     Counter pindb_host_alarms_total: "Runs of alarm handlers.";
     Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or on its disk.";
@@ -103,10 +103,11 @@ define_catalog! {
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";
     Counter pindb_http_errors_total{code}: "Error responses, by error code.";
     Counter pindb_http_refused_connections_total: "Client connections that were closed at http.max_connections.";
-    Counter pindb_http_shed_connections_total: "Client connections that were closed past http.max_refusals_per_second.";
+    Counter pindb_http_stalled_connections_total: "Client connections that were closed because they did not read their responses.";
+    Gauge pindb_node_message_bytes: "The memory of requests in progress and of unsent output, bounded by its share of node.memory_mib.";
     Histogram pindb_request_duration_seconds: "The duration of the entity requests that this node received, forwarding included.";
 
-    Gauge pindb_javascript_heap_bytes: "The size of all JavaScript heaps, bounded by javascript.max_total_heap_mib.";
+    Gauge pindb_javascript_heap_bytes: "The size of all JavaScript heaps, bounded by its share of node.memory_mib.";
     Gauge pindb_javascript_instances: "JavaScript instances in memory.";
     Gauge pindb_javascript_isolate_startup_bytes: "The heap size of a new isolate with the application loaded.";
     Counter pindb_javascript_isolates_created_total: "JavaScript isolates that were created.";

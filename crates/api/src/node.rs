@@ -7,9 +7,9 @@ use axum::Router;
 use metrics_exporter_prometheus::PrometheusHandle;
 use pindb_archive::Archive;
 use pindb_cluster::Cluster;
+use pindb_flow_control::MemoryBudget;
 use pindb_runtime::Runtime;
 use pindb_transport::NodeContext;
-use tokio::sync::Semaphore;
 
 use crate::call_router::CallRouter;
 use crate::metric_history::{MetricHistory, record_samples};
@@ -30,6 +30,7 @@ pub struct NodeOptions {
     pub owner_proxy: OwnerProxy,
     pub deployments: Arc<Deployments>,
     pub tokens: TokenCache,
+    pub memory: Arc<MemoryBudget>,
     pub metrics: PrometheusHandle,
     pub reload_faults: Option<FaultReloader>,
 }
@@ -48,8 +49,7 @@ pub struct Node {
     pub(crate) deployments: Arc<Deployments>,
     pub(crate) tokens: TokenCache,
     pub(crate) query_handlers: QueryHandlers,
-    /// One permit for each byte of `http.max_buffered_mib`.
-    pub(crate) request_memory: Arc<Semaphore>,
+    pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) metrics: PrometheusHandle,
     pub(crate) metric_history: MetricHistory,
     pub(crate) reload_faults: Option<FaultReloader>,
@@ -70,6 +70,7 @@ impl Node {
             owner_proxy,
             deployments,
             tokens,
+            memory,
             metrics,
             reload_faults,
         } = options;
@@ -79,10 +80,10 @@ impl Node {
             cluster.clone(),
             runtime.clone(),
             deployments.clone(),
+            memory.clone(),
             http_config.default_timeout_ms,
         );
         let node = Arc::new(Self {
-            request_memory: Arc::new(Semaphore::new(http_config.max_buffered_mib << 20)),
             owner_proxy,
             runtime,
             http_config,
@@ -94,6 +95,7 @@ impl Node {
             deployments,
             tokens,
             query_handlers: QueryHandlers::default(),
+            memory,
             metrics,
             metric_history: MetricHistory::default(),
             reload_faults,

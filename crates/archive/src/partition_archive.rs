@@ -166,7 +166,8 @@ impl PartitionSource for PartitionArchive {
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let (reader, keys) = (self.reader.clone(), [key.clone()]);
         let archive = &self.reader.archive;
-        let mode = if self.is_in_bulk_restore() { ReadMode::Requested } else { ReadMode::Direct };
+        let is_in_bulk_restore = self.reader.archive.get_monotonic_time() < self.bulk_restore_end_time;
+        let mode = if is_in_bulk_restore { ReadMode::Requested } else { ReadMode::Direct };
         let prepared_restore = self.restore_prepared_entity(key);
         let restore = archive.spawn_operation(limit_restore_time(async move {
             if let Some(prepared_restore) = prepared_restore
@@ -177,10 +178,6 @@ impl PartitionSource for PartitionArchive {
             reader.restore_entities(&keys, mode).await?.remove(0)
         }));
         Box::pin(restore.err_into())
-    }
-
-    fn is_in_bulk_restore(&self) -> bool {
-        self.reader.archive.get_monotonic_time() < self.bulk_restore_end_time
     }
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {

@@ -13,8 +13,8 @@ mod timer;
 pub use cpu_meter::{CpuMeter, count_cores};
 pub use environment::{Environment, SystemEnvironment};
 pub use scheduler::{
-    Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, is_in_slice, release_processor,
-    yield_if_long,
+    Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, get_slice_id, is_in_slice,
+    is_slice_long, release_processor, set_slice_handler, yield_if_long,
 };
 pub use seeded_environment::SeededEnvironment;
 pub use task_scope::TaskScope;

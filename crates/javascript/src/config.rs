@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct JavaScriptConfig {
     /// The largest JavaScript heap of one instance, its copy of the application's modules included.
     pub max_heap_mib: usize,
-    /// The largest sum of all JavaScript heaps, and at least twice `max_heap_mib`. Near it, calls that need more memory get 429.
+    /// The largest sum of all JavaScript heaps, and at least twice `max_heap_mib`. A node derives it from `node.memory_mib`.
+    #[serde(skip)]
     pub max_total_heap_mib: usize,
     /// The longest time from the start of a `fetch` to the end of its response.
     pub fetch_timeout_ms: u64,

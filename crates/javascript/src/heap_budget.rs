@@ -47,7 +47,7 @@ impl HeapBudget {
 
     pub fn create_error(self) -> EntityError {
         let message = format!(
-            "this host's JavaScript heaps are full (javascript.max_total_heap_mib = {})",
+            "this host's JavaScript heaps fill their share of node.memory_mib ({} MiB)",
             self.max_mib
         );
         EntityError::new(message).with_code(ErrorCode::Overloaded)

@@ -46,7 +46,8 @@ pub fn disable_huge_pages() {
 
 /// Keeps the resident size near the sum of the node's budgets, unless live memory exceeds that.
 pub(crate) fn start_purge_thread(config: &NodeConfig) -> std::io::Result<()> {
-    let target_mib = config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB;
+    let target_mib =
+        config.node.memory_mib.min(config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB);
     std::thread::Builder::new().name("memory-purge".into()).spawn(move || run_purges(target_mib)).map(drop)
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::ConfigError;
 
 const MIN_SECRET_BYTES: usize = 16;
+const MIN_MEMORY_MIB: u64 = 256;
 const MAX_IDENTIFIER_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +59,9 @@ pub struct ProcessConfig {
     /// The event loops, which serve connections and run short turns. If there are several, the first serves
     /// replication instead of clients. 0 selects a number from the core count.
     pub io_threads: usize,
+    /// The memory budget for caches, JavaScript heaps, requests and unsent output. 0 selects three quarters of the
+    /// machine's memory or of the cgroup's limit.
+    pub memory_mib: u64,
 }
 
 impl Default for ProcessConfig {
@@ -73,6 +77,7 @@ impl Default for ProcessConfig {
             advertise_url: None,
             peer_advertise_address: None,
             io_threads: 0,
+            memory_mib: 0,
         }
     }
 }
@@ -147,9 +152,9 @@ impl NodeConfig {
             format!("expected 1 to {max_body_mib}"),
         )?;
         require(
-            http.max_buffered_mib > http.max_body_mib,
-            "http.max_buffered_mib",
-            "expected more than http.max_body_mib".into(),
+            node.memory_mib == 0 || node.memory_mib >= MIN_MEMORY_MIB,
+            "node.memory_mib",
+            format!("expected 0 or at least {MIN_MEMORY_MIB}"),
         )?;
         for (key, value) in [
             ("http.max_connections", http.max_connections as u64),

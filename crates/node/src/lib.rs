@@ -12,6 +12,7 @@ mod data_directory;
 mod faults;
 mod fork;
 mod identity;
+mod memory_budget;
 mod predecessor;
 mod process;
 mod startup;

@@ -24,7 +24,6 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     crate::predecessor::wait_for_predecessor(&config);
     let _lock = lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
-    crate::allocator::start_purge_thread(&config)?;
     crate::disable_huge_pages();
     let loop_count = match (config.node.io_threads, count_cores()) {
         (0, ..=2) => 1,

@@ -28,10 +28,12 @@ const LISTEN_BACKLOG: u32 = 8192;
 const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) async fn start_node(
-    config: NodeConfig,
+    mut config: NodeConfig,
     scheduler: Arc<Scheduler>,
     native_application: Option<Arc<dyn Application>>,
 ) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
+    let memory = crate::memory_budget::apply_memory_budget(&mut config)?;
+    crate::allocator::start_purge_thread(&config)?;
     let mut event_loops = scheduler.list_event_loops();
     // The first loop serves replication. If there are others, a flood of calls cannot delay it.
     let call_loops = event_loops.split_off(usize::from(event_loops.len() > 1));
@@ -119,7 +121,13 @@ pub(crate) async fn start_node(
             .context("cannot open the archive's disk cache")?;
     }
     let runtime = has_role(Role::Host).then(|| {
-        Runtime::start(config.host.clone(), &data_directory.join("cache"), context.clone(), scheduler)
+        Runtime::start(
+            config.host.clone(),
+            &data_directory.join("cache"),
+            context.clone(),
+            scheduler,
+            memory.clone(),
+        )
     });
     let runtime = runtime.transpose().context("cannot start the host")?;
     let deployments = Arc::new(Deployments::new(
@@ -171,6 +179,7 @@ pub(crate) async fn start_node(
         owner_proxy,
         deployments,
         tokens,
+        memory,
         metrics,
         reload_faults: faults.map(|faults| Box::new(move || faults.load_fault_file()) as FaultReloader),
     });

@@ -70,11 +70,6 @@ pub trait PartitionSource: Send + Sync + 'static {
         None
     }
 
-    /// Whether the partition was opened so recently that most of its entities may be called for the first time.
-    fn is_in_bulk_restore(&self) -> bool {
-        false
-    }
-
     /// How long work that no call waits for should be postponed, because restores on demand are fast.
     fn get_prefetch_delay(&self) -> Duration {
         Duration::ZERO

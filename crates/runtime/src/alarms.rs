@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::job::Job;
 use crate::partition::Partition;
 
-/// A backlog of alarms enters the scheduler this many at a time, so that calls do not queue behind it.
+/// A backlog of alarms enters the scheduler this many at a time, so that the restores for calls do not queue behind it.
 const MAX_WAITING_ALARMS: usize = 16;
+/// After this long an alarm goes without a permit, so that one class's waiting alarms do not stop those of the others.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// The wall clock can jump, so a sleep until an alarm is divided into steps of this length.
 const MAX_SLEEP_MS: u64 = 5_000;
@@ -90,11 +91,12 @@ pub(crate) fn start_alarms(partition: &Arc<Partition>) {
 async fn dispatch_alarms(partition: Arc<Partition>) {
     let (host, queue) = (&partition.host, &partition.alarms);
     let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    loop {
+        let permit = tokio::time::timeout(PERMIT_TIMEOUT, permits.clone().acquire_owned()).await;
         let now_ms = host.environment.get_wall_time_ms();
         match queue.take_due_key(now_ms, host.config.alarm_retry_delay_ms) {
             Ok(key) => match partition.get_slot(&key) {
-                Ok(slot) => slot.enqueue(Job::Alarm(Some(permit))),
+                Ok(slot) => slot.enqueue_alarm(permit.ok().and_then(Result::ok)),
                 Err(_) => return,
             },
             Err(None) => queue.earliest_time_changed.notified().await,

@@ -37,14 +37,8 @@ pub struct HostConfig {
     pub max_call_depth: u32,
     /// Unfinished entity calls, timers and tasks of one instance.
     pub max_operations_per_entity: usize,
-    /// Requests that wait to run on one entity.
-    pub max_queued_requests_per_entity: u32,
-    /// In a lasting overload, a call that has waited this long for a thread, or a quarter of its timeout, gets 429.
+    /// In a lasting overload, a call that has waited this long to start, or a quarter of its timeout, gets 429.
     pub max_queue_ms: u64,
-    /// Requests that wait, run or await confirmation on this host.
-    pub max_requests: u32,
-    /// The size of those requests and their responses.
-    pub max_request_mib: u64,
     /// How long an idempotency key is kept, unless its entity passes `idempotency_max_commits`.
     pub idempotency_lifetime_seconds: u64,
     /// The number of later commits after which a key is kept only for `idempotency_min_lifetime_seconds`.
@@ -98,10 +92,7 @@ impl Default for HostConfig {
             max_migration_cpu_ms: 600_000,
             max_call_depth: 16,
             max_operations_per_entity: 10_000,
-            max_queued_requests_per_entity: 2048,
             max_queue_ms: 200,
-            max_requests: 65_536,
-            max_request_mib: 256,
             idempotency_lifetime_seconds: 86_400,
             idempotency_max_commits: 100_000,
             idempotency_min_lifetime_seconds: 600,

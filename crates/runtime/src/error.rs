@@ -6,8 +6,6 @@ use pindb_protocol::{AppendRefusal, RestoreError};
 use pindb_storage::StorageError;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::RETRY_AFTER_MS;
-
 /// Precedes the JSON of an exception, on the last line of an error's message. As a part of the message, the JSON
 /// passes through peer messages and stored results without a format of its own.
 const EXCEPTION_PREFIX: &str = "\n    exception: ";
@@ -154,6 +152,16 @@ pub struct CallError {
 }
 
 impl CallError {
+    pub(crate) const RETRY_AFTER_MS: u64 = 100;
+
+    pub fn overloaded(message: &str) -> Self {
+        Self::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(Self::RETRY_AFTER_MS)
+    }
+
+    pub fn out_of_memory() -> Self {
+        Self::overloaded("requests and unsent output fill their share of the node's memory (node.memory_mib)")
+    }
+
     /// Returns `message` without the line that [`EntityError::with_exception`] added.
     pub fn get_description(&self) -> &str {
         self.split_message().0
@@ -223,7 +231,7 @@ impl CallError {
 
 impl From<EntityError> for CallError {
     fn from(error: EntityError) -> Self {
-        let retry_after_ms = (error.code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
+        let retry_after_ms = (error.code == ErrorCode::Overloaded).then_some(Self::RETRY_AFTER_MS);
         Self { retry_after_ms, ..Self::not_applied(error.code, error.message) }
     }
 }

@@ -100,7 +100,7 @@ impl Slot {
             OwnershipProof::QuorumRound(gate.requested_round)
         };
         if let Output::Response(responder, Ok(response)) = &mut output {
-            responder.permit.add_bytes(response.body.len() as u64);
+            responder.memory.add_bytes(response.body.len());
         }
         let entry = Entry { sequence, proof, output };
         if gate.entries.is_empty() && gate.is_ready(&entry) {

@@ -7,15 +7,19 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_executor::{Environment, Scheduler, TaskScope};
+use pindb_flow_control::{Flow, MemoryBudget};
 use pindb_protocol::CpuUsage;
 use pindb_storage::Storage;
 
 use crate::activation::BackgroundActivation;
-use crate::admission::HostLoad;
 use crate::application::{Class, Deployment};
+use crate::handlers::HandlerTable;
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
 use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response};
+
+/// Each suspended turn holds a thread and an isolate. With fewer, a few endless calls would hold up their whole method.
+const MAX_SUSPENDED_TURNS_PER_HANDLER: usize = 16;
 
 /// Delivers an entity's calls to other entities, wherever they are.
 pub trait Router: Send + Sync + 'static {
@@ -32,7 +36,8 @@ pub(crate) struct Host {
     pub deployment: ArcSwapOption<Deployment>,
     pub router: ArcSwapOption<Arc<dyn Router>>,
     pub quarantine: ArcSwap<QuarantineList>,
-    pub load: HostLoad,
+    pub handlers: HandlerTable,
+    pub memory: Arc<MemoryBudget>,
     pub activation: BackgroundActivation,
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
@@ -48,6 +53,16 @@ impl Host {
         self.last_id.fetch_add(1, Ordering::Relaxed) + 1
     }
 
+    pub fn create_flow(&self, handler_id: u64, client_id: u64, is_overloaded: bool) -> Flow {
+        // In an overload, a request must wait where it can still be refused, and not in a turn that has started.
+        let suspended_count = if is_overloaded { 1 } else { MAX_SUSPENDED_TURNS_PER_HANDLER };
+        Flow {
+            handler_id,
+            client_id,
+            max_long_tasks: Some(self.scheduler.get_worker_count() + suspended_count),
+        }
+    }
+
     pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
         match &*self.deployment.load() {
             Some(deployment) => deployment.find_class(name),
@@ -60,6 +75,10 @@ impl Host {
         if byte_count as u64 > limit_mib << 20 {
             let message = format!("the response is larger than host.max_response_mib ({limit_mib} MiB)");
             return Err(CallError::not_applied(ErrorCode::TooLarge, message));
+        }
+        if byte_count > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(byte_count, 0) {
+            self.metrics.refused_requests.increment(1);
+            return Err(CallError::out_of_memory());
         }
         Ok(())
     }

@@ -37,6 +37,10 @@ impl IdleEntities {
         Some(StoredEntity { migration_digest, ..StoredEntity::new(database, archived) })
     }
 
+    pub fn contains_entity(&self, key: &EntityKey) -> bool {
+        self.0.lock().contains_key(&key.partition_hash())
+    }
+
     pub fn remove_entity(&self, key: &EntityKey) {
         self.0.lock().remove(&key.partition_hash());
     }

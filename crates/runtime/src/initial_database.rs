@@ -23,13 +23,12 @@ pub(crate) struct InitialImage {
     file: Bytes,
 }
 
-fn get_initial_image(slot: &Slot, class: &Class) -> Result<Arc<InitialImage>, CallError> {
+fn get_initial_image(slot: &Arc<Slot>, class: &Class) -> Result<Arc<InitialImage>, CallError> {
     if let Some(image) = class.initial_image.get() {
         return Ok(image.clone());
     }
     let (host, scripts) = (slot.get_host(), &class.definition.migrations);
-    let interrupt =
-        Interrupt::new(slot.partition.clone(), Duration::from_millis(host.config.max_turn_cpu_ms), None);
+    let interrupt = Interrupt::new(slot.clone(), Duration::from_millis(host.config.max_turn_cpu_ms), None);
     let (checked_interrupt, clock_read_count) = (interrupt.clone(), get_clock_read_count());
     let commit =
         migrations::build_initial_commit(&host.storage, scripts, move || checked_interrupt.should_stop())
@@ -53,7 +52,7 @@ pub(crate) struct InitialDatabase {
 }
 
 impl InitialDatabase {
-    pub fn create(slot: &Slot, class: &Class) -> Result<Self, CallError> {
+    pub fn create(slot: &Arc<Slot>, class: &Class) -> Result<Self, CallError> {
         let image = get_initial_image(slot, class)?;
         let PreparedCommit { page_count, checksum, .. } = image.commit;
         let database = slot.get_host().storage.install(&RestoredEntity {

@@ -12,9 +12,6 @@ use crate::slot::Slot;
 
 /// Busy instances cannot be evicted, so one insert examines only this many.
 const MAX_EVICTION_ATTEMPTS: usize = 8;
-/// After a failover or a move, only this many instances a second are kept after a single call. Until the pool of
-/// isolates has its full size, each one that is kept can make a later call wait for a new isolate.
-const MAX_ADMITTED_FIRST_CALLS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct InstanceCache {
@@ -30,11 +27,8 @@ impl InstanceCache {
     /// lets the thread's next call reuse memory that its core still has cached.
     pub fn should_admit(&self, slot: &Slot) -> bool {
         let new_count = self.new_instance_count.fetch_add(1, Relaxed);
-        let is_failover =
-            new_count >= MAX_ADMITTED_FIRST_CALLS && slot.partition.owned.source.is_in_bulk_restore();
-        let turnover = (self.turnover.load(Relaxed))
-            .max(new_count / slot.get_host().config.max_cached_instances.max(1))
-            .max(is_failover.into());
+        let turnover =
+            (self.turnover.load(Relaxed)).max(new_count / slot.get_host().config.max_cached_instances.max(1));
         turnover == 0 || slot.recent_request_count.load(Relaxed) as usize > turnover
     }
 

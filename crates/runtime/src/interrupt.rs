@@ -1,20 +1,36 @@
 //! The signal that stops a turn.
 
+use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use pindb_executor::{SliceProgress, release_processor, yield_if_long};
 use pindb_storage::BlockingObserver;
 
-use crate::admission::create_overload_error;
-use crate::partition::Partition;
 use crate::responder::AbandonmentFlag;
+use crate::slot::Slot;
 use crate::{CallError, ErrorCode};
 
+/// An operator's request that has waited too long for its entity.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Interruption {
+    /// It stops application code, but not a migration, an import or a client's SQL.
+    Inspection,
+    Deletion,
+}
+
 struct Limits {
-    partition: Arc<Partition>,
+    slot: Arc<Slot>,
     cpu_time: Duration,
     deadline: Option<Instant>,
+}
+
+impl Limits {
+    fn is_interrupted(&self) -> bool {
+        let is_application_code =
+            self.cpu_time == Duration::from_millis(self.slot.get_host().config.max_turn_cpu_ms);
+        self.slot.get_interruption().is_some_and(|kind| kind == Interruption::Deletion || is_application_code)
+    }
 }
 
 #[derive(Default)]
@@ -29,8 +45,8 @@ struct InterruptState {
 pub struct Interrupt(Arc<InterruptState>);
 
 impl Interrupt {
-    pub(crate) fn new(partition: Arc<Partition>, cpu_time: Duration, deadline: Option<Instant>) -> Self {
-        let limits = Some(Limits { partition, cpu_time, deadline });
+    pub(crate) fn new(slot: Arc<Slot>, cpu_time: Duration, deadline: Option<Instant>) -> Self {
+        let limits = Some(Limits { slot, cpu_time, deadline });
         Self(Arc::new(InterruptState { limits, ..InterruptState::default() }))
     }
 
@@ -48,10 +64,13 @@ impl Interrupt {
                 self.stop(CallError::not_applied(ErrorCode::LimitExceeded, message));
             } else if limits.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 self.stop(CallError::deadline_exceeded());
-            } else if limits.partition.is_closed() {
+            } else if limits.slot.partition.is_closed() {
                 self.stop(CallError::not_owner());
+            } else if limits.is_interrupted() {
+                let message = "the code was stopped because an operator's request was waiting for the entity";
+                self.stop(CallError::not_applied(ErrorCode::Unavailable, message));
             } else if is_evicted {
-                self.stop(create_overload_error("the host has more long turns than host.max_threads"));
+                self.stop(CallError::overloaded("the host has more long turns than host.max_threads"));
             } else if self.0.abandonment.get().is_some_and(AbandonmentFlag::is_set) {
                 self.stop(CallError::deadline_exceeded());
             }
@@ -76,15 +95,29 @@ impl Interrupt {
     }
 }
 
+thread_local! {
+    static BLOCKING_START_TIME: Cell<Option<tokio::time::Instant>> = const { Cell::new(None) };
+    static BLOCKED_DURATION: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns how long the calling thread has waited for pages since the previous call.
+pub(crate) fn take_blocked_duration() -> Duration {
+    BLOCKED_DURATION.take()
+}
+
 /// Lets other work run while a turn waits for a page or copies many.
 pub(crate) struct PageFaultObserver;
 
 impl BlockingObserver for PageFaultObserver {
     fn begin_blocking(&self) {
         release_processor();
+        BLOCKING_START_TIME.set(Some(tokio::time::Instant::now()));
     }
 
-    fn end_blocking(&self) {}
+    fn end_blocking(&self) {
+        let duration = BLOCKING_START_TIME.take().map_or(Duration::ZERO, |time| time.elapsed());
+        BLOCKED_DURATION.set(BLOCKED_DURATION.get() + duration);
+    }
 
     fn yield_during_bulk_work(&self) {
         yield_if_long();

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use pindb_flow_control::Flow;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::activation::Restore;
+use crate::handlers::compute_handler_id;
+use crate::interrupt::Interruption;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -83,11 +86,35 @@ impl Job {
         matches!(request.operation, Operation::Sql { .. } | Operation::SqlStream(_))
     }
 
-    pub fn get_responder(&mut self) -> Option<&mut Responder> {
+    pub fn get_interruption(&self) -> Option<Interruption> {
+        let Self::Request(request) = self else { return None };
+        match request.operation {
+            _ if request.responder.is_abandoned() => None,
+            Operation::Inspect => Some(Interruption::Inspection),
+            Operation::Delete => Some(Interruption::Deletion),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` for a job that continues earlier work.
+    pub fn get_flow(&self, slot: &Slot) -> Option<Flow> {
         match self {
-            Self::Request(request) => Some(&mut request.responder),
+            Self::Alarm(_) => {
+                Some(slot.get_host().create_flow(compute_handler_id(slot.key.class(), "alarm"), 0, false))
+            }
+            _ => self.get_responder().map(|responder| responder.flow),
+        }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.get_responder().is_some_and(Responder::is_abandoned)
+    }
+
+    pub fn get_responder(&self) -> Option<&Responder> {
+        match self {
+            Self::Request(request) => Some(&request.responder),
             Self::Action(_, responder) => Some(responder),
-            Self::WebSocket(job) => job.responder.as_mut(),
+            Self::WebSocket(job) => job.responder.as_ref(),
             _ => None,
         }
     }

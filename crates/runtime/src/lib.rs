@@ -1,11 +1,10 @@
 //! The Entity trait, the scheduler and the output gate.
 //!
-//! A request passes `admission` into its entity's `slot`. A worker of the `scheduler` hands it to the entity's
+//! A request passes through `submission` into its entity's `slot`. A worker of the `scheduler` hands it to the entity's
 //! `state`, which runs a `turn` on the `store`. The commit goes to the log, and the response waits at the `gate`.
 
 mod activation;
 mod administration;
-mod admission;
 mod alarms;
 mod application;
 mod arguments;
@@ -16,6 +15,7 @@ mod entity;
 mod error;
 mod events;
 mod gate;
+mod handlers;
 mod host;
 mod host_metrics;
 mod idempotency;
@@ -31,13 +31,11 @@ mod maintenance;
 mod migration_hash;
 mod migrations;
 mod native;
-mod overload;
 mod panic_guard;
 mod partition;
 mod quarantine;
 mod read_only;
 mod request;
-mod request_origin;
 mod reservation;
 mod responder;
 mod running_job;
@@ -46,6 +44,7 @@ mod slot;
 mod sql;
 mod state;
 mod store;
+mod submission;
 pub mod testing;
 mod turn;
 mod unstored_results;
@@ -54,7 +53,6 @@ mod web_socket;
 pub use administration::{
     DatabaseExport, EntityDescription, EntityListing, ImportOptions, ListQuery, SchemaObject,
 };
-pub use admission::create_overload_error;
 pub use application::{Application, ClassDefinition};
 pub use call_order::CallOrder;
 pub use config::HostConfig;
@@ -70,7 +68,6 @@ pub use native::{NativeApplication, NativeClass};
 pub use pindb_storage::Session;
 pub use quarantine::{QuarantineLevel, QuarantineList};
 pub use request::{Operation, Request, Response};
-pub use request_origin::RequestOrigin;
 pub use running_job::RunningJob;
 pub use runtime::Runtime;
 pub use rusqlite;

@@ -68,7 +68,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
         entity_count += partition.idle_entities.get_count();
     }
     host.metrics.cached_entities.set(entity_count as f64);
-    host.metrics.active_requests.set(host.load.request_count.load(Ordering::Relaxed));
+    host.handlers.remove_unused_handlers();
 }
 
 pub(crate) fn keep_highest_rates(rates: &mut Vec<(EntityKey, f64)>, limit: usize) {

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use pindb_protocol::{EntityKey, Sequence};
 use serde::{Deserialize, Serialize};
 
+use crate::handlers::compute_handler_id;
+use crate::submission::LatePolicy;
 use crate::{CallOrder, SqlStreamRequest};
 
 /// Nodes exchange an operation by its index, so new operations go last.
@@ -43,7 +45,7 @@ impl Operation {
         }
     }
 
-    pub(crate) fn get_payload_bytes(&self) -> usize {
+    pub fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Call { arguments: body, .. }
             | Self::OrderedCall { arguments: body, .. }
@@ -70,6 +72,9 @@ pub struct Request {
     pub sender_time_ms: Option<u64>,
     /// The number of entity calls between a client and this request.
     pub call_depth: u32,
+    /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
+    #[serde(skip)]
+    pub client_id: u64,
 }
 
 impl Request {
@@ -82,7 +87,26 @@ impl Request {
             is_quorum_read: false,
             sender_time_ms: None,
             call_depth: 0,
+            client_id: 0,
         }
+    }
+
+    /// Whether a refusal would waste no work that has been done already.
+    pub fn starts_new_work(&self) -> bool {
+        LatePolicy::for_operation(&self.operation, self.call_depth) == LatePolicy::Refuse
+    }
+
+    /// Identifies the class and the method, or the kind of any other operation.
+    pub fn get_handler_id(&self) -> u64 {
+        let name = match &self.operation {
+            Operation::Call { method, .. }
+            | Operation::OrderedCall { method, .. }
+            | Operation::ReadOnlyCall { method, .. } => method,
+            Operation::Sql { .. } | Operation::SqlStream(_) => "/sql",
+            Operation::Migrate => "/migrate",
+            Operation::Inspect | Operation::Delete => "/",
+        };
+        compute_handler_id(self.key.class(), name)
     }
 }
 

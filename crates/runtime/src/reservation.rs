@@ -77,9 +77,7 @@ impl EntityState {
     pub fn resume_instance(&mut self, slot: &Arc<Slot>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
         if std::mem::take(&mut activity.is_waiting_for_reservation) {
-            let is_abandoned =
-                |job: &mut Job| job.get_responder().is_some_and(|responder| responder.is_abandoned());
-            while self.deferred_jobs.pop_front_if(is_abandoned).is_some() {}
+            while self.deferred_jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
             if self.deferred_jobs.is_empty() {
                 entity.release_reservation();
             }

@@ -3,14 +3,17 @@
 //! The two sides race on one atomic state: the worker claims the request before its first effect, and the
 //! caller abandons it at its deadline. Whoever comes first decides between `unknown` and `not_applied`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
+use pindb_flow_control::Flow;
 use tokio::sync::oneshot;
 
-use crate::admission::AdmissionPermit;
 use crate::gate::ReadPolicy;
+use crate::handlers::BacklogEntry;
+use crate::submission::RequestMemory;
 use crate::{CallError, Response};
 
 const NO_EFFECT: u8 = 0;
@@ -19,19 +22,36 @@ const ABANDONED: u8 = 2;
 
 pub(crate) type CallResult = Result<Response, CallError>;
 
-/// Sets `state` to `target` unless it has left `NO_EFFECT`, and returns whether it now equals `target`.
-fn decide(state: &AtomicU8, target: u8) -> bool {
-    match state.compare_exchange(NO_EFFECT, target, Ordering::AcqRel, Ordering::Acquire) {
-        Ok(_) => true,
-        Err(current) => current == target,
+struct RequestState {
+    effect: AtomicU8,
+    backlog_entry: BacklogEntry,
+}
+
+impl RequestState {
+    /// Sets `effect` to `target` unless it has left `NO_EFFECT`, and returns whether it now equals `target`.
+    fn try_set_effect(&self, target: u8) -> bool {
+        match self.effect.compare_exchange(NO_EFFECT, target, Ordering::AcqRel, Ordering::Acquire) {
+            Ok(_) => true,
+            Err(current) => current == target,
+        }
+    }
+}
+
+/// Keeps a request in its handler's backlog until its first turn has ended.
+pub(crate) struct FirstTurnGuard(Arc<RequestState>);
+
+impl Drop for FirstTurnGuard {
+    fn drop(&mut self) {
+        self.0.backlog_entry.mark_finished();
     }
 }
 
 /// Dropping a responder tells the caller that this host no longer owns the entity.
 pub(crate) struct Responder {
     sender: Option<oneshot::Sender<CallResult>>,
-    state: Arc<AtomicU8>,
-    pub permit: AdmissionPermit,
+    state: Arc<RequestState>,
+    pub memory: RequestMemory,
+    pub flow: Flow,
     pub arrival_time: Instant,
     pub deadline: Instant,
     pub read_policy: ReadPolicy,
@@ -39,54 +59,55 @@ pub(crate) struct Responder {
 
 pub(crate) struct PendingResponse {
     receiver: oneshot::Receiver<CallResult>,
-    state: Arc<AtomicU8>,
-    deadline: Instant,
+    state: Arc<RequestState>,
 }
 
 /// Tells a running request whether its caller has stopped waiting.
-pub(crate) struct AbandonmentFlag(Arc<AtomicU8>);
+pub(crate) struct AbandonmentFlag(Arc<RequestState>);
 
 impl AbandonmentFlag {
     pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Acquire) == ABANDONED
+        self.0.effect.load(Ordering::Acquire) == ABANDONED
     }
 }
 
 impl Responder {
+    /// `lifetime` runs from the request's arrival to its deadline.
     pub fn new(
-        permit: AdmissionPermit,
-        deadline: Instant,
+        memory: RequestMemory,
+        backlog_entry: BacklogEntry,
+        flow: Flow,
+        lifetime: Range<Instant>,
         read_policy: ReadPolicy,
     ) -> (Self, PendingResponse) {
         let (sender, receiver) = oneshot::channel();
-        let state = Arc::new(AtomicU8::new(NO_EFFECT));
-        let pending = PendingResponse { receiver, state: state.clone(), deadline };
-        (
-            Self { sender: Some(sender), state, permit, arrival_time: Instant::now(), deadline, read_policy },
-            pending,
-        )
+        let state = Arc::new(RequestState { effect: AtomicU8::new(NO_EFFECT), backlog_entry });
+        let pending = PendingResponse { receiver, state: state.clone() };
+        let Range { start: arrival_time, end: deadline } = lifetime;
+        (Self { sender: Some(sender), state, memory, flow, arrival_time, deadline, read_policy }, pending)
     }
 
     pub fn is_abandoned(&self) -> bool {
-        self.state.load(Ordering::Acquire) == ABANDONED
+        self.state.effect.load(Ordering::Acquire) == ABANDONED
     }
 
     pub fn get_abandonment_flag(&self) -> AbandonmentFlag {
         AbandonmentFlag(self.state.clone())
     }
 
-    pub fn check_queue_time(&self, now: Instant) -> Result<(), CallError> {
-        self.permit.check_queue_time(self.arrival_time, now, self.is_abandoned())
+    pub fn begin_first_turn(&self) -> FirstTurnGuard {
+        self.state.backlog_entry.mark_started();
+        FirstTurnGuard(self.state.clone())
     }
 
     /// Must succeed before the request has any effect.
     pub fn claim(&self) -> Result<(), CallError> {
-        if decide(&self.state, CLAIMED) { Ok(()) } else { Err(CallError::deadline_exceeded()) }
+        if self.state.try_set_effect(CLAIMED) { Ok(()) } else { Err(CallError::deadline_exceeded()) }
     }
 
     /// Records that a claimed request has ended without an effect.
     pub fn release_claim(&self) {
-        _ = self.state.compare_exchange(CLAIMED, NO_EFFECT, Ordering::AcqRel, Ordering::Acquire);
+        _ = self.state.effect.compare_exchange(CLAIMED, NO_EFFECT, Ordering::AcqRel, Ordering::Acquire);
     }
 
     /// Bypasses the output gate, so `result` must not depend on unconfirmed state.
@@ -105,25 +126,35 @@ impl Drop for Responder {
 
 impl PendingResponse {
     /// The part of `delay_ms` that applies: none to a read, and at most half of the time until the deadline.
-    pub fn get_throttle_delay(&self, delay_ms: u32) -> Option<Duration> {
-        (delay_ms > 0 && self.state.load(Ordering::Acquire) == CLAIMED).then(|| {
-            Duration::from_millis(delay_ms.into())
-                .min(self.deadline.saturating_duration_since(Instant::now()) / 2)
-        })
+    pub fn get_throttle_delay(&self, delay_ms: u32, deadline: tokio::time::Instant) -> Option<Duration> {
+        (delay_ms > 0 && self.state.effect.load(Ordering::Acquire) == CLAIMED)
+            .then(|| Duration::from_millis(delay_ms.into()).min((deadline - tokio::time::Instant::now()) / 2))
     }
 
-    pub async fn receive(&mut self) -> CallResult {
-        let error = match tokio::time::timeout_at(self.deadline.into(), &mut self.receiver).await {
-            Ok(Ok(result)) => return result,
-            Ok(Err(_)) => CallError::not_owner(),
-            Err(_) => CallError::deadline_exceeded(),
-        };
-        Err(if decide(&self.state, ABANDONED) { error } else { error.into_unknown() })
+    pub fn get_backlog_entry(&self) -> &BacklogEntry {
+        &self.state.backlog_entry
+    }
+
+    /// Returns `None` if there is no result at `time`.
+    pub async fn receive_until(&mut self, time: tokio::time::Instant) -> Option<CallResult> {
+        let received = tokio::time::timeout_at(time, &mut self.receiver).await.ok()?;
+        Some(received.unwrap_or_else(|_| Err(self.abandon(CallError::not_owner()))))
+    }
+
+    /// Returns true if the request has had no effect and now will have none.
+    pub fn try_abandon(&self) -> bool {
+        self.state.try_set_effect(ABANDONED)
+    }
+
+    /// Returns `error` with the outcome that applies once the caller stops waiting.
+    pub fn abandon(&self, error: CallError) -> CallError {
+        if self.try_abandon() { error } else { error.into_unknown() }
     }
 }
 
 impl Drop for PendingResponse {
     fn drop(&mut self) {
-        decide(&self.state, ABANDONED);
+        self.try_abandon();
+        self.state.backlog_entry.mark_finished();
     }
 }

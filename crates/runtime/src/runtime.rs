@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use pindb_executor::Scheduler;
+use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
     CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
 };
@@ -24,6 +25,7 @@ use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
 use crate::slot::Slot;
+use crate::submission::{LatePolicy, Submission};
 use crate::{
     Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
     WebSocketOutput, activation, alarms, maintenance, web_socket,
@@ -43,6 +45,7 @@ impl Runtime {
         cache_directory: &Path,
         context: NodeContext,
         scheduler: Arc<Scheduler>,
+        memory: Arc<MemoryBudget>,
     ) -> io::Result<Arc<Self>> {
         let peers = context.network.accepted_peers().clone();
         let get_cluster_version = move || peers.get_cluster_version();
@@ -53,6 +56,7 @@ impl Runtime {
             &context.tasks,
             get_cluster_version,
             scheduler,
+            memory,
         )
     }
 
@@ -63,6 +67,7 @@ impl Runtime {
         tasks: &pindb_executor::TaskScope,
         get_cluster_version: impl Fn() -> pindb_protocol::ProtocolVersion + Send + Sync + 'static,
         scheduler: Arc<Scheduler>,
+        memory: Arc<MemoryBudget>,
     ) -> io::Result<Arc<Self>> {
         let clock = environment.clone();
         let storage_config = StorageConfig {
@@ -76,6 +81,7 @@ impl Runtime {
         let host = Arc::new(Host {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
             scheduler,
+            memory,
             config,
             environment,
             get_cluster_version: Box::new(get_cluster_version),
@@ -83,7 +89,7 @@ impl Runtime {
             deployment: Default::default(),
             router: Default::default(),
             quarantine: Default::default(),
-            load: Default::default(),
+            handlers: Default::default(),
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
@@ -122,6 +128,7 @@ impl Runtime {
 
     /// Runs `request` if this host owns its entity. Dropping the future cancels a request that has had no effect.
     pub async fn execute(&self, request: Request) -> Result<Response, CallError> {
+        let handler_id = request.get_handler_id();
         let Request {
             key,
             operation,
@@ -130,6 +137,7 @@ impl Runtime {
             is_quorum_read,
             sender_time_ms,
             call_depth,
+            client_id,
         } = request;
         idempotency_key.as_deref().map(check_key_length).transpose()?;
         if idempotency_key.is_some()
@@ -140,18 +148,47 @@ impl Runtime {
         {
             return Err(CallError::bad_request("this operation accepts no idempotency key"));
         }
-        let (byte_count, read_policy) =
-            (operation.get_payload_bytes(), ReadPolicy { is_quorum_read, sender_time_ms });
+        let submission = Submission {
+            handler_id,
+            client_id,
+            byte_count: operation.get_payload_bytes(),
+            timeout_ms,
+            read_policy: ReadPolicy { is_quorum_read, sender_time_ms },
+            late_policy: LatePolicy::for_operation(&operation, call_depth),
+        };
         let order = operation.get_call_order();
         let create_job =
             |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
         let slot = self.get_slot(&key)?;
-        let submit_request = || slot.submit_request(byte_count, timeout_ms, read_policy, create_job);
+        let submit_request = || slot.submit_request(submission, create_job);
         match order {
             Some(order) => {
                 Box::pin(slot.partition.incoming_streams.submit_in_order(order, submit_request())).await
             }
             None => submit_request().await,
+        }
+    }
+
+    /// If the handler with [`Request::get_handler_id`] is overloaded, returns how many of its requests the host starts
+    /// within `host.max_queue_ms`.
+    pub fn get_concurrency_limit(&self, handler_id: u64) -> Option<f64> {
+        let rate = self
+            .host
+            .handlers
+            .get_handler(handler_id)
+            .get_overloaded_rate(tokio::time::Instant::now().into())?;
+        Some(rate * self.host.config.max_queue_ms as f64 / 1000.0)
+    }
+
+    /// Returns once a task has run, and the host has a lease or a quorum for the partitions that it owns.
+    pub async fn wait_until_serving(&self) {
+        self.host.scheduler.run_closure(|| ()).await;
+        if let Some(partition) = self.list_open_partitions().pop()
+            && !partition.owned.log.has_lease(None)
+        {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            partition.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
+            _ = receiver.await;
         }
     }
 

@@ -3,32 +3,48 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pindb_executor::{Group, SLICE_DURATION, Task};
+use pindb_executor::{Group, SLICE_DURATION, Task, get_slice_id, is_slice_long, set_slice_handler};
+use pindb_flow_control::Flow;
 use pindb_protocol::EntityKey;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
 
 use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
-use crate::admission::{AdmissionPermit, EntityLoad};
-use crate::gate::{OutputGate, ReadPolicy};
+use crate::gate::OutputGate;
 use crate::host::Host;
+use crate::interrupt::{Interruption, take_blocked_duration};
 use crate::job::Job;
 use crate::partition::Partition;
-use crate::responder::{CallResult, Responder};
 use crate::running_job::RunningJob;
 use crate::state::EntityState;
+
+/// After this many short slices in a row, an entity's requests do not wait for the long turns of other entities.
+const TRUSTED_SLICE_COUNT: u8 = 16;
+/// A slice that has blocked for this long has waited for the object store, and not only for the local disk.
+const MIN_RESTORE_DURATION: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct Inbox {
     jobs: VecDeque<Job>,
     /// Whether the slot is in the scheduler's queue or running.
     is_scheduled: bool,
-    /// Whether the slot's next slice belongs to a queued [`ActivationTask`].
-    is_awaiting_activation: bool,
+    /// Whether a slice is due. A slot that is submitted again to run sooner is in the queue twice, and the entry that
+    /// finds this unset does nothing.
+    is_slice_due: bool,
+    /// The flow of the latest job that had one. Completions and resumed jobs continue it.
+    flow: Flow,
+    short_slice_count: u8,
+    /// Whether the latest slice ended with the database in the cache, or with many jobs waiting for it.
+    has_run: bool,
+    /// The end of the latest slice that followed a restore or waited for pages.
+    restore_time: Option<tokio::time::Instant>,
+    /// Set while an operator's request is the first of `jobs` and has waited too long.
+    interruption: Option<Interruption>,
 }
 
 pub(crate) struct Slot {
@@ -38,9 +54,9 @@ pub(crate) struct Slot {
     /// Locked by a worker for a whole slice, so other threads only use `try_lock`.
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
-    pub load: EntityLoad,
-    /// Whether a slice has ended with the database in the cache, or with many jobs waiting for it.
-    has_run: AtomicBool,
+    /// The memory of the entity's unanswered requests.
+    pub request_bytes: AtomicUsize,
+    latest_slice_id: AtomicU64,
     /// Whether a restore is needed, and no task has started it yet.
     pub is_restore_queued: AtomicBool,
     /// Requests since the partition's load was last measured.
@@ -57,9 +73,9 @@ impl Slot {
             inbox: Mutex::default(),
             state: Mutex::default(),
             gate: Mutex::default(),
-            load: EntityLoad::default(),
+            request_bytes: AtomicUsize::new(0),
+            latest_slice_id: AtomicU64::new(0),
             is_restore_queued: AtomicBool::new(false),
-            has_run: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
         })
@@ -67,43 +83,6 @@ impl Slot {
 
     pub fn get_host(&self) -> &Host {
         &self.partition.host
-    }
-
-    /// Admits a request, queues its job and waits for the answer.
-    pub async fn submit_request(
-        self: &Arc<Self>,
-        byte_count: usize,
-        timeout_ms: Option<u64>,
-        read_policy: ReadPolicy,
-        create_job: impl FnOnce(Responder) -> Job,
-    ) -> CallResult {
-        if self.recent_request_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            self.partition.table.lock().called_slots.push(Arc::downgrade(self));
-        }
-
-        let config = &self.get_host().config;
-        let timeout =
-            Duration::from_millis(timeout_ms.unwrap_or(config.default_timeout_ms).min(config.max_timeout_ms));
-        let permit = AdmissionPermit::acquire(self, byte_count as u64, timeout)?;
-        let (responder, mut response) = Responder::new(permit, Instant::now() + timeout, read_policy);
-        let drain_token = self.partition.unfinished_work.token();
-        self.enqueue(create_job(responder));
-        let result = response.receive().await;
-        drop(drain_token);
-        if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Ordering::Relaxed)) {
-            tokio::time::sleep(delay).await;
-        }
-        result
-    }
-
-    pub async fn submit_action(
-        self: &Arc<Self>,
-        timeout_ms: Option<u64>,
-        read_policy: ReadPolicy,
-        action: impl FnOnce(&mut EntityState, &Arc<Self>, Responder) + Send + 'static,
-    ) -> CallResult {
-        let create_job = |responder| Job::Action(Box::new(action), responder);
-        self.submit_request(0, timeout_ms, read_policy, create_job).await
     }
 
     pub fn enqueue_at(self: &Arc<Self>, time: Instant, job: Job) -> JoinHandle<Option<()>> {
@@ -116,37 +95,80 @@ impl Slot {
 
     pub fn enqueue(self: &Arc<Self>, job: Job) {
         let mut inbox = self.inbox.lock();
+        while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
+        // The slot may be queued behind the long turns of an abandoned request's handler.
+        let has_new_handler = inbox.jobs.is_empty()
+            && job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id);
         inbox.jobs.push_back(job);
+        // A busy entity's backlog would grow for as long as thousands of activations take.
+        let has_become_busy = !inbox.has_run && inbox.jobs.len() == BUSY_JOB_COUNT;
         if !std::mem::replace(&mut inbox.is_scheduled, true) {
-            inbox.is_awaiting_activation =
-                !self.has_run.load(Ordering::Relaxed) && self.partition.owned.source.is_in_bulk_restore();
-        } else if inbox.is_awaiting_activation && inbox.jobs.len() >= BUSY_JOB_COUNT {
-            // A busy entity's backlog would grow for as long as thousands of cold entities take.
-            inbox.is_awaiting_activation = false;
-        } else {
+            inbox.is_slice_due = true;
+        } else if !(inbox.is_slice_due && (has_new_handler || has_become_busy)) {
             return;
         }
-        let is_activation = inbox.is_awaiting_activation;
+        let may_need_activation = !inbox.has_run && !has_become_busy;
         drop(inbox);
-        if is_activation {
-            self.get_host().scheduler.submit(Group::Activation, Arc::new(ActivationTask(self.clone())));
-        } else {
-            self.get_host().scheduler.submit(Group::Short, self.clone());
-        }
+        let group =
+            if may_need_activation && self.is_only_archived() { Group::Activation } else { Group::Short };
+        self.get_host().scheduler.submit(group, self.clone());
     }
 
-    /// Takes the next job from the inbox, and refuses the requests before it that have waited too long.
-    fn pop_job(&self, state: &EntityState, now: Instant) -> Option<Job> {
-        loop {
-            let job = self.inbox.lock().jobs.pop_front()?;
-            if let Job::Request(request) = &job
-                && state.starts_new_work(&job)
-                && let Err(error) = request.responder.check_queue_time(now)
-            {
-                job.refuse(&error);
-            } else {
-                return Some(job);
-            }
+    /// Whether an entity that has not run must come from the archive.
+    fn is_only_archived(&self) -> bool {
+        !self.partition.idle_entities.contains_entity(&self.key)
+            && self.partition.owned.source.get_metadata(&self.key).is_some()
+    }
+
+    /// Whether the entity has been waiting for its database at any point since `time`. That is not queue delay: refusing
+    /// requests would not shorten it.
+    pub fn has_waited_for_data_since(&self, time: tokio::time::Instant) -> bool {
+        let Inbox { has_run, restore_time, .. } = *self.inbox.lock();
+        restore_time.is_some_and(|restore_time| restore_time > time)
+            || self
+                .state
+                .try_lock()
+                .is_some_and(|state| state.is_restoring || (!has_run && self.is_only_archived()))
+    }
+
+    /// Makes an operator's request the next job, and stops the turn that it waits for.
+    pub fn interrupt_for_operator(self: &Arc<Self>) {
+        let mut inbox = self.inbox.lock();
+        let interruptions = inbox.jobs.iter().map(Job::get_interruption).enumerate().rev();
+        let Some((index, interruption @ Some(_))) = interruptions.max_by_key(|(_, kind)| *kind) else {
+            return;
+        };
+        let job = inbox.jobs.remove(index).expect("the index is in the queue");
+        inbox.jobs.push_front(job);
+        inbox.interruption = interruption;
+        drop(inbox);
+        let scheduler = &self.get_host().scheduler;
+        scheduler.submit(Group::Short, self.clone());
+        scheduler.wake_slice(self.latest_slice_id.load(Ordering::Relaxed));
+    }
+
+    pub fn get_interruption(&self) -> Option<Interruption> {
+        self.inbox.lock().interruption
+    }
+
+    /// Deferred jobs precede those in the inbox, except for an operator's request that has waited too long.
+    fn take_next_job(&self, state: &mut EntityState) -> Option<Job> {
+        let can_resume = !state.deferred_jobs.is_empty() && self.get_interruption().is_none();
+        let deferred_job = can_resume.then(|| state.resume_deferred_job(self)).flatten();
+        let mut inbox = self.inbox.lock();
+        let job = deferred_job.or_else(|| {
+            inbox.interruption = None;
+            inbox.jobs.pop_front()
+        })?;
+        inbox.flow = job.get_flow(self).unwrap_or(inbox.flow);
+        set_slice_handler(inbox.flow.handler_id);
+        Some(job)
+    }
+
+    /// Queues an alarm unless one is waiting already.
+    pub fn enqueue_alarm(self: &Arc<Self>, permit: Option<OwnedSemaphorePermit>) {
+        if !self.inbox.lock().jobs.iter().any(|job| matches!(job, Job::Alarm(_))) {
+            self.enqueue(Job::Alarm(permit));
         }
     }
 
@@ -159,24 +181,26 @@ impl Slot {
     }
 }
 
-/// Runs a slot's first slice, unless the slot has been promoted to another group.
-struct ActivationTask(Arc<Slot>);
-
-impl Task for ActivationTask {
-    fn run_slice(self: Arc<Self>, start_time: tokio::time::Instant) -> bool {
-        let is_due = std::mem::take(&mut self.0.inbox.lock().is_awaiting_activation);
-        if is_due && self.0.clone().run_slice(start_time) {
-            self.0.get_host().scheduler.submit(Group::Busy, self.0.clone());
-        }
-        false
-    }
-}
-
 impl Task for Slot {
+    fn get_flow(&self) -> Flow {
+        let inbox = &mut *self.inbox.lock();
+        let job = inbox.jobs.front();
+        inbox.flow = job.and_then(|job| job.get_flow(self)).unwrap_or(inbox.flow);
+        if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
+            return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
+        }
+        inbox.flow
+    }
+
     fn run_slice(self: Arc<Self>, start_time: tokio::time::Instant) -> bool {
-        let start_time = start_time.into_std();
+        if !std::mem::take(&mut self.inbox.lock().is_slice_due) {
+            return false;
+        }
+        self.latest_slice_id.store(get_slice_id(), Ordering::Relaxed);
+        take_blocked_duration();
         let mut state = self.state.lock();
-        while let Some(job) = state.resume_deferred_job(&self).or_else(|| self.pop_job(&state, start_time)) {
+        let was_restoring = state.is_restoring;
+        while let Some(job) = self.take_next_job(&mut state) {
             let running_job = RunningJob { key: &self.key, is_sql: job.is_sql() };
             let handle_job = || running_job.run_as_current(|| state.handle_job(&self, job));
             // Aborting would let one request, retried at each successor, stop every host. Commits are guarded apart.
@@ -188,8 +212,7 @@ impl Task for Slot {
                 break;
             }
         }
-        self.has_run
-            .store(state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT, Ordering::Relaxed);
+        let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
             let instance = state.instance.take_if(|instance| {
@@ -203,8 +226,14 @@ impl Task for Slot {
         let has_work = {
             let mut inbox = self.inbox.lock();
             if inbox.jobs.is_empty() && !has_resumable_job {
-                *inbox = Inbox::default();
+                (inbox.jobs, inbox.is_scheduled) = (VecDeque::new(), false);
             }
+            if was_restoring || take_blocked_duration() >= MIN_RESTORE_DURATION {
+                inbox.restore_time = Some(tokio::time::Instant::now());
+            }
+            inbox.short_slice_count =
+                if is_slice_long() { 0 } else { inbox.short_slice_count.saturating_add(1) };
+            (inbox.has_run, inbox.is_slice_due) = (has_run, inbox.is_scheduled);
             inbox.is_scheduled
         };
         if is_newly_cached {

@@ -10,6 +10,7 @@ use crate::events::CallOptions;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
 use crate::quarantine::QuarantineLevel;
+use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 use crate::web_socket::WebSockets;
@@ -60,6 +61,7 @@ impl EntityState {
             Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => true,
             _ if self.exclusive_work.is_some() => self.continues_transaction(job),
             _ if self.is_restoring => false,
+            _ if job.get_interruption().is_some() => true,
             _ => self.instance.as_ref().is_none_or(|instance| instance.accepts(slot, job)),
         }
     }
@@ -136,9 +138,7 @@ impl EntityState {
             *self = Self::default();
             return;
         }
-        if job.get_responder().is_some_and(|responder| responder.is_abandoned())
-            || (slot.partition.is_draining() && self.starts_new_work(&job))
-        {
+        if job.is_abandoned() || (slot.partition.is_draining() && self.starts_new_work(&job)) {
             return;
         }
         if job.is_sql()
@@ -159,9 +159,7 @@ impl EntityState {
             }
             return self.deferred_jobs.push_front(job);
         };
-        if let Some(responder) = job.get_responder() {
-            responder.permit.leave_queue();
-        }
+        let _first_turn = job.get_responder().map(Responder::begin_first_turn);
         if let Err(error) = reservation {
             return self.refuse_event(slot, job, error);
         }

@@ -122,7 +122,7 @@ pub(crate) struct DetachedStore {
 }
 
 impl DetachedStore {
-    pub fn open(slot: &Slot, stored: &StoredEntity, class: &Class) -> Result<Self, CallError> {
+    pub fn open(slot: &Arc<Slot>, stored: &StoredEntity, class: &Class) -> Result<Self, CallError> {
         let initial_database =
             (!stored.exists()).then(|| InitialDatabase::create(slot, class)).transpose()?;
         let database = initial_database.as_ref().map_or(&stored.database, |initial| &initial.database);
@@ -159,7 +159,7 @@ impl<'a> Store<'a> {
         deadline: Option<Instant>,
     ) -> Result<Self, CallError> {
         let detached = DetachedStore::open(slot, stored, class)?;
-        let interrupt = Interrupt::new(slot.partition.clone(), cpu_time, deadline);
+        let interrupt = Interrupt::new(slot.clone(), cpu_time, deadline);
         Ok(Self::resume(slot, stored, class, detached, interrupt))
     }
 

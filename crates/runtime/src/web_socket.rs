@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::gate::ReadPolicy;
+use crate::handlers::compute_handler_id;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
+use crate::submission::{LatePolicy, Submission};
 use crate::{
     CallError, ErrorCode, HostConfig, Response, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
 };
@@ -42,15 +44,18 @@ fn get_message_bytes(message: &WebSocketMessage) -> usize {
         }
 }
 
+type ChargedFrame = (WebSocketFrame, Option<MemoryCharge>);
+
 pub(crate) struct WebSocketSender {
-    frames: mpsc::UnboundedSender<WebSocketFrame>,
+    frames: mpsc::UnboundedSender<ChargedFrame>,
     /// The bytes at the output gate and in `frames`.
     backlog_bytes: Arc<AtomicUsize>,
     max_backlog_bytes: usize,
+    memory: Arc<MemoryBudget>,
     has_sent_close: bool,
 }
 
-pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<WebSocketFrame>, WebSocketFrame);
+pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<ChargedFrame>, ChargedFrame);
 
 impl OutgoingFrame {
     pub fn send(self) {
@@ -111,17 +116,23 @@ impl WebSockets {
     ) -> Option<OutgoingFrame> {
         let (sender, state) = self.0.get_mut(&socket_id).filter(|(sender, _)| !sender.has_sent_close)?;
         state.is_closing = matches!(frame, WebSocketFrame::Close { .. });
-        if let WebSocketFrame::Message(message) = &frame
-            && sender.backlog_bytes.fetch_add(get_message_bytes(message), Ordering::Relaxed)
-                > sender.max_backlog_bytes
-        {
-            frame = WebSocketFrame::Close {
-                code: BACKLOG_CLOSE_CODE,
-                reason: "the client reads too slowly".into(),
-            };
+        let mut charge = None;
+        if let WebSocketFrame::Message(message) = &frame {
+            let byte_count = get_message_bytes(message);
+            let backlog_bytes = sender.backlog_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            charge = sender
+                .memory
+                .try_charge_bytes(byte_count, backlog_bytes)
+                .filter(|_| backlog_bytes <= sender.max_backlog_bytes);
+            if charge.is_none() {
+                frame = WebSocketFrame::Close {
+                    code: BACKLOG_CLOSE_CODE,
+                    reason: "the client reads too slowly".into(),
+                };
+            }
         }
         sender.has_sent_close = matches!(frame, WebSocketFrame::Close { .. });
-        Some(OutgoingFrame(sender.frames.clone(), frame))
+        Some(OutgoingFrame(sender.frames.clone(), (frame, charge)))
     }
 }
 
@@ -137,7 +148,10 @@ pub struct WebSocketInput {
 pub struct WebSocketOutput {
     /// The entity's response to [`WebSocketEvent::Open`].
     pub open_result: Bytes,
-    frames: mpsc::UnboundedReceiver<WebSocketFrame>,
+    frames: mpsc::UnboundedReceiver<ChargedFrame>,
+    /// The charge of the frame that is being sent.
+    charge: Option<MemoryCharge>,
+    pub memory: Arc<MemoryBudget>,
     backlog_bytes: Arc<AtomicUsize>,
 }
 
@@ -153,6 +167,7 @@ pub(crate) async fn open_web_socket(
         frames: frame_sender,
         backlog_bytes: backlog_bytes.clone(),
         max_backlog_bytes: host.config.max_web_socket_backlog_kib << 10,
+        memory: host.memory.clone(),
         has_sent_close: false,
     };
     host.metrics.web_sockets.increment(1);
@@ -160,7 +175,8 @@ pub(crate) async fn open_web_socket(
     let input =
         WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
     let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
-    Ok((input, WebSocketOutput { open_result, frames, backlog_bytes }))
+    let memory = input.slot.get_host().memory.clone();
+    Ok((input, WebSocketOutput { open_result, frames, charge: None, memory, backlog_bytes }))
 }
 
 impl WebSocketInput {
@@ -181,6 +197,16 @@ impl WebSocketInput {
         sender: Option<WebSocketSender>,
         byte_count: usize,
     ) -> Result<Response, CallError> {
+        let submission = Submission {
+            handler_id: compute_handler_id(
+                self.slot.key.class(),
+                if sender.is_some() { "fetch" } else { "webSocketMessage" },
+            ),
+            client_id: self.socket_id.0,
+            byte_count,
+            late_policy: if sender.is_some() { LatePolicy::Refuse } else { LatePolicy::Wait },
+            ..Submission::default()
+        };
         let create_job = |responder| {
             Job::WebSocket(Box::new(WebSocketJob {
                 socket_id: self.socket_id,
@@ -189,7 +215,7 @@ impl WebSocketInput {
                 responder: Some(responder),
             }))
         };
-        self.slot.submit_request(byte_count, None, ReadPolicy::default(), create_job).await
+        self.slot.submit_request(submission, create_job).await
     }
 }
 
@@ -206,7 +232,9 @@ impl Drop for WebSocketInput {
 impl WebSocketOutput {
     /// Returns the next frame. It is cancel safe.
     pub async fn receive_frame(&mut self) -> WebSocketFrame {
-        let frame = self.frames.recv().await;
+        self.charge = None;
+        let (frame, charge) = self.frames.recv().await.unzip();
+        self.charge = charge.flatten();
         if let Some(WebSocketFrame::Message(message)) = &frame {
             self.backlog_bytes.fetch_sub(get_message_bytes(message), Ordering::Relaxed);
         }

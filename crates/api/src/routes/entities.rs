@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -16,12 +15,14 @@ use pindb_cluster::Route;
 use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode, Operation};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::error::{ApiError, ApiResult, OwnerLocation};
-use super::extractors::{Caller, EntityTarget, parse_choice};
+use super::extractors::{Caller, ClientId, EntityTarget, parse_choice};
 use super::owner_routes::forward_to_owner;
 use super::request_body::RequestBody;
 use crate::Scope;
+use crate::draining_body::ClientBody;
 use crate::node::Node;
 
 static REQUEST_DURATION: LazyLock<metrics::Histogram> =
@@ -30,7 +31,7 @@ static REQUEST_DURATION: LazyLock<metrics::Histogram> =
 pub(super) fn create_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     let forward_query = axum::middleware::from_fn_with_state(node.clone(), forward_cancellable_query);
     Router::new()
-        .route("/v1/entities/{class}/{name}/call/{method}", post(call_method))
+        .route("/v1/entities/{class}/{name}/call/{method}", post(call_method_through_router))
         .route("/v1/entities/{class}/{name}/sql", post(execute_sql))
         .route("/v1/entities/{class}/{name}/query", post(execute_query).route_layer(forward_query))
         .route("/v1/entities/{class}/{name}/location", get(get_location))
@@ -46,7 +47,7 @@ pub(crate) fn split_call_path(path: &str) -> Option<[&str; 3]> {
     Some([class, name, method])
 }
 
-fn parse_call(node: &Node, request: &Request) -> ApiResult<(EntityTarget, String)> {
+fn parse_call<B>(node: &Node, request: &Request<B>) -> ApiResult<(EntityTarget, String)> {
     let caller = Caller::authenticate(request.headers(), node)?;
     let segments = split_call_path(request.uri().path()).unwrap_or_default();
     let [Ok(class), Ok(name), Ok(method)] = segments.map(|segment| percent_decode_str(segment).decode_utf8())
@@ -59,20 +60,31 @@ fn parse_call(node: &Node, request: &Request) -> ApiResult<(EntityTarget, String
     Ok((EntityTarget::new(caller, &class, &name, request.headers())?, method.into_owned()))
 }
 
+async fn call_method_through_router(State(node): State<Arc<Node>>, request: Request) -> ApiResult<Response> {
+    let client_id = request.extensions().get().copied().unwrap_or_default();
+    call_method(&node, client_id, request).await
+}
+
 /// It uses no extractor that needs the router, so the server can call it directly.
-pub(crate) async fn call_method(State(node): State<Arc<Node>>, request: Request) -> ApiResult<Response> {
-    let (target, method) = parse_call(&node, &request)?;
+pub(crate) fn call_method(
+    node: &Node,
+    client_id: ClientId,
+    request: Request<impl ClientBody>,
+) -> impl Future<Output = ApiResult<Response>> {
     // The headers refer to the connection's read buffer, which a waiting call must not keep alive.
-    let (_, body) = request.into_parts();
-    let body = RequestBody::read(body, &node).await?;
-    target.permissions.require_method(&method)?;
-    let arguments = body.bytes.clone();
-    let operation = if target.is_read_only {
-        Operation::ReadOnlyCall { method, arguments, order: None }
-    } else {
-        Operation::Call { method, arguments }
-    };
-    respond_with_operation(&node, &target, operation, "result").await
+    let (call, body) = (parse_call(node, &request), request.into_body());
+    async move {
+        let (mut target, method) = call?;
+        target.client_id = client_id;
+        let arguments = RequestBody::read(body, node).await?.bytes;
+        target.permissions.require_method(&method)?;
+        let operation = if target.is_read_only {
+            Operation::ReadOnlyCall { method, arguments, order: None }
+        } else {
+            Operation::Call { method, arguments }
+        };
+        respond_with_operation(node, &target, operation, "result").await
+    }
 }
 
 async fn execute_sql(

@@ -98,6 +98,10 @@ macro_rules! define_parameter_extractor {
 define_parameter_extractor!(PathParameters, Path);
 define_parameter_extractor!(QueryParameters, Query);
 
+/// A request extension that identifies the connection.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClientId(pub u64);
+
 /// The entity in a path with `{class}` and `{name}`, which the token covers, and the request's headers.
 /// The handler checks the scope.
 pub(crate) struct EntityTarget {
@@ -107,6 +111,7 @@ pub(crate) struct EntityTarget {
     pub timeout_ms: Option<u64>,
     pub idempotency_key: Option<String>,
     pub is_read_only: bool,
+    pub client_id: ClientId,
     is_quorum_read: bool,
     sender_time_ms: Option<u64>,
 }
@@ -125,6 +130,7 @@ impl EntityTarget {
             timeout_ms: parse_timeout_ms(headers)?,
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
             is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?,
+            client_id: ClientId::default(),
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
         })
@@ -136,6 +142,7 @@ impl EntityTarget {
         request.timeout_ms = self.timeout_ms;
         request.is_quorum_read = self.is_quorum_read;
         request.sender_time_ms = self.sender_time_ms;
+        request.client_id = self.client_id.0;
         request
     }
 }
@@ -152,7 +159,8 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
         let caller = Caller::from_request_parts(parts, node).await?;
         let PathParameters(EntityPath { class, name }) =
             PathParameters::from_request_parts(parts, node).await?;
-        let target = Self::new(caller, &class, &name, &parts.headers)?;
+        let mut target = Self::new(caller, &class, &name, &parts.headers)?;
+        target.client_id = parts.extensions.get().copied().unwrap_or_default();
         if target.is_read_only && !can_be_read_only(parts) {
             let message = format!(
                 "{} {} can write, but the header pindb-read-only is true",
@@ -175,7 +183,7 @@ fn can_be_read_only(parts: &Parts) -> bool {
     }
 }
 
-pub(crate) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     let timeout_ms = parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
     Ok(timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)))
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use pindb_flow_control::MemoryBudget;
 use pindb_runtime::ErrorCode;
 use serde_json::{Value, json};
 
@@ -15,6 +17,9 @@ use super::error::{ApiError, ApiResult};
 use super::extractors::{Administrator, Caller};
 use crate::node::Node;
 use crate::process_metrics::render_metrics;
+
+/// Shorter than the default timeout of a Kubernetes probe.
+const SERVING_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     let routes = Router::new()
@@ -37,6 +42,12 @@ async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) 
         "no application is deployed"
     } else if !node.was_ready.load(Ordering::Relaxed) && !node.cluster.is_ready() {
         "some partitions have no serving owner"
+    } else if !node.memory.has_space(2 * MemoryBudget::REQUEST_OVERHEAD_BYTES, 0) {
+        "the node has no memory for another request"
+    } else if let Some(runtime) = &node.runtime
+        && tokio::time::timeout(SERVING_TIMEOUT, runtime.wait_until_serving()).await.is_err()
+    {
+        "the host runs no turns, or does not reach its relays"
     } else {
         // A later failover anywhere in the cluster must not take every node out of a load balancer.
         node.was_ready.store(true, Ordering::Relaxed);
@@ -46,6 +57,7 @@ async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) 
 }
 
 async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    metrics::gauge!("pindb_node_message_bytes").set(node.memory.get_used_bytes() as f64);
     let recorder = node.metrics.clone();
     let text = node.context.tasks.run_blocking(move || render_metrics(&recorder)).await;
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text)

@@ -13,7 +13,7 @@ pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::LoggedError;
 use self::error::{ApiError, ApiResult};
 use self::extractors::Caller;
-pub(crate) use self::extractors::parse_timeout_ms;
+pub(crate) use self::extractors::ClientId;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 

@@ -1,26 +1,22 @@
 //! Reads request bodies within the limits on size, time and total memory.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use pindb_runtime::ErrorCode;
+use pindb_runtime::{CallError, ErrorCode};
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use super::error::{ApiError, ApiResult};
+use crate::draining_body::ClientBody;
 use crate::node::Node;
-
-/// The memory of a request in progress, beyond its body.
-const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 pub(crate) struct RequestBody {
     pub bytes: Bytes,
-    /// The request's share of `http.max_buffered_mib`, until the handler drops it.
-    _memory: OwnedSemaphorePermit,
 }
 
 impl FromRequest<Arc<Node>> for RequestBody {
@@ -32,51 +28,50 @@ impl FromRequest<Arc<Node>> for RequestBody {
 }
 
 impl RequestBody {
-    pub async fn read(mut body: Body, node: &Node) -> ApiResult<Self> {
-        let timeout_ms = node.http_config.read_timeout_ms;
-        let Ok(result) =
-            tokio::time::timeout(Duration::from_millis(timeout_ms), read_body(&mut body, node)).await
-        else {
-            return Err(ApiError::new(
-                ErrorCode::BadRequest,
-                format!("the request body did not arrive within {timeout_ms} ms"),
-            ));
-        };
-        result
-    }
-}
-
-async fn read_body(body: &mut Body, node: &Node) -> ApiResult<RequestBody> {
-    let max_body_mib = node.http_config.max_body_mib;
-    let reserve_memory = |byte_count: usize| {
-        let permit = node.request_memory.clone().try_acquire_many_owned(byte_count as u32);
-        permit.map_err(|_| {
-            ApiError::new(
-                ErrorCode::Overloaded,
-                "the node has too many requests in progress (http.max_buffered_mib)",
-            )
-        })
-    };
-    let mut memory = reserve_memory(REQUEST_OVERHEAD_BYTES)?;
-    let mut chunks: Vec<Bytes> = Vec::new();
-    loop {
-        let received_bytes = (memory.num_permits() - REQUEST_OVERHEAD_BYTES) as u64;
-        if received_bytes.saturating_add(body.size_hint().lower()) > (max_body_mib as u64) << 20 {
-            let message =
-                format!("the request body exceeds the limit of {max_body_mib} MiB (http.max_body_mib)");
-            return Err(ApiError::new(ErrorCode::TooLarge, message));
+    /// The body counts against the memory budget while it is incomplete. One that has arrived needs no timer.
+    pub async fn read(mut body: impl ClientBody, node: &Node) -> ApiResult<Self> {
+        let (max_body_mib, timeout_ms) = (node.http_config.max_body_mib, node.http_config.read_timeout_ms);
+        let create_error = |message| ApiError::new(ErrorCode::BadRequest, message);
+        let (mut first_chunk, mut joined_chunks) = (Bytes::new(), Vec::new());
+        let mut deadline = None;
+        loop {
+            let received_bytes = first_chunk.len() + joined_chunks.len();
+            if (received_bytes as u64).saturating_add(body.size_hint().lower()) > (max_body_mib as u64) << 20
+            {
+                let message =
+                    format!("the request body exceeds the limit of {max_body_mib} MiB (http.max_body_mib)");
+                return Err(ApiError::new(ErrorCode::TooLarge, message));
+            }
+            let frame = match futures::poll!(body.frame()) {
+                Poll::Ready(frame) => frame,
+                Poll::Pending => {
+                    let _charge = node
+                        .memory
+                        .try_charge_waiting_request(received_bytes)
+                        .ok_or_else(CallError::out_of_memory)?;
+                    let deadline =
+                        deadline.get_or_insert_with(|| Instant::now() + Duration::from_millis(timeout_ms));
+                    (tokio::time::timeout_at(*deadline, body.frame()).await).map_err(|_| {
+                        create_error(format!("the request body did not arrive within {timeout_ms} ms"))
+                    })?
+                }
+            };
+            let Some(frame) = frame else {
+                return Ok(Self {
+                    bytes: if joined_chunks.is_empty() { first_chunk } else { joined_chunks.into() },
+                });
+            };
+            let frame =
+                frame.map_err(|error| create_error(format!("cannot read the request body: {error}")))?;
+            let chunk = frame.into_data().unwrap_or_default();
+            if received_bytes == 0 {
+                first_chunk = chunk;
+            } else {
+                joined_chunks.extend_from_slice(&std::mem::take(&mut first_chunk));
+                joined_chunks.extend_from_slice(&chunk);
+            }
         }
-        let Some(frame) = body.frame().await else { break };
-        let frame = frame.map_err(|error| {
-            ApiError::new(ErrorCode::BadRequest, format!("cannot read the request body: {error}"))
-        })?;
-        if let Ok(chunk) = frame.into_data() {
-            memory.merge(reserve_memory(chunk.len())?);
-            chunks.push(chunk);
-        }
     }
-    let bytes = if chunks.len() == 1 { chunks.swap_remove(0) } else { chunks.concat().into() };
-    Ok(RequestBody { bytes, _memory: memory })
 }
 
 /// A JSON body. An empty body counts as `{}`.

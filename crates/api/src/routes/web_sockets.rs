@@ -21,6 +21,7 @@ use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
 use super::owner_routes::get_runtime;
 use super::web_socket_handshake::{HandshakeResponse, describe_request};
+use crate::http_server::wait_for_stall_timeout;
 use crate::node::Node;
 
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -74,6 +75,7 @@ async fn exchange_messages(
         closure = receive_messages(&mut stream, &input) => (closure, false),
         reason = token_end => ((close_code::POLICY, reason.into()), false),
     };
+    drop(output);
     // These two codes describe a closure, but must not be sent.
     let frame = (![close_code::STATUS, close_code::ABNORMAL].contains(&code)).then(|| CloseFrame {
         code,
@@ -127,7 +129,12 @@ async fn send_frames(
             Ok(WebSocketFrame::Close { code, reason }) => return (code, reason),
             Err(_) => Message::Ping(Default::default()),
         };
-        if !matches!(tokio::time::timeout(SEND_TIMEOUT, sink.send(message)).await, Ok(Ok(()))) {
+        let is_sent = tokio::select! {
+            biased;
+            result = sink.send(message) => result.is_ok(),
+            () = wait_for_stall_timeout(&output.memory, SEND_TIMEOUT) => false,
+        };
+        if !is_sent {
             return (close_code::ABNORMAL, String::new());
         }
     }

@@ -19,11 +19,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use pindb_flow_control::Flow;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub use self::preemption::{SliceProgress, is_in_slice, release_processor, yield_if_long};
+pub use self::preemption::{
+    SliceProgress, get_slice_id, is_in_slice, is_slice_long, release_processor, set_slice_handler,
+    yield_if_long,
+};
 use self::processors::{Processors, ThreadHandle};
 pub use self::run_queue::Group;
 use self::run_queue::RunQueue;
@@ -39,6 +43,11 @@ const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
 pub trait Task: Send + Sync + 'static {
     /// Runs one slice and returns whether work remains. A panic that leaves it aborts the process.
     fn run_slice(self: Arc<Self>, start_time: Instant) -> bool;
+
+    /// Returns the flow of the next slice. It is called each time that the task is queued.
+    fn get_flow(&self) -> Flow {
+        Flow::default()
+    }
 }
 
 struct ClosureTask<F>(Mutex<Option<F>>);
@@ -66,8 +75,9 @@ struct State {
     is_loop_awake: Vec<bool>,
     /// The slices that have no processor: they are suspended, blocked, evicted or stalled.
     waiting_slice_count: usize,
-    /// Suspended slices that were removed from `queue`, until their threads have noticed.
-    evicted_threads: Vec<Arc<ThreadHandle>>,
+    /// Suspended slices that were removed from `queue`, until their threads have noticed. The flag is set for an
+    /// eviction.
+    removed_threads: Vec<(Arc<ThreadHandle>, bool)>,
     last_slice_id: u64,
     starting_thread_count: usize,
     is_watchdog_parked: bool,
@@ -107,7 +117,7 @@ impl Scheduler {
             processors: Processors::new(config.loop_count, config.worker_count),
             is_loop_awake: vec![false; config.loop_count],
             waiting_slice_count: 0,
-            evicted_threads: Vec::new(),
+            removed_threads: Vec::new(),
             last_slice_id: 0,
             starting_thread_count: 0,
             is_watchdog_parked: false,
@@ -128,8 +138,9 @@ impl Scheduler {
     }
 
     pub fn submit(&self, group: Group, task: Arc<dyn Task>) {
+        let flow = task.get_flow();
         let mut state = self.state.lock();
-        state.queue.push_task(group, task);
+        state.queue.push_task(group, flow, task);
         match threads::get_current_loop(self) {
             Some(index) => self.wake_loop(&mut state, index),
             None => self.wake_any_processor(&mut state),
@@ -145,6 +156,19 @@ impl Scheduler {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.submit_closure(Group::Busy, move || _ = sender.send(closure()));
         receiver.await.expect("the scheduler runs every task")
+    }
+
+    /// Lets a suspended slice run to its next suspension without waiting for a worker, so that it sees a request to stop.
+    pub fn wake_slice(&self, slice_id: u64) {
+        let mut state = self.state.lock();
+        if let Some(thread) = state.queue.remove_suspended(slice_id) {
+            thread.wakeup.notify_one();
+            state.removed_threads.push((thread, false));
+        }
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.config.worker_count
     }
 
     pub fn count_waiting_tasks(&self, group: Group) -> usize {

@@ -28,6 +28,9 @@ pub struct SliceProgress {
 #[derive(Clone, Copy)]
 struct Slice {
     id: u64,
+    handler_id: u64,
+    /// The handler among whose long slices this one is counted.
+    counted_handler_id: Option<u64>,
     /// The queue that pays for the slice's time since `charged_time`.
     queue_index: QueueIndex,
     charged_time: Instant,
@@ -59,6 +62,8 @@ pub(super) fn begin_slice(id: u64, queue_index: QueueIndex, start_time: Instant)
     // short slice does not count as long because the kernel preempted it.
     CURRENT_SLICE.set(Some(Slice {
         id,
+        handler_id: 0,
+        counted_handler_id: None,
         queue_index,
         charged_time: start_time,
         next_check_time: start_time + LONG_SLICE_DURATION / 2,
@@ -69,9 +74,27 @@ pub(super) fn begin_slice(id: u64, queue_index: QueueIndex, start_time: Instant)
 }
 
 /// Returns the queue to charge, and the time from which to charge it.
-pub(super) fn end_slice() -> (QueueIndex, Instant) {
+pub(super) fn end_slice(state: &mut State) -> (QueueIndex, Instant) {
     let slice = CURRENT_SLICE.take().expect("the thread runs a slice");
+    if let Some(handler_id) = slice.counted_handler_id {
+        state.queue.remove_long_slice(handler_id);
+    }
     (slice.queue_index, slice.charged_time)
+}
+
+/// Names the handler whose limit the calling slice counts against if it becomes long.
+pub fn set_slice_handler(handler_id: u64) {
+    CURRENT_SLICE.set(CURRENT_SLICE.get().map(|slice| Slice { handler_id, ..slice }));
+}
+
+/// Returns the argument for [`Scheduler::wake_slice`], or 0 outside of a slice.
+pub fn get_slice_id() -> u64 {
+    CURRENT_SLICE.get().map_or(0, |slice| slice.id)
+}
+
+/// Whether the calling slice has used enough CPU time to be suspended.
+pub fn is_slice_long() -> bool {
+    CURRENT_SLICE.get().is_some_and(|slice| slice.queue_index.is_level())
 }
 
 /// Whether the calling thread is running a [`Task`](super::Task).
@@ -82,11 +105,14 @@ pub fn is_in_slice() -> bool {
 /// Passes the processor of a slice that is about to block to another thread. If the slice then runs long, it waits for
 /// a worker in [`yield_if_long`].
 pub fn release_processor() {
-    if !is_in_slice() {
-        return;
-    }
+    let Some(slice) = CURRENT_SLICE.get() else { return };
+    CURRENT_SLICE.set(Some(Slice { counted_handler_id: None, ..slice }));
     with_current_thread(|scheduler, thread| {
         let mut state = scheduler.state.lock();
+        if let Some(handler_id) = slice.counted_handler_id {
+            state.queue.remove_long_slice(handler_id);
+            scheduler.wake_any_processor(&mut state);
+        }
         if let Some(index) = state.processors.find_processor(thread) {
             state.waiting_slice_count += 1;
             scheduler.assign_other_thread(&mut state, index);
@@ -103,7 +129,7 @@ pub fn yield_if_long() -> Option<SliceProgress> {
     let mut is_evicted = false;
     if cpu_time >= slice.next_offer_cpu_time {
         is_evicted =
-            with_current_thread(|scheduler, thread| !scheduler.suspend_slice(thread, &mut slice, cpu_time))?;
+            with_current_thread(|scheduler, thread| scheduler.suspend_slice(thread, &mut slice, cpu_time))?;
         slice.next_offer_cpu_time = cpu_time + LONG_SLICE_DURATION;
     } else if slice.queue_index.is_level() && cpu_time * MAX_YIELD_SLOWDOWN > slice.held_duration {
         // The kernel lets a running thread finish its time slice, which would add milliseconds to each wake-up.
@@ -115,7 +141,7 @@ pub fn yield_if_long() -> Option<SliceProgress> {
 }
 
 impl Scheduler {
-    /// Queues the calling slice in its level. Returns true once it holds a worker, or false if it was evicted.
+    /// Queues the calling slice in its level. Returns, with whether it was evicted, once it may go on.
     fn suspend_slice(&self, thread: &Arc<ThreadHandle>, slice: &mut Slice, cpu_time: Duration) -> bool {
         let mut state = self.state.lock();
         let held_index = state.processors.find_processor(thread);
@@ -124,6 +150,9 @@ impl Scheduler {
         if held_index.is_some() {
             state.queue.charge_time(slice.queue_index, held_duration);
             state.waiting_slice_count += 1;
+        }
+        if slice.counted_handler_id.is_none() {
+            state.queue.add_long_slice(*slice.counted_handler_id.insert(slice.handler_id));
         }
         slice.queue_index = QueueIndex::for_long_slice(cpu_time);
         state.queue.push_suspended(slice.queue_index, slice.id, thread.clone());
@@ -138,15 +167,15 @@ impl Scheduler {
             && let Some(evicted_thread) = state.queue.evict_suspended()
         {
             evicted_thread.wakeup.notify_one();
-            state.evicted_threads.push(evicted_thread);
+            state.removed_threads.push((evicted_thread, true));
         }
-        let worker_index = wait_for_worker(&mut state, thread);
+        let is_evicted = wait_for_worker(&mut state, thread);
         slice.charged_time = Instant::now();
-        if let Some(index) = worker_index {
+        if let Some(index) = state.processors.find_processor(thread) {
             state.waiting_slice_count -= 1;
             state.processors.set_progress_time(index, Some(slice.charged_time));
         }
-        worker_index.is_some()
+        is_evicted
     }
 
     /// Gives a worker to the suspended slice that is next, or to a spare thread if a task is next.
@@ -162,15 +191,14 @@ impl Scheduler {
     }
 }
 
-/// Returns `None` if the thread's slice was evicted.
-fn wait_for_worker(state: &mut MutexGuard<'_, State>, thread: &Arc<ThreadHandle>) -> Option<usize> {
+/// Also returns if the thread's slice was removed from the queue. The result is true for an eviction.
+fn wait_for_worker(state: &mut MutexGuard<'_, State>, thread: &Arc<ThreadHandle>) -> bool {
     loop {
-        if let Some(index) = state.processors.find_processor(thread) {
-            return Some(index);
+        if state.processors.find_processor(thread).is_some() {
+            return false;
         }
-        if let Some(index) = state.evicted_threads.iter().position(|evicted| Arc::ptr_eq(evicted, thread)) {
-            state.evicted_threads.swap_remove(index);
-            return None;
+        if let Some(index) = state.removed_threads.iter().position(|(other, _)| Arc::ptr_eq(other, thread)) {
+            return state.removed_threads.swap_remove(index).1;
         }
         thread.wakeup.wait(state);
     }

@@ -1,7 +1,9 @@
-//! The order in which work runs: stride scheduling among groups, and oldest first within a group.
+//! The order in which work runs: stride scheduling among groups, and a fair queue within a group.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use pindb_flow_control::{FairQueue, Flow};
 
 use super::LONG_SLICE_DURATION;
 
@@ -51,7 +53,9 @@ impl QueueIndex {
 
 /// Holds tasks `T` that can start a slice, and long slices `S` that are suspended.
 pub(super) struct RunQueue<T, S> {
-    tasks: [VecDeque<T>; TASK_GROUP_COUNT],
+    tasks: [FairQueue<T>; TASK_GROUP_COUNT],
+    /// The long slices of each handler that has any, whether they are suspended or running.
+    long_slice_counts: BTreeMap<u64, usize>,
     /// Keyed by slice id, which rises with the start time.
     levels: [BTreeMap<u64, S>; LEVEL_COUNT],
     /// The CPU time that each queue has used, divided by its share.
@@ -64,6 +68,7 @@ impl<T, S> Default for RunQueue<T, S> {
     fn default() -> Self {
         Self {
             tasks: Default::default(),
+            long_slice_counts: BTreeMap::new(),
             levels: Default::default(),
             virtual_times: Default::default(),
             current_virtual_time: Duration::ZERO,
@@ -72,8 +77,22 @@ impl<T, S> Default for RunQueue<T, S> {
 }
 
 impl<T, S> RunQueue<T, S> {
-    pub fn push_task(&mut self, group: Group, task: T) {
-        self.tasks[group as usize].push_back(task);
+    pub fn push_task(&mut self, group: Group, flow: Flow, task: T) {
+        self.tasks[group as usize].push_task(flow, task);
+    }
+
+    pub fn add_long_slice(&mut self, handler_id: u64) {
+        *self.long_slice_counts.entry(handler_id).or_default() += 1;
+    }
+
+    pub fn remove_long_slice(&mut self, handler_id: u64) {
+        if let Some(count @ 2..) = self.long_slice_counts.remove(&handler_id) {
+            self.long_slice_counts.insert(handler_id, count - 1);
+        }
+    }
+
+    fn has_startable_task(&self, tasks: &FairQueue<T>) -> bool {
+        tasks.has_startable_task(|handler_id| self.long_slice_counts.get(&handler_id).copied().unwrap_or(0))
     }
 
     pub fn push_suspended(&mut self, index: QueueIndex, slice_id: u64, slice: S) {
@@ -81,11 +100,12 @@ impl<T, S> RunQueue<T, S> {
     }
 
     pub fn count_tasks(&self, group: Group) -> usize {
-        self.tasks[group as usize].len()
+        self.tasks[group as usize].count_tasks()
     }
 
+    /// Whether any task is not held back by its handler's limit on long slices.
     pub fn has_tasks(&self) -> bool {
-        self.tasks.iter().any(|tasks| !tasks.is_empty())
+        self.tasks.iter().any(|tasks| self.has_startable_task(tasks))
     }
 
     pub fn count_suspended(&self) -> usize {
@@ -94,7 +114,7 @@ impl<T, S> RunQueue<T, S> {
 
     /// Returns the non-empty queue that is furthest behind its share.
     pub fn select_queue(&mut self, includes_tasks: bool, includes_levels: bool) -> Option<QueueIndex> {
-        let groups = self.tasks.iter().map(|tasks| includes_tasks && !tasks.is_empty());
+        let groups = self.tasks.iter().map(|tasks| includes_tasks && self.has_startable_task(tasks));
         let levels = self.levels.iter().map(|level| includes_levels && !level.is_empty());
         let (index, _) = (groups.chain(levels).enumerate())
             .filter(|(_, is_eligible)| *is_eligible)
@@ -105,7 +125,9 @@ impl<T, S> RunQueue<T, S> {
     }
 
     pub fn pop_task(&mut self, index: QueueIndex) -> T {
-        self.tasks[index.0].pop_front().expect("select_queue returns a non-empty queue")
+        self.tasks[index.0]
+            .pop_task(|handler_id| self.long_slice_counts.get(&handler_id).copied().unwrap_or(0))
+            .expect("select_queue returns a non-empty queue")
     }
 
     pub fn pop_suspended(&mut self, index: QueueIndex) -> S {
@@ -115,6 +137,10 @@ impl<T, S> RunQueue<T, S> {
     /// Removes the newest slice of the fullest level, which would otherwise wait the longest for its size.
     pub fn evict_suspended(&mut self) -> Option<S> {
         Some(self.levels.iter_mut().max_by_key(|level| level.len())?.pop_last()?.1)
+    }
+
+    pub fn remove_suspended(&mut self, slice_id: u64) -> Option<S> {
+        self.levels.iter_mut().find_map(|level| level.remove(&slice_id))
     }
 
     pub fn charge_time(&mut self, index: QueueIndex, duration: Duration) {
@@ -140,9 +166,9 @@ mod tests {
     #[test]
     fn competing_groups_get_their_shares_and_an_idle_one_saves_up_nothing() {
         let mut queue = RunQueue::default();
-        queue.push_task(Group::Short, ());
+        queue.push_task(Group::Short, Flow::default(), ());
         assert_eq!(count_selections(&mut queue, 1000, Group::Short.into()), 1000);
-        queue.push_task(Group::Activation, ());
+        queue.push_task(Group::Activation, Flow::default(), ());
         assert_eq!(count_selections(&mut queue, 100, Group::Activation.into()), 20);
     }
 
@@ -151,7 +177,7 @@ mod tests {
         let mut queue = RunQueue::default();
         let levels = [1, 1000].map(|factor| QueueIndex::for_long_slice(QUANTUM * factor));
         levels.iter().for_each(|level| queue.push_suspended(*level, 0, 0));
-        queue.push_task(Group::Busy, ());
+        queue.push_task(Group::Busy, Flow::default(), ());
         let mut selection_count = 0;
         for _ in 0..90 {
             for _ in 0..8 {

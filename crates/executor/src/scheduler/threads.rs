@@ -149,12 +149,13 @@ impl Scheduler {
         }
         preemption::begin_slice(state.last_slice_id, queue_index, start_time);
         let (unfinished_task, end_time) = MutexGuard::unlocked(state, || {
-            let run_task = AssertUnwindSafe(|| task.clone().run_slice(start_time).then_some(task));
+            let run_task =
+                AssertUnwindSafe(|| task.clone().run_slice(start_time).then(|| (task.get_flow(), task)));
             (catch_unwind(run_task).unwrap_or_else(|_| std::process::abort()), Instant::now())
         });
-        let (charged_index, charged_time) = preemption::end_slice();
-        if let Some(task) = unfinished_task {
-            state.queue.push_task(Group::Busy, task);
+        let (charged_index, charged_time) = preemption::end_slice(state);
+        if let Some((flow, task)) = unfinished_task {
+            state.queue.push_task(Group::Busy, flow, task);
         }
         if let Some(index) = state.processors.find_processor(thread) {
             state.queue.charge_time(charged_index, end_time - charged_time);

@@ -285,7 +285,7 @@ impl EntityState {
                 (class, detached, DeclaredTransaction::default(), Instant::now())
             }
         };
-        let interrupt = Interrupt::new(slot.partition.clone(), Duration::MAX, Some(responder.deadline));
+        let interrupt = Interrupt::new(slot.clone(), Duration::MAX, Some(responder.deadline));
         let store = Store::resume(slot, self.get_stored(), &class, suspended, interrupt);
         if !transaction.is_open() {
             store.session.set_connection_state(checkpoint.connection_state);

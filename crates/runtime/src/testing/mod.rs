@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 pub use memory_log::MemoryLog;
 pub use memory_source::MemorySource;
 use pindb_executor::{Scheduler, SystemEnvironment, TaskScope};
+use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
     CommitLog, EntityKey, Epoch, OwnedPartition, PartitionHost, PartitionId, PlacementGroup,
 };
@@ -37,6 +38,7 @@ pub struct TestHost {
     pub log: Arc<MemoryLog>,
     pub source: Arc<MemorySource>,
     pub environment: Arc<SystemEnvironment>,
+    pub memory: Arc<MemoryBudget>,
     epoch: Epoch,
     _cache_directory: TempDir,
 }
@@ -62,6 +64,7 @@ impl TestHost {
         let cache_directory = TempDir::new().expect("cannot create the cache directory");
         let environment = Arc::new(SystemEnvironment::default());
         let scheduler = Scheduler::start(config.get_scheduler_config(0)).expect("cannot start the scheduler");
+        let memory = MemoryBudget::new(256 << 20);
         let runtime = Runtime::start_with_environment(
             config,
             cache_directory.path(),
@@ -69,13 +72,21 @@ impl TestHost {
             &TaskScope::new(),
             || pindb_protocol::ProtocolVersion::CURRENT,
             scheduler,
+            memory.clone(),
         )
         .expect("cannot start the runtime");
         runtime.set_application(application);
         runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
         let (log, source) = (MemoryLog::start(), Arc::default());
-        let mut host =
-            Self { runtime, log, source, environment, epoch: Epoch(0), _cache_directory: cache_directory };
+        let mut host = Self {
+            runtime,
+            log,
+            source,
+            environment,
+            memory,
+            epoch: Epoch(0),
+            _cache_directory: cache_directory,
+        };
         host.open_partition();
         host
     }

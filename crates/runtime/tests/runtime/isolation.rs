@@ -35,12 +35,14 @@ async fn a_blocked_entity_fills_only_its_own_queue() {
     let entity_barrier = barrier.clone();
     let class = create_counter_class()
         .with_method("block", move |_, _, ()| Ok([(); 2].map(|()| entity_barrier.wait().is_leader())));
-    let config = HostConfig { worker_threads: 1, max_queued_requests_per_entity: 3, ..Default::default() };
+    let config = HostConfig { worker_threads: 1, ..Default::default() };
     let host = TestHost::start_with_config(create_application(class), config);
+    // With only the reserve free, an entity may hold 16 KiB, which is three requests.
+    let _charge = host.memory.charge_bytes(192 << 20);
     let mut admitted = vec![spawn_request(&host, create_call("block", json!([])))];
     tokio::task::yield_now().await;
     barrier.wait();
-    admitted.extend((0..3).map(|_| spawn_request(&host, create_call("add", json!([1])))));
+    admitted.extend((0..2).map(|_| spawn_request(&host, create_call("add", json!([1])))));
     tokio::task::yield_now().await;
 
     let error = call_counter(&host, "add", json!([1])).await.unwrap_err();
@@ -50,7 +52,7 @@ async fn a_blocked_entity_fills_only_its_own_queue() {
     for request in admitted {
         request.await.unwrap().unwrap();
     }
-    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 4);
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 3);
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_la
         for name in names.by_ref().take(call_count) {
             let (runtime, request) =
                 (host.runtime.clone(), create_call_request("Counter", &name, "addSlowly", &json!([])));
-            calls.spawn(RequestOrigin::default().attach_to(async move { runtime.execute(request).await }));
+            calls.spawn(async move { runtime.execute(request).await });
         }
     };
 

@@ -97,14 +97,13 @@ async fn run_steps(
 
 #[cfg(test)]
 mod tests {
-    use pindb_runtime::create_overload_error;
 
     use super::*;
     use crate::routes::error::ApiError;
 
     #[tokio::test]
     async fn a_converted_error_keeps_its_status_and_headers() {
-        let refusal = ApiError::from(create_overload_error("full")).into_response();
+        let refusal = ApiError::from(pindb_runtime::CallError::overloaded("full")).into_response();
         let (parts, body) = convert_error_response(refusal).await.into_parts();
         assert_eq!(parts.status, StatusCode::TOO_MANY_REQUESTS);
         assert_eq!(parts.headers[header::RETRY_AFTER], "1");

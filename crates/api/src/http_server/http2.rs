@@ -1,0 +1,179 @@
+//! Serves an HTTP/2 connection and all of its requests in one task.
+//!
+//! A request needs no task of its own, and the responses that are ready together share one write.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use axum::http::{Method, Request, StatusCode, header};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use h2::server::SendResponse;
+use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
+use hyper::body::{Body, Frame, SizeHint};
+use pindb_executor::SLICE_DURATION;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
+
+use super::connection::Connection;
+use super::{Closure, HttpServer, MAX_HEADER_BYTES};
+
+/// A client's credits. The official clients give half to one entity, which is enough to keep it busy.
+const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// A connection looks at the clock once it has read this much, which is a few dozen calls.
+const READ_QUOTA_BYTES: usize = 4 << 10;
+
+impl HttpServer {
+    pub(super) async fn serve_http2(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: &Arc<Connection>,
+    ) {
+        let handshake = h2::server::Builder::new()
+            .max_header_list_size(MAX_HEADER_BYTES as u32)
+            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_window_size(CONNECTION_WINDOW_BYTES / 8)
+            .handshake::<_, Bytes>(stream);
+        let Ok(Ok(mut session)) = tokio::time::timeout(self.read_timeout, handshake).await else { return };
+        let ping_pong = session.ping_pong().expect("the first call returns the handle");
+        // A set polls only the members that were woken.
+        let mut closures = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                closure = self.wait_for_closure(connection) => closure,
+                () = self.ping_until_failure(ping_pong) => Closure::Immediate,
+            }
+        }]);
+        let mut exchanges = FuturesUnordered::new();
+        // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
+        let mut poll_session = |context: &mut Context<'_>| {
+            match closures.poll_next_unpin(context) {
+                Poll::Ready(Some(Closure::Immediate)) => return Poll::Ready(false),
+                Poll::Ready(Some(Closure::Graceful)) => session.graceful_shutdown(),
+                _ => {}
+            }
+            let start_time = Instant::now();
+            loop {
+                while let Poll::Ready(Some(_)) = exchanges.poll_next_unpin(context) {}
+                connection.read_quota.store(READ_QUOTA_BYTES, Relaxed);
+                while let Poll::Ready(accepted) = session.poll_accept(context) {
+                    let Some(Ok((request, responder))) = accepted else { return Poll::Ready(false) };
+                    exchanges.push(self.serve_stream(request, responder, connection));
+                }
+                while let Poll::Ready(Some(_)) = exchanges.poll_next_unpin(context) {}
+                if connection.read_quota.load(Relaxed) > 0 {
+                    return Poll::Pending;
+                }
+                if start_time.elapsed() >= SLICE_DURATION {
+                    return Poll::Ready(true);
+                }
+            }
+        };
+        // tokio's own budget would end a poll after 128 responses, before they are written.
+        while tokio::task::unconstrained(poll_fn(&mut poll_session)).await {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Detects a client that has vanished.
+    async fn ping_until_failure(&self, mut ping_pong: PingPong) {
+        loop {
+            tokio::time::sleep(self.idle_timeout).await;
+            if !matches!(
+                tokio::time::timeout(self.read_timeout, ping_pong.ping(Ping::opaque())).await,
+                Ok(Ok(_))
+            ) {
+                return;
+            }
+        }
+    }
+
+    async fn serve_stream(
+        &self,
+        request: Request<RecvStream>,
+        mut responder: SendResponse<Bytes>,
+        connection: &Arc<Connection>,
+    ) -> Result<(), h2::Error> {
+        let is_head = request.method() == Method::HEAD;
+        let declared_bytes =
+            request.headers().get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+        let create_body = |stream| IncomingBody { stream, remaining_bytes: declared_bytes };
+        let (mut head, body) = tokio::select! {
+            biased;
+            response = self.serve_request(request.map(create_body), connection) => response.into_parts(),
+            result = poll_fn(|context| responder.poll_reset(context)) => return result.map(drop),
+        };
+        if let Some(byte_count) = body.size_hint().exact().filter(|_| head.status != StatusCode::NO_CONTENT) {
+            head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| byte_count.into());
+        }
+        let has_body = !is_head && !body.is_end_stream();
+        let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
+        if has_body { send_body(stream, body, connection).await } else { Ok(()) }
+    }
+}
+
+async fn send_body(
+    mut stream: SendStream<Bytes>,
+    mut body: axum::body::Body,
+    connection: &Arc<Connection>,
+) -> Result<(), h2::Error> {
+    loop {
+        let poll_frame = |context: &mut Context<'_>| match Pin::new(&mut body).poll_frame(context) {
+            Poll::Ready(frame) => Poll::Ready(Ok(frame)),
+            Poll::Pending => stream.poll_reset(context).map(|reason| Err(h2::Error::from(reason?))),
+        };
+        let bytes = match poll_fn(poll_frame).await? {
+            Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
+            Some(Err(_)) => {
+                stream.send_reset(Reason::INTERNAL_ERROR);
+                return Ok(());
+            }
+            None => return stream.send_data(Bytes::new(), true),
+        };
+        stream.send_data(connection.charge_output(bytes), body.is_end_stream())?;
+        if body.is_end_stream() {
+            return Ok(());
+        }
+        // The stream has capacity again once the client's window exceeds what is buffered.
+        stream.reserve_capacity(1);
+        while stream.capacity() == 0 {
+            poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::STREAM_CLOSED)??;
+        }
+    }
+}
+
+struct IncomingBody {
+    stream: RecvStream,
+    /// According to the `Content-Length` header, which h2 enforces.
+    remaining_bytes: Option<u64>,
+}
+
+impl Body for IncomingBody {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(bytes) = ready!(self.stream.poll_data(context)?) else { return Poll::Ready(None) };
+        _ = self.stream.flow_control().release_capacity(bytes.len());
+        self.remaining_bytes = self.remaining_bytes.map(|count| count.saturating_sub(bytes.len() as u64));
+        Poll::Ready(Some(Ok(Frame::data(bytes))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.stream.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.remaining_bytes.map_or_else(SizeHint::new, SizeHint::with_exact)
+    }
+}

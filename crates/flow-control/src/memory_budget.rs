@@ -1,0 +1,100 @@
+//! The memory of requests in progress and of output that has not been sent.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The last quarter of the budget is reserved for holders of up to this much, which most calls are.
+const MAX_SMALL_HOLDER_BYTES: usize = 16 << 10;
+
+#[derive(Debug)]
+pub struct MemoryBudget {
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+/// Returns its bytes to the budget when it is dropped.
+#[derive(Debug)]
+pub struct MemoryCharge {
+    budget: Arc<MemoryBudget>,
+    byte_count: usize,
+}
+
+impl MemoryBudget {
+    /// The memory of a request in progress, beyond its body.
+    pub const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_bytes, used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    /// Whether an entity or a socket that holds `held_bytes` may have `byte_count` more. It must leave as much free as
+    /// it holds, so it cannot keep the others out.
+    pub fn has_space(&self, byte_count: usize, held_bytes: usize) -> bool {
+        let holder_bytes = held_bytes + byte_count;
+        let reserved_bytes = if holder_bytes > MAX_SMALL_HOLDER_BYTES { self.max_bytes / 4 } else { 0 };
+        self.get_used_bytes() + holder_bytes + reserved_bytes <= self.max_bytes
+    }
+
+    /// Whether clients that do not read their output should be disconnected soon.
+    pub fn is_low(&self) -> bool {
+        self.get_used_bytes() > self.max_bytes / 2
+    }
+
+    /// Counts memory that is allocated already, even past the limit.
+    pub fn charge_bytes(self: &Arc<Self>, byte_count: usize) -> MemoryCharge {
+        let mut charge = MemoryCharge { budget: self.clone(), byte_count: 0 };
+        charge.add_bytes(byte_count);
+        charge
+    }
+
+    pub fn try_charge_bytes(self: &Arc<Self>, byte_count: usize, held_bytes: usize) -> Option<MemoryCharge> {
+        self.has_space(byte_count, held_bytes).then(|| self.charge_bytes(byte_count))
+    }
+
+    /// Charges a request that has no holder, and leaves the reserve to those that can be served at once.
+    pub fn try_charge_waiting_request(self: &Arc<Self>, body_bytes: usize) -> Option<MemoryCharge> {
+        self.try_charge_bytes(Self::REQUEST_OVERHEAD_BYTES + body_bytes, MAX_SMALL_HOLDER_BYTES)
+    }
+}
+
+impl MemoryCharge {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
+        self.budget.used_bytes.fetch_add(byte_count, Relaxed);
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.budget.used_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_holders_leave_space_for_small_ones() {
+        let (budget, mut charges) = (MemoryBudget::new(16 << 20), Vec::new());
+        charges.extend((0..).map_while(|index| budget.try_charge_bytes(1 << 20, index << 20)));
+        assert_eq!(budget.get_used_bytes(), 6 << 20, "one holder");
+        assert!(!budget.is_low());
+        charges.extend(std::iter::from_fn(|| budget.try_charge_bytes(1 << 20, 0)));
+        assert_eq!(budget.get_used_bytes(), 12 << 20, "many large holders");
+        assert!(budget.is_low());
+        charges.extend(std::iter::from_fn(|| budget.try_charge_bytes(4 << 10, 0)));
+        assert_eq!(budget.get_used_bytes(), 16 << 20, "many small holders");
+        charges.clear();
+        assert_eq!(budget.get_used_bytes(), 0);
+    }
+}

@@ -1,0 +1,128 @@
+//! Tells a lasting overload from a burst.
+//!
+//! Both make requests late. But the backlog of a burst shrinks once the burst has arrived, and that of a fixed number of
+//! clients stays level, so neither needs a refusal. Only an overload's backlog goes on growing.
+
+use std::time::{Duration, Instant};
+
+/// The backlog must grow in each of this many windows in a row. A slow host needs most of one to read a large burst.
+const GROWTH_WINDOW_COUNT: u32 = 2;
+const MAX_WINDOW_DURATION: Duration = Duration::from_millis(750);
+/// A shorter timeout shortens the windows, so that an overload is detected before requests time out.
+const WINDOWS_PER_TIMEOUT: u32 = 4;
+const MIN_WINDOW_DURATION: Duration = Duration::from_millis(100);
+/// Growth by less than the backlog divided by this is noise.
+const GROWTH_DIVISOR: u64 = 16;
+/// So few requests wait for one long turn rather than for each other, and refusing them would gain nothing.
+const MAX_HARMLESS_REQUEST_COUNT: u64 = 4;
+/// An overload, and the credits granted during it, end after this long without a late request.
+pub(crate) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// The requests that are queued or in their first turn.
+    pub request_count: u64,
+    /// The number of requests that have ever started.
+    pub started_count: u64,
+}
+
+/// A period in which requests have been late without a pause.
+struct LatePeriod {
+    last_late_time: Instant,
+    window_start_time: Instant,
+    window_start_backlog: Backlog,
+    growth_window_count: u32,
+    started_per_second: f64,
+}
+
+#[derive(Default)]
+pub struct OverloadDetector {
+    period: Option<LatePeriod>,
+}
+
+impl OverloadDetector {
+    /// Records that a request with `timeout` is late, and returns whether there is an overload. `has_expired` means
+    /// that its deadline has passed, which shows that even a level backlog is too long.
+    pub fn record_late_request(
+        &mut self,
+        now: Instant,
+        backlog: Backlog,
+        timeout: Duration,
+        has_expired: bool,
+    ) -> bool {
+        if backlog.request_count <= MAX_HARMLESS_REQUEST_COUNT {
+            return false;
+        }
+        self.period.take_if(|period| now >= period.last_late_time + OVERLOAD_TIMEOUT);
+        let period = self.period.get_or_insert(LatePeriod {
+            last_late_time: now,
+            window_start_time: now,
+            window_start_backlog: backlog,
+            growth_window_count: 0,
+            started_per_second: 0.0,
+        });
+        period.last_late_time = now;
+        let elapsed = now - period.window_start_time;
+        if elapsed >= (timeout / WINDOWS_PER_TIMEOUT).clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION) {
+            let previous = std::mem::replace(&mut period.window_start_backlog, backlog);
+            period.window_start_time = now;
+            period.started_per_second =
+                backlog.started_count.saturating_sub(previous.started_count) as f64 / elapsed.as_secs_f64();
+            if backlog.request_count > previous.request_count + previous.request_count / GROWTH_DIVISOR {
+                period.growth_window_count += 1;
+            } else if period.growth_window_count < GROWTH_WINDOW_COUNT {
+                period.growth_window_count = 0;
+            }
+        }
+        if has_expired && timeout >= MIN_WINDOW_DURATION {
+            period.growth_window_count = GROWTH_WINDOW_COUNT;
+        }
+        period.growth_window_count >= GROWTH_WINDOW_COUNT
+    }
+
+    /// During an overload, returns how many requests start per second.
+    pub fn get_overloaded_rate(&self, now: Instant) -> Option<f64> {
+        let period = self.period.as_ref()?;
+        (period.growth_window_count >= GROWTH_WINDOW_COUNT && now < period.last_late_time + OVERLOAD_TIMEOUT)
+            .then_some(period.started_per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Reports a late request every 10 ms for 10 s, and returns the time of the first one that finds an overload.
+    fn find_detection_ms(count_requests: impl Fn(u64) -> u64) -> Option<u64> {
+        let (mut detector, start_time) = (OverloadDetector::default(), Instant::now());
+        (0..10_000).step_by(10).find(|&time_ms| {
+            let backlog = Backlog { request_count: count_requests(time_ms), started_count: time_ms };
+            detector.record_late_request(start_time + Duration::from_millis(time_ms), backlog, TIMEOUT, false)
+        })
+    }
+
+    #[test]
+    fn only_a_backlog_that_keeps_growing_is_an_overload() {
+        assert_eq!(find_detection_ms(|time_ms| 2_000 + 2 * time_ms), Some(1_500));
+        assert_eq!(find_detection_ms(|time_ms| 5 + time_ms / 500), Some(1_500));
+        assert_eq!(find_detection_ms(|time_ms| 5_000 + time_ms % 70), None, "a fixed number of clients");
+        let count_burst_requests = |time_ms: u64| (30 * time_ms).min(30_000) - 3 * time_ms;
+        assert_eq!(find_detection_ms(count_burst_requests), None, "a burst that takes a second to arrive");
+    }
+
+    #[test]
+    fn expired_requests_begin_an_overload_which_ends_without_late_requests() {
+        let (mut detector, start_time) = (OverloadDetector::default(), Instant::now());
+        let end_time = start_time + MAX_WINDOW_DURATION;
+        let mut record_request = |now, request_count, started_count, has_expired| {
+            detector.record_late_request(now, Backlog { request_count, started_count }, TIMEOUT, has_expired)
+        };
+        assert!(!record_request(start_time, 1, 0, true));
+        assert!(!record_request(start_time, 100, 0, false));
+        assert!(record_request(end_time, 100, 75, true));
+        assert_eq!(detector.get_overloaded_rate(end_time), Some(100.0));
+        assert_eq!(detector.get_overloaded_rate(end_time + OVERLOAD_TIMEOUT), None);
+    }
+}

@@ -1,0 +1,80 @@
+//! Divides `node.memory_mib` among its uses, so that none of them can take another's share.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use pindb_flow_control::MemoryBudget;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::NodeConfig;
+
+/// The default budget, beyond its caches, of a local cluster's node, which shares its machine.
+const LOCAL_NODE_MIB: u64 = 1536;
+
+/// Lowers the limits in `config` to fit the node's budget, and returns the share of requests and unsent output.
+pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc<MemoryBudget>> {
+    if config.node.memory_mib == 0 {
+        // The rest is for the kernel, whose page cache holds the spill files and the relay's log.
+        config.node.memory_mib =
+            read_memory_limit_mib().context("cannot read the memory limit; set node.memory_mib")? / 4 * 3;
+        if config.simulation.is_some() {
+            let local_mib = config.host.cache_mib + config.log.max_unarchived_mib + LOCAL_NODE_MIB;
+            config.node.memory_mib = config.node.memory_mib.min(local_mib);
+        }
+    }
+    Ok(MemoryBudget::new((divide_budget(config) as usize) << 20))
+}
+
+/// The machine's memory, or the limit of the process's cgroup if that is lower.
+fn read_memory_limit_mib() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
+    let cgroup_bytes = system.process(pid)?.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    Some(system.total_memory().min(cgroup_bytes) >> 20).filter(|limit_mib| *limit_mib > 0)
+}
+
+/// Returns the MiB for requests and unsent output.
+fn divide_budget(config: &mut NodeConfig) -> u64 {
+    let memory_mib = config.node.memory_mib;
+    let (cache_mib, log_mib) = (&mut config.host.cache_mib, &mut config.log.max_unarchived_mib);
+    let (requested_mib, max_mib) = (*cache_mib + *log_mib, memory_mib / 4 * 3);
+    if requested_mib > max_mib {
+        for limit_mib in [&mut *cache_mib, &mut *log_mib] {
+            *limit_mib = (*limit_mib * max_mib).div_ceil(requested_mib);
+        }
+        tracing::warn!(
+            memory_mib,
+            cache_mib,
+            log_mib,
+            "lowered host.cache_mib and log.max_unarchived_mib to fit node.memory_mib"
+        );
+    }
+    // The last quarter is for what is not counted: code, stacks, SQLite, connections and idle entities.
+    let remaining_mib = memory_mib.saturating_sub(*cache_mib + *log_mib);
+    let javascript = &mut config.javascript;
+    javascript.max_total_heap_mib = remaining_mib as usize / 2;
+    javascript.max_heap_mib = javascript.max_heap_mib.min(javascript.max_total_heap_mib / 2);
+    remaining_mib / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_fit_the_budget() {
+        for (memory_mib, expected) in [(2048, [256, 256, 768, 256, 384]), (512, [192, 192, 64, 32, 32])] {
+            let mut config = NodeConfig::default();
+            config.node.memory_mib = memory_mib;
+            let message_mib = divide_budget(&mut config);
+            let NodeConfig { host, log, javascript, .. } = config;
+            let heap_mibs = [javascript.max_total_heap_mib, javascript.max_heap_mib].map(|mib| mib as u64);
+            assert_eq!(
+                [host.cache_mib, log.max_unarchived_mib, heap_mibs[0], heap_mibs[1], message_mib],
+                expected
+            );
+        }
+        assert!(read_memory_limit_mib().unwrap() > 256);
+    }
+}
