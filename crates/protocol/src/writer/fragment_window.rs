@@ -184,6 +184,25 @@ mod tests {
     }
 
     #[test]
+    fn jitter_without_a_standing_queue_does_not_shrink_the_window() {
+        let (mut window, mut now) = (FragmentWindow::new(&LogWriterConfig::default()), Duration::ZERO);
+        for mean_latency_ms in [11, 13, 14].into_iter().cycle().take(60) {
+            now += Duration::from_millis(mean_latency_ms);
+            window.count_small_commit(now);
+            let round = Round {
+                latency_sum: Duration::from_millis(10 * mean_latency_ms),
+                min_latency: Some(Duration::from_millis(11)),
+                batch_count: 10,
+                max_in_flight_bytes: window.window_bytes,
+                has_held_back_fragments: true,
+                ..Round::default()
+            };
+            window.finish_round(now, &round);
+        }
+        assert_eq!(window.window_bytes, window.max_window_bytes);
+    }
+
+    #[test]
     fn the_window_fills_each_path_with_little_queueing() {
         let (mut window, mut now) = (FragmentWindow::new(&LogWriterConfig::default()), Duration::ZERO);
         for (round_trip_ms, link_mb_per_second) in [(10, 120), (10, 25), (40, 100), (2, 100)] {
