@@ -17,6 +17,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
+| | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
