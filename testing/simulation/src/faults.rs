@@ -8,13 +8,14 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use pindb_cluster::PinTarget;
 use pindb_executor::TaskScope;
+use pindb_protocol::EntityKey;
 use pindb_replication::recover_log;
 use pindb_transport::Service;
 use tokio::time::sleep;
 
 use crate::process::format_node_id;
 use crate::settings::choose;
-use crate::{Step, World};
+use crate::{StandbyFault, Step, World};
 
 const MAX_DAMAGED_NODES: usize = 2;
 /// A host and three relays.
@@ -48,11 +49,12 @@ enum Fault {
     GracefulRestart,
     Pin,
     Drain,
+    Standby(StandbyFault),
 }
 
 impl Fault {
     /// Each fault with the name of its counter. `StopAtStep` is listed twice, which doubles its weight.
-    const ALL: [(Self, &str); 27] = [
+    const ALL: [(Self, &str); 32] = [
         (Self::Kill, "fault_kill"),
         (Self::PowerLoss, "fault_power_loss"),
         (Self::OwnerAndRelaysPowerLoss, "fault_owner_and_relays_power_loss"),
@@ -80,6 +82,11 @@ impl Fault {
         (Self::GracefulRestart, "fault_graceful_restart"),
         (Self::Pin, "fault_pin"),
         (Self::Drain, "fault_drain"),
+        (Self::Standby(StandbyFault::Stale), "fault_stale_standby"),
+        (Self::Standby(StandbyFault::Wiped), "fault_wiped_standby"),
+        (Self::Standby(StandbyFault::Corrupt), "fault_corrupt_standby"),
+        (Self::Standby(StandbyFault::Full), "fault_full_standby"),
+        (Self::Standby(StandbyFault::Dead), "fault_dead_standby"),
     ];
 
     fn is_damaging(self) -> bool {
@@ -289,6 +296,7 @@ impl Injection {
                 };
                 process.run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, target).await).await;
             }
+            Fault::Standby(fault) => self.fail_standby_and_owner(fault, &key).await,
             Fault::Drain => {
                 for is_drained in [true, false] {
                     let node_id = format_node_id(node_index);
@@ -355,6 +363,18 @@ impl Injection {
             self.world.start_if_stopped(node_index);
             sleep(Duration::from_millis(self.random.u64(0..100))).await;
         }
+    }
+
+    /// Applies `fault` to the standby of `key`. In three cases of four, the owner then loses power.
+    async fn fail_standby_and_owner(&mut self, fault: StandbyFault, key: &EntityKey) {
+        let world = self.world.clone();
+        let Some(((owner, ..), standby)) = world.find_owner(key).zip(world.find_standby(key)) else { return };
+        world.start_standby_fault(fault, owner, standby);
+        sleep(self.duration / choose(&mut self.random, &[1, 100])).await;
+        if self.random.u8(..4) > 0 {
+            self.cut_power(&[owner]).await;
+        }
+        world.end_standby_fault(fault, owner, standby);
     }
 
     /// Pauses or crashes whichever process takes a randomly chosen kind of step.

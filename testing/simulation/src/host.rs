@@ -295,13 +295,16 @@ impl PartitionHost for SimulatedHost {
     }
 
     fn get_partition_loads(&self) -> Vec<PartitionLoad> {
-        let rate = 2.0 * self.settings.cluster.hot_entity_calls_per_second;
-        let hot_keys: Vec<_> =
-            (0..self.settings.hot_entity_count).map(|index| self.settings.create_key(index)).collect();
+        let Settings { hot_entity_count, busy_entity_count, ref cluster, .. } = *self.settings;
+        let rates = Vec::from_iter((0..hot_entity_count.max(busy_entity_count)).map(|index| {
+            let factor = if index < hot_entity_count { 2.0 } else { 0.1 };
+            (self.settings.create_key(index), factor * cluster.hot_entity_calls_per_second)
+        }));
         let describe_load = |&partition: &PartitionId| {
-            let keys = hot_keys.iter().filter(|key| partition.contains(key));
-            let hot_entities: Vec<_> = keys.map(|key| (key.clone(), rate)).collect();
-            PartitionLoad { partition, calls_per_second: rate * hot_entities.len() as f64, hot_entities }
+            let hot_entities =
+                Vec::from_iter(rates.iter().filter(|(key, _)| partition.contains(key)).cloned());
+            let calls_per_second = hot_entities.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+            PartitionLoad { partition, calls_per_second, hot_entities }
         };
         self.partitions.lock().keys().map(describe_load).collect()
     }

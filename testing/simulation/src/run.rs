@@ -10,6 +10,7 @@ use futures::FutureExt;
 
 use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
+use crate::metric_recorder::MetricRecorder;
 use crate::{Settings, Simulator, World};
 
 pub(crate) const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
@@ -24,7 +25,7 @@ pub struct Report {
 }
 
 thread_local! {
-    static CURRENT_SIMULATOR: RefCell<Option<Arc<Simulator>>> = const { RefCell::new(None) };
+    pub(crate) static CURRENT_SIMULATOR: RefCell<Option<Arc<Simulator>>> = const { RefCell::new(None) };
 }
 
 /// Tokio catches the panics of tasks, so only a hook sees all of them.
@@ -69,6 +70,7 @@ pub fn run_seed(seed: u64) -> Report {
 /// accepts a write, that every node is ready and that the archive is intact.
 pub fn run_scenario(seed: u64, settings: Settings, scenario: impl AsyncFnOnce(&Arc<World>)) -> Report {
     install_panic_hook();
+    let _recorder_guard = metrics::set_default_local_recorder(&MetricRecorder);
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime =
         builder.enable_time().start_paused(true).build().expect("a runtime without I/O always starts");

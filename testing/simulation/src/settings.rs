@@ -15,6 +15,8 @@ pub struct Settings {
     pub entity_count: usize,
     /// How many entities the hosts report as hot, which makes the cluster split and move their partitions.
     pub hot_entity_count: usize,
+    /// How many entities the hosts report as at least busy, which makes their standbys prepare their pages.
+    pub busy_entity_count: usize,
     /// The one-way delay between two sites.
     pub site_delay_ms: u64,
     /// The mean one-way delay to the object store.
@@ -40,6 +42,7 @@ impl Default for Settings {
             site_count: 3,
             entity_count: 16,
             hot_entity_count: 0,
+            busy_entity_count: 0,
             site_delay_ms: 5,
             object_store_delay_ms: 20,
             sync_delay_ms: 1,
@@ -69,6 +72,7 @@ impl Settings {
             site_count: choose(random, &[1, 2, 3, 3, 4]),
             entity_count: choose(random, &[2, 6, 16]),
             hot_entity_count: choose(random, &[0, 0, 2]),
+            busy_entity_count: choose(random, &[0, 3, 16]),
             site_delay_ms: choose(random, &[1, 5, 5, 40]),
             object_store_delay_ms: choose(random, &[1, 20, 20, 60]),
             sync_delay_ms: choose(random, &[0, 1, 1, 15]),
@@ -104,11 +108,14 @@ impl Settings {
                 checkpoint_segment_count: choose(random, &[2, 24]),
                 checkpoint_age_seconds: choose(random, &[2, 1800]),
                 merge_segment_count: choose(random, &[0, 2, 6]),
+                disk_cache_mib: choose(random, &[1, 1024, 1024, 1024]),
+                standby_download_mib_per_second: choose(random, &[1, 32]),
                 ..defaults.archive
             },
             cluster: ClusterConfig {
                 rebalance_delay_ms: choose(random, &[500, 10_000]),
                 rebalance_interval_ms: choose(random, &[500, 2000]),
+                standby_hosts: choose(random, &[0, 1, 1, 2, 8, 8]),
                 ..defaults.cluster
             },
         };

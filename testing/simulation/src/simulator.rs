@@ -150,6 +150,12 @@ impl Simulator {
         }
     }
 
+    /// Tells the checkers that faults beyond P1 have destroyed the commits of `key` after `sequence` in `log_id`.
+    pub fn expect_loss(&self, log_id: LogId, key: &EntityKey, sequence: u64) {
+        self.replication.lock().discard_confirmations(log_id);
+        self.histories.lock().entry(key.clone()).or_default().discard_versions_after(sequence);
+    }
+
     fn report_result(&self, result: Result<(), Violation>) {
         result.unwrap_or_else(|violation| self.report_violation(violation));
     }

@@ -184,6 +184,7 @@ impl World {
         *self.network_faults.lock() = NetworkFaults::default();
         *self.store_faults.lock() = StoreFaults::default();
         self.machines.lock().iter().for_each(|machine| self.repair_disk(&machine.disk));
+        self.cache_disks.lock().iter().for_each(|disk| disk.set_full(false));
         self.simulator.list_processes().iter().for_each(|process| process.set_paused(false));
     }
 

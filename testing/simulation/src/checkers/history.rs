@@ -83,6 +83,15 @@ impl HistoryChecker {
         self.extend_chain(version)
     }
 
+    /// Expects the versions after `sequence` to be lost, so that none of them may be observed again.
+    pub fn discard_versions_after(&mut self, sequence: u64) {
+        self.chain.truncate(sequence as usize);
+        self.parents.retain(|version, _| version.sequence <= sequence);
+        for answered in self.answered_sequences.values_mut().chain([&mut self.answered.sequence]) {
+            *answered = sequence.min(*answered);
+        }
+    }
+
     fn extend_chain(&mut self, version: Version) -> Result<(), Violation> {
         let (mut ancestor, mut additions) = (version, Vec::new());
         while ancestor.sequence > self.chain.len() as u64 {

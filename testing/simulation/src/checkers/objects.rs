@@ -34,6 +34,10 @@ impl ObjectChecker {
         &self.logs[&log_id]
     }
 
+    pub fn get_partition(&self, partition: PartitionId) -> &PartitionManifest {
+        &self.partitions[&partition]
+    }
+
     /// The smallest partition that contains `key`.
     pub fn find_partition(&self, key: &EntityKey) -> Option<PartitionId> {
         let partitions = self.partitions.keys().filter(|partition| partition.contains(key));

@@ -130,6 +130,11 @@ impl ReplicationChecker {
         })
     }
 
+    /// Lets the log be closed without the batches that it has confirmed so far.
+    pub fn discard_confirmations(&mut self, log_id: LogId) {
+        self.logs.entry(log_id).or_default().confirmed_index = BatchIndex::default();
+    }
+
     /// A range that its owner has handed over must hold every entry of its epoch.
     pub fn check_range_end(&self, range: LogRange) -> Result<(), Violation> {
         let end_index = self

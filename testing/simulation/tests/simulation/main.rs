@@ -11,4 +11,6 @@ mod mutations;
 mod relay_faults;
 mod seeds;
 mod stalled_claims;
+mod standby_support;
+mod standbys;
 mod support;

@@ -6,10 +6,11 @@ use pindb_simulation::run_seed;
 use crate::failovers::*;
 use crate::known_bugs::*;
 use crate::relay_faults::*;
+use crate::standbys::*;
 
 /// Each mutation, a scenario that catches it, and the promise or rule that the violation names. Where there
 /// are two, the put that fails first decides between them.
-const CASES: [(Mutation, fn(), &str); 16] = [
+const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
     (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
     (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "R3"),
@@ -42,12 +43,19 @@ const CASES: [(Mutation, fn(), &str); 16] = [
         bug_12_many_logs_share_small_relay_disks_during_an_object_store_outage,
         "P5",
     ),
+    (Mutation::S1TrustDiskCache, standby_with_a_corrupt_disk_restores_from_the_archive, "P4"),
+    (Mutation::S2ApplyPredictedTail, recovery_ends_the_log_before_its_predicted_end, "P4"),
+    (
+        Mutation::S3TrustPreparedPages,
+        partition_is_released_written_elsewhere_and_reclaimed_on_the_same_log,
+        "P4",
+    ),
 ];
 
 #[test]
 fn each_broken_rule_is_caught_by_a_scenario() {
     let mut missed = Vec::new();
-    for (mutation, scenario, expected) in CASES {
+    for &(mutation, scenario, expected) in CASES {
         Mutation::set_active(Some(mutation));
         let message =
             std::panic::catch_unwind(scenario).err().and_then(|panic| panic.downcast::<String>().ok());
@@ -78,8 +86,9 @@ fn each_rule_has_a_mutation_that_random_seeds_catch() {
         for (mutation, thread) in threads {
             let (name, failure_count) = (format!("{mutation:?}"), thread.join().unwrap());
             println!("{name}: {failure_count} of {SEED_COUNT} seeds fail");
-            caught_rules.extend((failure_count > 0).then(|| name.replace(char::is_alphabetic, "")));
+            caught_rules
+                .extend((failure_count > 0).then(|| name.trim_end_matches(char::is_alphabetic).to_owned()));
         }
     }
-    assert_eq!(caught_rules.len(), 12, "only the rules {caught_rules:?} are caught");
+    assert_eq!(caught_rules.len(), 15, "only the rules {caught_rules:?} are caught");
 }

@@ -12,7 +12,8 @@ fn random_faults_break_no_promise_and_reach_every_mechanism() {
     }
     let mechanisms =
         ["ensemble_changes", "closed_logs", "releases", "splits", "compactions", "deleted_objects"];
-    for name in mechanisms.into_iter().chain(["quorum_refusals", "unknown_outcomes"]) {
+    let standby_paths = ["prepared_restores", "standby_failures", "disk_cache_failures"];
+    for name in mechanisms.into_iter().chain(standby_paths).chain(["quorum_refusals", "unknown_outcomes"]) {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
 }

@@ -1,0 +1,49 @@
+//! Adds some metrics of the production code to a run's counters, so that a test can tell which paths it has taken.
+
+use std::sync::Arc;
+
+use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+
+use crate::run::CURRENT_SIMULATOR;
+
+/// Each metric with the name of its counter in the run.
+const RECORDED_METRICS: [(&str, &str); 3] = [
+    ("pindb_standby_prepared_restores_total", "prepared_restores"),
+    ("pindb_standby_failures_total", "standby_failures"),
+    ("pindb_archive_disk_cache_failures_total", "disk_cache_failures"),
+];
+
+pub(crate) struct MetricRecorder;
+
+struct RunCounter(&'static str);
+
+impl CounterFn for RunCounter {
+    fn increment(&self, value: u64) {
+        if let Some(simulator) = CURRENT_SIMULATOR.with_borrow(Clone::clone) {
+            *simulator.counters.lock().entry(self.0).or_default() += value;
+        }
+    }
+
+    fn absolute(&self, _: u64) {}
+}
+
+impl Recorder for MetricRecorder {
+    fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
+        let entry = RECORDED_METRICS.iter().find(|(metric, _)| *metric == key.name());
+        entry.map_or_else(Counter::noop, |(_, name)| Counter::from_arc(Arc::new(RunCounter(name))))
+    }
+
+    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
+        Gauge::noop()
+    }
+
+    fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {
+        Histogram::noop()
+    }
+
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+}
