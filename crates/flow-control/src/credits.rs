@@ -52,6 +52,7 @@ impl Credits {
 }
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "an `Instant` has no other constructor")]
 mod tests {
     use super::*;
 

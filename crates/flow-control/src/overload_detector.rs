@@ -89,6 +89,7 @@ impl OverloadDetector {
 }
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "an `Instant` has no other constructor")]
 mod tests {
     use super::*;
 

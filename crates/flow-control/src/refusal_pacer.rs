@@ -24,6 +24,7 @@ impl RefusalPacer {
 }
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "an `Instant` has no other constructor")]
 mod tests {
     use super::*;
 

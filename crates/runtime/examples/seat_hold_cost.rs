@@ -3,13 +3,14 @@
 //! `cargo run --release -p pindb-runtime --example seat_hold_cost [hot|create|cold|read]...`
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{EntityError, NativeApplication, NativeClass, Request, Turn};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 #[global_allocator]

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use pindb_executor::Group;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
 use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::host::Host;
 use crate::job::Job;

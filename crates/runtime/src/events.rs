@@ -1,7 +1,9 @@
 //! Delivery of calls, alarms, completions and WebSocket events to an entity's instance.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::arguments::parse_arguments;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use pindb_flow_control::{Backlog, OverloadDetector};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Clients choose the names, so past this many handlers the new ones share an entry.
@@ -37,11 +38,11 @@ impl Handler {
             request_count: self.request_count.load(Relaxed),
             started_count: self.started_count.load(Relaxed),
         };
-        self.detector.lock().record_late_request(now, backlog, timeout, has_expired)
+        self.detector.lock().record_late_request(now.into(), backlog, timeout, has_expired)
     }
 
     pub fn get_overloaded_rate(&self, now: Instant) -> Option<f64> {
-        self.detector.lock().get_overloaded_rate(now)
+        self.detector.lock().get_overloaded_rate(now.into())
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_executor::{SliceProgress, release_processor, yield_if_long};
 use pindb_storage::BlockingObserver;
+use tokio::time::Instant;
 
 use crate::responder::AbandonmentFlag;
 use crate::slot::Slot;
@@ -96,7 +97,7 @@ impl Interrupt {
 }
 
 thread_local! {
-    static BLOCKING_START_TIME: Cell<Option<tokio::time::Instant>> = const { Cell::new(None) };
+    static BLOCKING_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
     static BLOCKED_DURATION: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -111,7 +112,7 @@ pub(crate) struct PageFaultObserver;
 impl BlockingObserver for PageFaultObserver {
     fn begin_blocking(&self) {
         release_processor();
-        BLOCKING_START_TIME.set(Some(tokio::time::Instant::now()));
+        BLOCKING_START_TIME.set(Some(Instant::now()));
     }
 
     fn end_blocking(&self) {

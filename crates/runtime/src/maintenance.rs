@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_executor::CpuMeter;
 use pindb_protocol::EntityKey;
+use tokio::time::Instant;
 
 use crate::Runtime;
 use crate::administration::{spawn_archived_page_cleanups, spawn_page_cleanup};

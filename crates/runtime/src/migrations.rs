@@ -2,9 +2,10 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig, quote_identifier};
+use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};

@@ -6,10 +6,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_flow_control::Flow;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::gate::ReadPolicy;
 use crate::handlers::BacklogEntry;
@@ -126,9 +127,9 @@ impl Drop for Responder {
 
 impl PendingResponse {
     /// The part of `delay_ms` that applies: none to a read, and at most half of the time until the deadline.
-    pub fn get_throttle_delay(&self, delay_ms: u32, deadline: tokio::time::Instant) -> Option<Duration> {
+    pub fn get_throttle_delay(&self, delay_ms: u32, deadline: Instant) -> Option<Duration> {
         (delay_ms > 0 && self.state.effect.load(Ordering::Acquire) == CLAIMED)
-            .then(|| Duration::from_millis(delay_ms.into()).min((deadline - tokio::time::Instant::now()) / 2))
+            .then(|| Duration::from_millis(delay_ms.into()).min((deadline - Instant::now()) / 2))
     }
 
     pub fn get_backlog_entry(&self) -> &BacklogEntry {
@@ -136,7 +137,7 @@ impl PendingResponse {
     }
 
     /// Returns `None` if there is no result at `time`.
-    pub async fn receive_until(&mut self, time: tokio::time::Instant) -> Option<CallResult> {
+    pub async fn receive_until(&mut self, time: Instant) -> Option<CallResult> {
         let received = tokio::time::timeout_at(time, &mut self.receiver).await.ok()?;
         Some(received.unwrap_or_else(|_| Err(self.abandon(CallError::not_owner()))))
     }

@@ -172,11 +172,8 @@ impl Runtime {
     /// If the handler with [`Request::get_handler_id`] is overloaded, returns how many of its requests the host starts
     /// within `host.max_queue_ms`.
     pub fn get_concurrency_limit(&self, handler_id: u64) -> Option<f64> {
-        let rate = self
-            .host
-            .handlers
-            .get_handler(handler_id)
-            .get_overloaded_rate(tokio::time::Instant::now().into())?;
+        let rate =
+            self.host.handlers.get_handler(handler_id).get_overloaded_rate(tokio::time::Instant::now())?;
         Some(rate * self.host.config.max_queue_ms as f64 / 1000.0)
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_executor::{Group, SLICE_DURATION, Task, get_slice_id, is_slice_long, set_slice_handler};
@@ -12,6 +12,7 @@ use pindb_flow_control::Flow;
 use pindb_protocol::EntityKey;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
@@ -42,7 +43,7 @@ struct Inbox {
     /// Whether the latest slice ended with the database in the cache, or with many jobs waiting for it.
     has_run: bool,
     /// The end of the latest slice that followed a restore or waited for pages.
-    restore_time: Option<tokio::time::Instant>,
+    restore_time: Option<Instant>,
     /// Set while an operator's request is the first of `jobs` and has waited too long.
     interruption: Option<Interruption>,
 }
@@ -88,7 +89,7 @@ impl Slot {
     pub fn enqueue_at(self: &Arc<Self>, time: Instant, job: Job) -> JoinHandle<Option<()>> {
         let slot = self.clone();
         self.partition.tasks.spawn(async move {
-            tokio::time::sleep_until(time.into()).await;
+            tokio::time::sleep_until(time).await;
             slot.enqueue(job);
         })
     }
@@ -122,7 +123,7 @@ impl Slot {
 
     /// Whether the entity has been waiting for its database at any point since `time`. That is not queue delay: refusing
     /// requests would not shorten it.
-    pub fn has_waited_for_data_since(&self, time: tokio::time::Instant) -> bool {
+    pub fn has_waited_for_data_since(&self, time: Instant) -> bool {
         let Inbox { has_run, restore_time, .. } = *self.inbox.lock();
         restore_time.is_some_and(|restore_time| restore_time > time)
             || self
@@ -192,7 +193,7 @@ impl Task for Slot {
         inbox.flow
     }
 
-    fn run_slice(self: Arc<Self>, start_time: tokio::time::Instant) -> bool {
+    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
         if !std::mem::take(&mut self.inbox.lock().is_slice_due) {
             return false;
         }
@@ -229,7 +230,7 @@ impl Task for Slot {
                 (inbox.jobs, inbox.is_scheduled) = (VecDeque::new(), false);
             }
             if was_restoring || take_blocked_duration() >= MIN_RESTORE_DURATION {
-                inbox.restore_time = Some(tokio::time::Instant::now());
+                inbox.restore_time = Some(Instant::now());
             }
             inbox.short_slice_count =
                 if is_slice_long() { 0 } else { inbox.short_slice_count.saturating_add(1) };

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+
+use tokio::time::Instant;
 
 use crate::administration::Replacement;
 use crate::events::CallOptions;

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
+use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::gate::Output;

@@ -91,13 +91,13 @@ impl Slot {
         let deadline = arrival_time + Duration::from_millis(timeout_ms.min(host.config.max_timeout_ms));
         let memory = self.charge_memory(&submission, deadline).await?;
         let handler = host.handlers.get_handler(submission.handler_id);
-        let is_overloaded = handler.get_overloaded_rate(arrival_time.into()).is_some();
+        let is_overloaded = handler.get_overloaded_rate(arrival_time).is_some();
         let flow = host.create_flow(handler.id, submission.client_id, is_overloaded);
         let (responder, mut response) = Responder::new(
             memory,
             BacklogEntry::new(handler),
             flow,
-            arrival_time.into()..deadline.into(),
+            arrival_time..deadline,
             submission.read_policy,
         );
         let drain_token = self.partition.unfinished_work.token();
@@ -171,7 +171,7 @@ impl Slot {
             let is_overloaded = !entry.is_finished()
                 && now - arrival_time >= late_duration
                 && !self.has_waited_for_data_since(now - late_duration)
-                && entry.handler.record_late_request(now.into(), timeout, now >= deadline);
+                && entry.handler.record_late_request(now, timeout, now >= deadline);
             match policy {
                 _ if now >= deadline => return Err(response.abandon(CallError::deadline_exceeded())),
                 LatePolicy::Interrupt if entry.is_queued() => self.interrupt_for_operator(),

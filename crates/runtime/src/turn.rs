@@ -1,13 +1,14 @@
 //! The implementation of [`Turn`]: it ties responses, operations and messages to their transaction.
 
 use std::collections::Bound;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture};
 use pindb_protocol::EntityKey;
 use pindb_storage::{Session, SqlPermissions};
+use tokio::time::Instant;
 
 use crate::gate::Output;
 use crate::idempotency::Progress;

@@ -1,13 +1,14 @@
 //! Turning an uploaded SQLite file into a database that can replace an entity's.
 
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pindb_protocol::{EntityKey, RestoredEntity};
 use pindb_storage::{Database, Session, Storage};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::migration_inference::{check_schema, infer_migration_count};

@@ -2,12 +2,13 @@
 //! so that a replacement of any size fits the log's bounds. Only the last commit changes what the entity shows.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use pindb_protocol::Sequence;
 use pindb_storage::{Database, Session, Snapshot};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::ImportOptions;
 use crate::gate::Output;

@@ -1,10 +1,11 @@
 //! Execution of SQL streams, and the transactions that stay open between their requests.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pindb_storage::{Session, SqlPermissions, split_first_statement};
 use rusqlite::{Statement, ffi};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 

@@ -39,6 +39,7 @@ async fn each_entity_gets_its_own_time_and_random_values_from_migrations() {
             "{expression}"
         );
     }
+    #[expect(clippy::disallowed_methods, reason = "the test compares the injected clock with the real one")]
     let get_unix_time = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let earlier_time = get_unix_time();
     let sql_time =

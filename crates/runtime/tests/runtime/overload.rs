@@ -1,4 +1,4 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::task::JoinSet;
 
@@ -9,7 +9,7 @@ const ENTITY_COUNT: usize = 500;
 #[tokio::test]
 async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_later_burst_is_served() {
     let class = create_counter_class().with_method("addSlowly", |_, turn, ()| {
-        let start_time = Instant::now();
+        let start_time = tokio::time::Instant::now();
         while start_time.elapsed() < Duration::from_micros(500) {}
         add_amount(turn, 1)
     });
