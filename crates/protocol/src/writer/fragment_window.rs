@@ -3,9 +3,6 @@
 //! Small commits share the relays' links and disks with fragments, and wait behind any queue that these build. No fixed
 //! window suits both a slow link and a long round trip. So the window follows the time that batches take to be
 //! confirmed: once per round trip, it shrinks if that time is above the path's own latency, and otherwise may grow.
-//!
-//! A queue delays every batch, whereas slow syncs and busy threads delay only some. So the strict limit applies to a
-//! round's fastest batch, and the mean has a looser one. See journal/isolation.md.
 
 use std::time::Duration;
 
@@ -17,10 +14,9 @@ const INITIAL_WINDOW_BYTES: u64 = 768 << 10;
 /// The bound on the fragments of one batch, which one more fragment may pass.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 const MIN_BATCHES_PER_WINDOW: u64 = 3;
-/// The limit on the queueing delay of a round's fastest batch, while small commits share the log.
-const MAX_STANDING_DELAY: Duration = Duration::from_millis(1);
-/// The limit on a round's mean queueing delay.
-const MAX_MEAN_DELAY: Duration = Duration::from_millis(5);
+/// The mean queueing delay that fragments may cause, with and without small commits beside them.
+const SHARED_TARGET_DELAY: Duration = Duration::from_millis(1);
+const EXCLUSIVE_TARGET_DELAY: Duration = Duration::from_millis(5);
 /// How long after a small commit the log counts as shared.
 const SHARING_DURATION: Duration = Duration::from_secs(1);
 
@@ -29,7 +25,6 @@ const SHARING_DURATION: Duration = Duration::from_secs(1);
 struct Round {
     start_time: Duration,
     latency_sum: Duration,
-    min_latency: Option<Duration>,
     batch_count: u32,
     /// The most fragment bytes that were in flight when a batch was formed.
     max_in_flight_bytes: u64,
@@ -112,9 +107,7 @@ impl FragmentWindow {
     }
 
     pub fn count_confirmed_batch(&mut self, now: Duration, send_time: Duration) {
-        let latency = now.saturating_sub(send_time);
-        self.round.latency_sum += latency;
-        self.round.min_latency = Some(self.round.min_latency.map_or(latency, |minimum| minimum.min(latency)));
+        self.round.latency_sum += now.saturating_sub(send_time);
         self.round.batch_count += 1;
         if send_time >= self.round.start_time {
             let round = std::mem::replace(&mut self.round, Round { start_time: now, ..Round::default() });
@@ -133,11 +126,10 @@ impl FragmentWindow {
             base_latency += (latency - base_latency) / 4;
         }
         self.base_latency = Some(base_latency);
-        let has_standing_queue = round.min_latency > Some(base_latency + MAX_STANDING_DELAY);
-        let is_congested =
-            latency > base_latency + MAX_MEAN_DELAY || (has_standing_queue && now < self.sharing_end_time);
+        let target_delay =
+            if now < self.sharing_end_time { SHARED_TARGET_DELAY } else { EXCLUSIVE_TARGET_DELAY };
         if round.has_held_back_fragments {
-            let eighths = if is_congested { 6 } else { 9 };
+            let eighths = if latency > base_latency + target_delay { 6 } else { 9 };
             self.window_bytes =
                 (self.window_bytes * eighths / 8).max(MIN_WINDOW_BYTES).min(self.max_window_bytes);
         }
@@ -181,25 +173,6 @@ mod tests {
             }
         }
         (sent_bytes / 1_000_000, max_delay)
-    }
-
-    #[test]
-    fn jitter_without_a_standing_queue_does_not_shrink_the_window() {
-        let (mut window, mut now) = (FragmentWindow::new(&LogWriterConfig::default()), Duration::ZERO);
-        for mean_latency_ms in [11, 13, 14].into_iter().cycle().take(60) {
-            now += Duration::from_millis(mean_latency_ms);
-            window.count_small_commit(now);
-            let round = Round {
-                latency_sum: Duration::from_millis(10 * mean_latency_ms),
-                min_latency: Some(Duration::from_millis(11)),
-                batch_count: 10,
-                max_in_flight_bytes: window.window_bytes,
-                has_held_back_fragments: true,
-                ..Round::default()
-            };
-            window.finish_round(now, &round);
-        }
-        assert_eq!(window.window_bytes, window.max_window_bytes);
     }
 
     #[test]
