@@ -186,7 +186,7 @@ profiler) through larger batches of fragments, one copy less on each relay and A
 the transfer to five relays and their writes, a quarter the archive, which compresses, signs and uploads each byte twice, and a tenth the
 call itself.
 
-## What is left
+## What was left after the third round
 
 The goal of 59 µs, a seventh of workerd's, is missed. A hot hold takes 94 µs in the best paired run: worker 30, HTTP 27, log and
 relays 20, archive 12.
@@ -204,6 +204,48 @@ relays 20, archive 12.
 At peak a hold costs 1,630 µs (10 cores): workers 577, most of it polling; HTTP 327; log and relays 408; and 258 in the threads that
 simulate the network's delay and send its packets. The log's part is about 2,000 batches a second, each of which wakes about 16 threads.
 That is the price of the 250 µs interval, and the profile showed no other work to remove.
+
+## The fourth round: cold CPU caches
+
+The goal was to halve a turn at real rates. **It was missed:** this round only won back, for the hot hold, what the work since `70c0a7b`
+had cost. `EVICTION_MIB=3 taskset -c 1 call_cost 20000` evicts the core's caches between calls, and includes a thread's wake-up. The times are
+the median and the worst of 24 alternating runs on eight virtual machines. The later two builds also emit an event with each hold.
+
+| Build | Hot hold, µs | Cold hold, µs | Hot read, µs |
+|---|---|---|---|
+| `70c0a7b` | 63 (88) | 78 (103) | 19 (27) |
+| `9937275`, before this round | 72 (104) | 85 (112) | 23 (34) |
+| After it | 66 (85) | 83 (119) | 22 (29) |
+
+Single runs differ by 30%, so steps were judged by Callgrind with a last-level cache of 128 KiB, whose misses approximate the lines touched.
+These hot holds emit no event. Each row includes the rows above it.
+
+| Step | Instructions | Lines of code | Lines of data |
+|---|---|---|---|
+| `70c0a7b` | 151,600 | 3,570 | 4,120 |
+| Async contexts, shared isolates, event loops, `secure_delete` and cluster time | 171,300 | 4,130 | 4,410 |
+| [Leaf splits](leaf-splits.md); no change counter or journal checksums; C without semantic interposition or shared cache | 157,400 | 3,850 | 3,880 |
+| Fast paths for properties in QuickJS | 153,600 | 3,850 | 3,940 |
+
+The parts of the third row were not timed separately, and neither was scanning a key bucket without copying it. A turn runs through
+240 KiB of code, mostly once, and no function has more than 6% of it. After evicting 24 MiB instead of 3, a hold took 160 to 460 µs. So
+the time is memory latency, and removing instructions that run from cached lines gains little.
+
+On a 2-core owner at peak, with 3,000 small flights and three alternating runs of 12 s, the hot p99 fell from 169, 93 and 84 ms to 67, 76 and
+70 ms. The process used 0.88, 0.81 and 0.82 cores before, and 0.80, 0.81 and 0.80 after. In one profile of such a machine we put
+the turn at about a fifth of the busy time.
+
+| Attempt | Result |
+|---|---|
+| Code, heap or both on huge pages, now with cold caches | 77.1, 73.9 and 75.8 µs against 78.3, and then 78.2, 78.2 and 75.9 against 76.7. We had guessed that TLB misses were a third of the time. |
+| Patching the committed page in place instead of copying the new one | Not built. All copying is under 5% of the worker's time, and the page would have to be pinned against eviction. |
+
+### An append-only idempotency store
+
+We timed its upper bound, a build that neither reads nor writes the key index: 59 µs against 66 (means of 24 runs of 60,000 holds), 6.2 pages
+against 7.2, and 46 to 57 bytes less. A real store gains less, because it still logs each hash and probes a table in memory. It would need a
+new format and a memory budget, and a successor would have to read all hashes before its first keyed call. That is too much for about 2%
+of a host, so it was not built. It would also spare standbys and checkpoints a random page per hold, which was not measured.
 
 ## The default cache size
 

@@ -19,7 +19,7 @@ Borrowing is the default. The runtime keeps no connection on an entity, because 
 | Cached pages | Dropped unless the database and its commit count are the same | fails in case 1 |
 | Schema and statements | The key is a secretly keyed hash of the `sqlite_schema` rows, not only the cookie | fails in case 7 |
 | A schema change that was discarded | The connection is closed | fails in case 111 |
-| Virtual table state, statistics | Such databases never share | fails in case 617 |
+| Virtual table state, statistics | Such databases never share, except [with FTS5](#fts5) | fails in case 617 |
 | Statements compiled under `defer_foreign_keys` | The connection is closed | passes 1,000 cases |
 | `last_insert_rowid()`, `changes()` | Saved per database | was not tried |
 | Temporary objects, other pragmas | Refused | was not tried |
@@ -30,6 +30,19 @@ fifth rows, so those also have direct tests. Its oracle had two false alarms: an
 when it arises at compilation, and the rowids of `sqlite_stat1` depend on the order of a hash table.
 
 The key is read straight from the b-tree. A query would parse the schema once per restored entity.
+
+## FTS5
+
+A database with a virtual table opened a connection for nearly every cold call, even one that did not use the table. But FTS5 expects other
+connections to change the file, and drops its cached index structure when SQLite's page cache is reset. It has two gaps, which a patch
+closes. It keeps a table's options if their cookie is equal, as it can be in two databases. And `PRAGMA integrity_check` does not look
+for a reset; we had missed that, and the differential test found it. FTS3, FTS4, R*Tree and statistics still prevent sharing.
+
+| `benchmark search`, 2,000 databases, p50 of three alternating runs | A connection per database, µs | Shared, µs |
+|---|---|---|
+| A hold | 47, 49, 51 | 7.8, 8.1, 7.6 |
+| An insert into the FTS5 table | 58, 58, 61 | 17, 13, 12 |
+| A ranked search | 80, 80, 78 | 43, 39, 33 |
 
 ## The SQL guard
 

@@ -117,6 +117,19 @@ So the adaptive window costs a little isolation on this machine. It is there for
 to one disk), and the archive's backlog stops them at about 100 a second. Serializing the store's writeback, skipping the relays'
 pre-writing and 16 KiB fragments showed no gain above the noise.
 
+### A window that ignores jitter: built, then removed
+
+A commit of 70 MiB beside small ones was seen to take 3 to 8 s. We guessed that jitter drives the window to its minimum, since it shrinks
+whenever a round's mean latency is 1 ms above the base. `a3b1833` applied that limit to the round's fastest batch, and 5 ms to the mean.
+These are three alternating runs of `large-commit --local` for 14 s, with six nodes on 8 cores. Both builds space their batches by the round trip.
+
+| Rule | 100 MB commit: p50, s | Slowest, s | Cold p99, ms | Floor, ms |
+|---|---|---|---|---|
+| **The mean (kept)** | 2.2, 2.5, 2.9 | 5.8, 3.4, 4.0 | 30.9, 22.5, 21.9 | 18.5, 15.8, 16.7 |
+| The fastest batch | 2.4, 1.8, 2.4 | 3.8, 3.5, 2.9 | 27.1, 27.0, 30.9 | 18.5, 16.1, 18.8 |
+
+The large commit gains little and the small ones pay for it, so the mean stays. The cause of the slowest commits is still unknown.
+
 ## Other observations
 
 - The hot flight's p99 beside an endless loop was 14.2 ms without any change (floor 11.8), and 27.0 in a noisy run (floor
