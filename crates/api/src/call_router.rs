@@ -235,9 +235,10 @@ impl CallRouter {
         };
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
-            match request.idempotency_key {
-                Some(_) => self.cluster.wait_until_route_changes(&request.key, route).await,
-                None => self.wait_until_owner_is_replaced(&request.key, route).await,
+            if request.idempotency_key.is_some() || request.operation.is_read_only() {
+                self.cluster.wait_until_route_changes(&request.key, route).await;
+            } else {
+                self.wait_until_owner_is_replaced(&request.key, route).await;
             }
         };
         let reply = tokio::select! {

@@ -91,8 +91,12 @@ impl OwnerProxy {
             reply = self.0.request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
             () = &mut replacement => return Err(CallError::unknown(ErrorCode::NoOwner, "the owner did not reply")),
         };
-        let head = (reply.status(), reply.headers().clone());
+        let mut head = (reply.status(), reply.headers().clone());
         if reply.status() != StatusCode::SWITCHING_PROTOCOLS {
+            // These describe the connection to the owner, and HTTP/2 forbids them.
+            for name in [header::CONNECTION, header::TRANSFER_ENCODING] {
+                head.1.remove(name);
+            }
             // The client detects a truncated body by its Content-Length.
             return Ok((
                 head.0,

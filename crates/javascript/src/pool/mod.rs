@@ -24,6 +24,7 @@ use crate::isolate::{Isolate, Program};
 /// The target size is the number of isolates that fit in this, within `TARGET_SIZE_RANGE`.
 const TARGET_BYTES: usize = 16 << 20;
 const TARGET_SIZE_RANGE: (usize, usize) = (2, 32);
+const SMALL_POOL_BYTES: usize = 4 * TARGET_BYTES;
 /// Past the target size, an isolate without work in progress is dropped after being unused for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -84,10 +85,11 @@ impl IsolatePool {
         })
     }
 
-    /// Whether the budget allows another isolate. A pool without an open one may use more of it.
+    /// Whether the budget allows another isolate. A small pool may use more of it, so that the large instances of
+    /// suspended turns do not keep all other calls waiting for an isolate.
     fn can_grow(&self, open_count: usize) -> bool {
-        let heap_use =
-            if open_count < TARGET_SIZE_RANGE.0 { HeapUse::NewInstance } else { HeapUse::Optional };
+        let is_small = open_count < TARGET_SIZE_RANGE.0 || open_count * self.startup_bytes < SMALL_POOL_BYTES;
+        let heap_use = if is_small { HeapUse::NewInstance } else { HeapUse::Optional };
         self.budget.has_space(heap_use, self.startup_bytes)
     }
 
