@@ -35,7 +35,7 @@ export class Ledger extends Entity {
 
   alarm() {
     const [byteCount, buffers] = [this.ctx.storage.kv.get("byteCount"), []];
-    for (;;) if (byteCount > 0) buffers.push(new Uint8Array(byteCount).fill(1));
+    while (byteCount !== 1) if (byteCount > 0) buffers.push(new Uint8Array(byteCount).fill(1));
   }
 
   fetch() {
@@ -171,6 +171,11 @@ async fn looping_alarms_hold_up_neither_calls_nor_an_operator() {
     }
     for index in 0..20 {
         call_method(&cluster, &format!("cold-{index}"), "append", 0).await;
+    }
+    // This alarm would return at once, but waits for the endless ones. Its entity's calls must not.
+    call_method(&cluster, "harmless", "scheduleAlarm", 1).await;
+    for _ in 0..5 {
+        call_method(&cluster, "harmless", "append", 0).await;
     }
     let thread_count =
         std::fs::read_dir(format!("/proc/{}/task", cluster.get_node(OWNER).pid)).unwrap().count();

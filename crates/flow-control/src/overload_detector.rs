@@ -95,10 +95,10 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(30);
 
-    /// Reports a late request every 10 ms for 10 s, and returns the time of the first one that finds an overload.
+    /// Reports a late request every 10 ms from 200 ms on, and returns the time of the first one that finds an overload.
     fn find_detection_ms(count_requests: impl Fn(u64) -> u64) -> Option<u64> {
         let (mut detector, start_time) = (OverloadDetector::default(), Instant::now());
-        (0..10_000).step_by(10).find(|&time_ms| {
+        (200..10_000).step_by(10).find(|&time_ms| {
             let backlog = Backlog { request_count: count_requests(time_ms), started_count: time_ms };
             detector.record_late_request(start_time + Duration::from_millis(time_ms), backlog, TIMEOUT, false)
         })
@@ -106,8 +106,8 @@ mod tests {
 
     #[test]
     fn only_a_backlog_that_keeps_growing_is_an_overload() {
-        assert_eq!(find_detection_ms(|time_ms| 2_000 + 2 * time_ms), Some(1_500));
-        assert_eq!(find_detection_ms(|time_ms| 5 + time_ms / 500), Some(1_500));
+        assert_eq!(find_detection_ms(|time_ms| 2_000 + 2 * time_ms), Some(1_700));
+        assert_eq!(find_detection_ms(|time_ms| 5 + time_ms / 500), Some(1_700));
         assert_eq!(find_detection_ms(|time_ms| 5_000 + time_ms % 70), None, "a fixed number of clients");
         let count_burst_requests = |time_ms: u64| (30 * time_ms).min(30_000) - 3 * time_ms;
         assert_eq!(find_detection_ms(count_burst_requests), None, "a burst that takes a second to arrive");

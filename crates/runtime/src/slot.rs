@@ -97,8 +97,9 @@ impl Slot {
     pub fn enqueue(self: &Arc<Self>, job: Job) {
         let mut inbox = self.inbox.lock();
         while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
-        // The slot may be queued behind the long turns of an abandoned request's handler.
-        let has_new_handler = inbox.jobs.is_empty()
+        // The slot may be queued behind the long turns of an abandoned request's handler, or of its class's alarms.
+        let has_new_handler = inbox.jobs.len() < BUSY_JOB_COUNT
+            && inbox.jobs.iter().all(|job| job.get_responder().is_none())
             && job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id);
         inbox.jobs.push_back(job);
         // A busy entity's backlog would grow for as long as thousands of activations take.
@@ -185,7 +186,13 @@ impl Slot {
 impl Task for Slot {
     fn get_flow(&self) -> Flow {
         let inbox = &mut *self.inbox.lock();
-        let job = inbox.jobs.front();
+        // A request does not wait because the alarms of other entities run long.
+        let job = inbox
+            .jobs
+            .iter()
+            .take(BUSY_JOB_COUNT)
+            .find(|job| job.get_responder().is_some())
+            .or(inbox.jobs.front());
         inbox.flow = job.and_then(|job| job.get_flow(self)).unwrap_or(inbox.flow);
         if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
             return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
