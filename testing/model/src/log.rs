@@ -9,6 +9,11 @@
 //!
 //! Likewise, any batches that a relay has ever stored may have been uploaded as a *prepared* segment, before any seal
 //! and while the writer has its lease. Only a close records such a segment, and only within its end index (R10).
+//! The segment may start at the archived index of any earlier version of the manifest.
+//!
+//! A seal may happen at any time, so no rule of failure detection matters, not even a port wrongly found closed. A
+//! writer's leases either last for the failure timeout in its manifest, or are *short*. Any relay may or may not know
+//! that they are short.
 
 mod properties;
 
@@ -52,6 +57,8 @@ pub enum LogFlaw {
     ForgetLeasesInRestart,
     CloseAnyEnsemble,
     SkipLeaseWait,
+    /// A relay reports short leases although the writer has not announced them.
+    AssumeShortLeases,
     TrimBeforeRecording,
     /// Adds a prepared segment to the manifest of the open log.
     RecordPreparedSegment,
@@ -87,6 +94,8 @@ struct Manifest {
     ensemble_index: u8,
     archived_index: u8,
     is_closed: bool,
+    /// Whether a recorded segment does not start right after the one before it.
+    has_gap_or_overlap: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -99,8 +108,16 @@ pub struct LogState {
     /// Every relay may have deleted the batches up to this index.
     trimmed_index: u8,
     sent_round: u8,
-    /// The writer's leases from the rounds up to this one have ended.
+    /// The failure timeout has passed since each round up to this one.
     expired_round: u8,
+    /// The period of a short lease has passed since each round up to this one.
+    short_expired_round: u8,
+}
+
+impl LogState {
+    fn get_expired_round(&self, is_lease_short: bool) -> u8 {
+        if is_lease_short { self.short_expired_round } else { self.expired_round }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +142,7 @@ pub enum LogAction {
     },
     Commit,
     SendHeartbeat,
+    ExpireShortLease,
     ExpireLease,
     SendEnsemblePut,
     ApplyEnsemblePut,
@@ -133,6 +151,8 @@ pub enum LogAction {
     Trim,
     Close {
         ensemble_index: usize,
+        /// The archived index in the manifest from which the recovery's segment was prepared.
+        known_archived_index: u8,
         /// The last batch of the recovery's prepared segment, or 0 if it has none.
         prepared_index: u8,
         end_index: u8,
@@ -144,7 +164,7 @@ pub struct LogModel {
     pub batch_count: u8,
     pub round_count: u8,
     pub max_restart_count: usize,
-
+    pub has_short_leases: bool,
     pub max_damaged_count: u8,
     pub flaw: Option<LogFlaw>,
     roles: Vec<Role>,
@@ -173,6 +193,7 @@ impl LogModel {
             round_count,
             max_restart_count: max_restart_count
                 .max(roles.iter().filter(|role| **role == Role::Rejoining).count()),
+            has_short_leases: true,
             max_damaged_count: 2,
             flaw: None,
             roles: roles.into(),
@@ -215,6 +236,9 @@ impl LogModel {
 
     /// The end index of every recovery that can close the log now, whichever seal replies it has received.
     fn list_end_indexes(&self, state: &LogState, ensemble_index: usize) -> BTreeSet<u8> {
+        // A relay that does not know of short leases only makes the recovery wait longer, which any recovery may do.
+        let expired_round =
+            state.get_expired_round(self.has_short_leases || self.has_flaw(LogFlaw::AssumeShortLeases));
         let list_replies = |(node_index, member_index): (usize, usize)| {
             let node = state.nodes[node_index];
             let sealed = node.processes.into_iter().enumerate().filter(|(_, process)| process.is_sealed);
@@ -244,7 +268,7 @@ impl LogModel {
             };
             let replies: Vec<_> = choices.iter().map(select_reply).collect();
             let outcome = evaluate_seal(LogId(0), self.get_ensemble(ensemble_index), &replies, false).ok()?;
-            let has_waited = outcome.lease_end.as_secs() <= state.expired_round.into();
+            let has_waited = outcome.lease_end.as_secs() <= expired_round.into();
             (has_waited || self.has_flaw(LogFlaw::SkipLeaseWait)).then_some(outcome.end_index.0 as u8)
         };
         (0..choices.iter().map(Vec::len).product()).filter_map(evaluate_combination).collect()
@@ -276,7 +300,13 @@ impl LogModel {
         let end_index = manifest.is_closed.then_some(archived_index);
         let template = self.manifests[usize::from(manifest.ensemble_index)].clone();
         let changed = change.apply(&LogManifest { archived_index, end_index, ..template }).ok()?;
+        let previous_indexes =
+            [archived_index].into_iter().chain(changed.segments.iter().map(|segment| segment.last_batch));
+        let is_contiguous = previous_indexes
+            .zip(&changed.segments)
+            .all(|(index, segment)| segment.first_batch == index.next());
         Some(Manifest {
+            has_gap_or_overlap: manifest.has_gap_or_overlap || !is_contiguous,
             ensemble_index: changed.ensemble.generation.0 as u8,
             archived_index: changed.archived_index.0 as u8,
             is_closed: changed.is_closed(),
@@ -330,7 +360,11 @@ impl Model for LogModel {
                 state.commit_index < self.get_quorum_value(state, |process| process.durable_index),
             ),
             (LogAction::SendHeartbeat, state.sent_round < self.round_count),
-            (LogAction::ExpireLease, state.expired_round < state.sent_round),
+            (LogAction::ExpireShortLease, state.short_expired_round < state.sent_round),
+            (
+                LogAction::ExpireLease,
+                !self.has_short_leases && state.expired_round < state.short_expired_round,
+            ),
             (
                 LogAction::SendEnsemblePut,
                 state.phase == ChangePhase::CatchingUp && is_proposed && has_caught_up,
@@ -351,9 +385,14 @@ impl Model for LogModel {
         );
         for ensemble_index in (0..=manifest.ensemble_index.into()).filter(|_| !manifest.is_closed) {
             for end_index in self.list_end_indexes(state, ensemble_index) {
-                let create_close =
-                    |prepared_index| LogAction::Close { ensemble_index, prepared_index, end_index };
-                actions.extend((0..=prepared_limit).map(create_close));
+                for known_archived_index in 0..=manifest.archived_index {
+                    actions.extend((0..=prepared_limit).map(|prepared_index| LogAction::Close {
+                        ensemble_index,
+                        known_archived_index,
+                        prepared_index,
+                        end_index,
+                    }));
+                }
             }
         }
     }
@@ -390,6 +429,7 @@ impl Model for LogModel {
             }
             LogAction::Commit => state.commit_index += 1,
             LogAction::SendHeartbeat => state.sent_round += 1,
+            LogAction::ExpireShortLease => state.short_expired_round += 1,
             LogAction::ExpireLease => state.expired_round += 1,
             LogAction::SendEnsemblePut => state.phase = ChangePhase::Recording,
             LogAction::ApplyEnsemblePut => {
@@ -402,14 +442,14 @@ impl Model for LogModel {
                 state.manifest = self.apply_change(state.manifest, LogChange::AddSegments(segments))?;
             }
             LogAction::Trim => state.trimmed_index += 1,
-            LogAction::Close { ensemble_index, prepared_index, mut end_index } => {
+            LogAction::Close { ensemble_index, known_archived_index, prepared_index, mut end_index } => {
                 let mut segments = vec![create_segment(archived_index, end_index)];
-                if archived_index < prepared_index && prepared_index <= end_index {
+                if known_archived_index < prepared_index && prepared_index <= end_index {
                     if self.has_flaw(LogFlaw::CloseAtPreparedSegment) {
                         end_index = prepared_index;
                     }
                     segments = vec![
-                        create_segment(archived_index, prepared_index),
+                        create_segment(known_archived_index, prepared_index),
                         create_segment(prepared_index, end_index),
                     ];
                 }

@@ -67,6 +67,9 @@ fn create_ownership_model(flaw: Option<OwnershipFlaw>) -> OwnershipModel {
 fn small_models_are_correct() {
     check_log_models(SMALL_CHANGES, &[(1, 0, 1), (0, 1, 1)]);
     check_log_models(&[REPLACE_ONE], &[(2, 0, 0)]);
+    let mut long_leases = LogModel::new(REPLACE_ONE_OF_FOUR, 0, 1, 1);
+    long_leases.has_short_leases = false;
+    assert_correct("leases that last for the failure timeout", run_checker(long_leases));
     assert_correct("ownership", run_checker(create_ownership_model(None)));
     assert_correct("manifest", run_checker(ManifestModel { writer_count: 3, flaw: None }));
 }
@@ -93,9 +96,10 @@ fn each_flaw_has_a_counterexample() {
     use LogFlaw::*;
     let data_flaws =
         [RecordBeforeCatchUp, SkipJointQuorum, TrustRestartedMembers, CloseAnyEnsemble, TrimBeforeRecording];
-    for flaw in data_flaws.into_iter().chain([ForgetLeasesInRestart, SkipLeaseWait]) {
+    for flaw in data_flaws.into_iter().chain([ForgetLeasesInRestart, SkipLeaseWait, AssumeShortLeases]) {
         let batch_count = u8::from(data_flaws.contains(&flaw));
         let mut model = LogModel::new(REPLACE_ONE_OF_FOUR, batch_count, 1 - batch_count, 3);
+        model.has_short_leases = flaw != AssumeShortLeases;
         model.flaw = Some(flaw);
         assert!(has_counterexample(run_checker(model)), "{flaw:?}");
     }

@@ -13,10 +13,14 @@ pub(super) fn list_properties() -> Vec<Property<LogModel>> {
         Property::<LogModel>::always("the segments of an open log hold only commits", |_, state| {
             state.manifest.is_closed || state.manifest.archived_index <= state.commit_index
         }),
+        Property::<LogModel>::always("the segments hold each batch once", |_, state| {
+            !state.manifest.has_gap_or_overlap
+        }),
         // A round that is sent after the close has not expired, so this covers quorum reads too.
         Property::<LogModel>::always("the writer of a closed log has no lease", |model, state| {
             !state.manifest.is_closed
-                || model.get_quorum_value(state, |process| process.granted_round) <= state.expired_round
+                || model.get_quorum_value(state, |process| process.granted_round)
+                    <= state.get_expired_round(model.has_short_leases)
         }),
         Property::<LogModel>::always(
             "a member of the recorded ensemble can supply every commit",
@@ -39,6 +43,12 @@ pub(super) fn list_properties() -> Vec<Property<LogModel>> {
         ),
         Property::<LogModel>::sometimes("a close records a batch that was not committed", |model, state| {
             model.batch_count == 0 || state.commit_index < state.manifest.archived_index
+        }),
+        Property::<LogModel>::sometimes("a log is closed before its failure timeout", |model, state| {
+            model.round_count == 0
+                || !model.has_short_leases
+                || state.manifest.is_closed
+                    && model.get_quorum_value(state, |process| process.granted_round) > state.expired_round
         }),
         Property::<LogModel>::sometimes("the close overtakes the ensemble's put", |_, state| {
             state.manifest.is_closed
