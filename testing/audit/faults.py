@@ -107,7 +107,7 @@ def pause_owner(cluster: LocalCluster, victims: Victims) -> Fault:
 
 
 def pause_for_about_one_lease(cluster: LocalCluster, node: str) -> None:
-    """After 340 ms a relay uploads the log's tail and successors read it. The lease ends after 750 ms."""
+    """After 250 ms a relay uploads the log's tail and successors read it. The failure timeout is 550 ms."""
     cluster.send_signal([node], signal.SIGSTOP)
     time.sleep(random.uniform(0.3, 0.9))
     cluster.send_signal([node], signal.SIGCONT)

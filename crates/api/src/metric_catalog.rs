@@ -140,6 +140,7 @@ define_catalog! {
     Counter pindb_relay_corruptions_total: "1 if this relay found its files damaged at start-up.";
     Gauge pindb_relay_credit_bytes: "The free space that this relay offers to hosts.";
     Gauge pindb_relay_disk_failed: "1 if a disk error has stopped the relay role.";
+    Counter pindb_relay_suspicions_total: "Times that a host of this relay closed its port or was silent for a third of log.failure_timeout_ms.";
     Counter pindb_relay_syncs_total: "Calls of fdatasync on this relay's files.";
     Gauge pindb_relay_used_bytes: "The part of this relay's files that is in use.";
     Counter pindb_relay_written_bytes_total: "Bytes that were written to this relay's files.";

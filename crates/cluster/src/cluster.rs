@@ -181,7 +181,7 @@ impl Cluster {
 
     /// The open log, if this host takes on more partitions. One without a lease may be about to lose its own.
     pub(crate) fn get_accepting_log(&self) -> Option<Arc<OwnedLog>> {
-        self.get_owned_log().filter(|owned| self.membership.is_active() && owned.log.has_lease(None))
+        self.get_owned_log().filter(|owned| self.membership.is_active() && owned.log.has_recent_quorum())
     }
 
     /// Whether every partition of every known placement group has an owner.

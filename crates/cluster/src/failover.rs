@@ -286,9 +286,9 @@ pub(crate) async fn sweep_logs(cluster: Arc<Cluster>) {
     let mut backoff_factor = 1;
     loop {
         membership.sleep_with_jitter(backoff_factor * membership.config.get_node_timeout()).await;
-        // A coordinator without a lease is probably cut off or overloaded itself.
-        let has_lost_lease = cluster.get_owned_log().is_some_and(|owned| !owned.log.has_lease(None));
-        if membership.get_coordinator().is_err() || has_lost_lease {
+        // A coordinator without a quorum is probably cut off or overloaded itself.
+        let has_lost_quorum = cluster.get_owned_log().is_some_and(|owned| !owned.log.has_recent_quorum());
+        if membership.get_coordinator().is_err() || has_lost_quorum {
             continue;
         }
         let mut log_ids: Vec<LogId> = {

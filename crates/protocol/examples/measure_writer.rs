@@ -27,7 +27,8 @@ fn measure_writer(records_per_second: f64, batch_interval_us: u64) {
         |id: u64| NodeInstance { node_id: id.to_string().as_str().into(), boot_id: BootId(id) };
     let relays: Vec<_> = (1..=5).map(create_instance).collect();
     let config = LogWriterConfig { batch_interval_us, ..LogWriterConfig::default() };
-    let manifest = LogManifest::new(LogId(1), create_instance(0), relays.clone(), config.lease_period_ms);
+    let manifest =
+        LogManifest::new(LogId(1), create_instance(0), relays.clone(), config.get_failure_timeout_ms());
     let mut writer = LogWriter::new(config, &manifest, Duration::ZERO);
     let keys: Vec<_> =
         (0..30_000).map(|index| EntityKey::new("Flight", &index.to_string()).unwrap()).collect();

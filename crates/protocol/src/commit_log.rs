@@ -53,6 +53,11 @@ pub trait CommitLog: Send + Sync + 'static {
     /// Whether the read lease is valid now, and also at the sender's Unix time if the request carried one (R6).
     fn has_lease(&self, sender_time_ms: Option<u64>) -> bool;
 
+    /// Whether three relays have answered a recent heartbeat. This shows the host's health, and permits no read.
+    fn has_recent_quorum(&self) -> bool {
+        self.has_lease(None)
+    }
+
     /// `on_confirmed` succeeds once a quorum has acknowledged a message that was sent after this call (R6).
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback);
 }

@@ -9,8 +9,10 @@ use crate::{BatchIndex, Ensemble, Generation, LogId, Mutation, NodeInstance, Seg
 pub struct LogManifest {
     pub log_id: LogId,
     pub writer: NodeInstance,
-    /// The writer's lease period. Recovery uses this value, so nodes may be configured differently.
-    pub lease_period_ms: u64,
+    /// The silence after which relays recover the log. It is also an upper bound on the writer's lease period, so
+    /// nodes may be configured differently.
+    #[serde(rename = "lease_period_ms")]
+    pub failure_timeout_ms: u64,
     /// The latest ensemble.
     pub ensemble: Ensemble,
     /// Every batch up to this index is in `segments` or was pruned.
@@ -27,12 +29,12 @@ impl LogManifest {
         log_id: LogId,
         writer: NodeInstance,
         members: Vec<NodeInstance>,
-        lease_period_ms: u64,
+        failure_timeout_ms: u64,
     ) -> Self {
         Self {
             log_id,
             writer,
-            lease_period_ms,
+            failure_timeout_ms,
             ensemble: Ensemble { generation: Generation(1), members },
             archived_index: BatchIndex(0),
             segments: Vec::new(),

@@ -53,7 +53,7 @@ impl WireMessage for RecoveryReply {}
 pub struct LogDescription {
     pub writer: NodeInstance,
     pub ensemble: Ensemble,
-    pub lease_period_ms: u64,
+    pub failure_timeout_ms: u64,
 }
 
 /// Identifies a heartbeat. Relays return it unchanged.
@@ -87,6 +87,9 @@ pub enum RelayMessage {
     Closed { log_id: LogId },
     /// The writer has recorded an ensemble without the recipient.
     Dismissed { log_id: LogId, description: LogDescription },
+    /// Every past and future lease on the log is shorter than its failure timeout by at least `reduction`. The
+    /// process `recipient` needs protocol version 2.
+    ShortLeases { log_id: LogId, recipient: BootId, reduction: Duration },
 }
 
 impl RelayMessage {
@@ -162,7 +165,8 @@ pub struct SealReply {
     pub status: MemberStatus,
     /// The relay has acknowledged nothing beyond this index, and never will (R7).
     pub last_index: BatchIndex,
-    /// The time since the relay last granted a lease on this log or, if it never did, since it started.
+    /// The time since the relay last granted a lease on this log or, if it never did, since it started. It includes
+    /// the `reduction` of [`RelayMessage::ShortLeases`], so the lease has ended when it reaches the failure timeout.
     pub time_since_lease: Duration,
 }
 

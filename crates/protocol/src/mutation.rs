@@ -17,6 +17,7 @@ pub enum Mutation {
     R8TakeShortestTail,
     R8CloseAnyEnsemble,
     R9SkipLeaseWait,
+    R9ExceedAnnouncedLease,
     R10TrimBeforeRecording,
     R11AssumeFailedPutApplied,
     R11DeletePendingLayers,

@@ -25,6 +25,8 @@ use crate::wakeup::Wakeup;
 use crate::{LogConfig, RecoveryError, recover_log};
 
 const CANDIDATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A busy host, or one with distant relays, can be without a lease for this long although it has a quorum.
+const MAX_LEASE_GAP: Duration = Duration::from_millis(400);
 
 type Writer = LogWriter<ConfirmCallback>;
 type Action = WriterAction<ConfirmCallback>;
@@ -71,7 +73,7 @@ impl HostLog {
         let manifest = loop {
             let members = selector.select_relays(&[], &[]);
             let manifest =
-                LogManifest::new(log_id, context.instance.clone(), members, config.lease_period_ms);
+                LogManifest::new(log_id, context.instance.clone(), members, config.get_failure_timeout_ms());
             if manifest.ensemble.is_valid_for(&context.instance.node_id) {
                 break manifest;
             }
@@ -100,7 +102,7 @@ impl HostLog {
         for (tasks, wakeup) in [(tasks, &log.wakeup), (&tasks.to_lease_scope(), &log.heartbeat_wakeup)] {
             tasks.spawn(run_timeouts(Arc::downgrade(&log), wakeup.clone(), log.context.environment.clone()));
         }
-        log.context.tasks.spawn(sample_log(log.clone(), Duration::from_millis(manifest.lease_period_ms)));
+        log.context.tasks.spawn(sample_log(log.clone(), Duration::from_millis(manifest.failure_timeout_ms)));
 
         // The caller learns of an early end in the same way as of a later one.
         let _ = log.wait_for_completion(Writer::request_quorum).await;
@@ -276,6 +278,10 @@ impl CommitLog for HostLog {
 
     fn has_lease(&self, sender_time_ms: Option<u64>) -> bool {
         self.lease.is_valid(&*self.context.environment, sender_time_ms)
+    }
+
+    fn has_recent_quorum(&self) -> bool {
+        self.lease.was_valid_within(&*self.context.environment, MAX_LEASE_GAP)
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {

@@ -1,4 +1,4 @@
-//! Uploads a silent log's tail while its lease runs out, so that the recovery only has to record the segments.
+//! Uploads a silent log's tail during the failure timeout or the lease, so that the recovery only has to record the segments.
 //!
 //! These segments count only once a recovery records them (R8), and it records only those that end within the
 //! tail that its seal found. One index never has two payloads, so it does not matter when a batch was read.
@@ -71,9 +71,21 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
     context: NodeContext,
     archive: Archive,
     manifest: LogManifest,
+    previous: Option<PreparedTail>,
     read_batches: impl Fn(BatchIndex) -> F,
 ) -> Vec<SegmentReference> {
     let (log_id, mut last_index) = (manifest.log_id, manifest.archived_index);
+    let mut segments = match previous {
+        Some(previous) => previous.0.await.to_vec(),
+        None => Vec::new(),
+    };
+    segments.retain(|segment| {
+        let is_next = segment.first_batch == last_index.next();
+        if is_next {
+            last_index = segment.last_batch;
+        }
+        is_next
+    });
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_UPLOADS));
     let mut uploads = Vec::new();
     let mut start_upload = |batches: Vec<Batch>, permit| {
@@ -99,22 +111,26 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
             break;
         }
     }
-    join_all(uploads).await.into_iter().filter_map(|output| output.ok()??).collect()
+    segments.extend(join_all(uploads).await.into_iter().filter_map(|output| output.ok()??));
+    segments
 }
 
 impl PreparedTail {
     /// `read_batches` returns the relay's own batches for the segment that starts at an index, or `None` once the
-    /// writer has been heard again. That bounds the cost of a false suspicion.
+    /// writer has been heard again. Segments of `previous` that continue `manifest` are reused. Both bound the cost of
+    /// false suspicions.
     pub fn start_uploads<F: Future<Output = Option<Vec<Batch>>> + Send + 'static>(
         context: &NodeContext,
         archive: &Archive,
         manifest: &LogManifest,
+        previous: Option<Self>,
         read_batches: impl Fn(BatchIndex) -> F + Send + 'static,
     ) -> Self {
         let task = context.tasks.spawn(upload_tail(
             context.clone(),
             archive.clone(),
             manifest.clone(),
+            previous,
             read_batches,
         ));
         Self(task.map(|output| output.ok().flatten().unwrap_or_default().into()).boxed().shared())

@@ -30,6 +30,12 @@ impl ReadLease {
         self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
+    /// Whether the lease is valid, or ended less than `duration` ago. This permits no read.
+    pub fn was_valid_within(&self, environment: &dyn Environment, duration: Duration) -> bool {
+        let end = Duration::from_micros(self.end_us.load(Ordering::SeqCst));
+        !end.is_zero() && environment.get_monotonic_time() < end + duration
+    }
+
     pub fn is_valid(&self, environment: &dyn Environment, sender_time_ms: Option<u64>) -> bool {
         // The clock is read first because the end can shrink: the lease held at `now` if it does so afterwards.
         let now = environment.get_monotonic_time();

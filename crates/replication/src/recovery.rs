@@ -44,7 +44,7 @@ pub async fn recover_log(
     archive: &Archive,
     log_id: LogId,
 ) -> Result<LogManifest, RecoveryError> {
-    run_recovery(context, archive, read_manifest(archive, log_id).await?, None).await
+    run_recovery(context, archive, read_manifest(archive, log_id).await?, None, drop).await
 }
 
 /// Like [`recover_log`], but returns `None` and seals nothing unless the relays confirm that the writer has lost
@@ -71,19 +71,21 @@ pub async fn recover_log_if_silent(
             }
         }
     }
-    run_recovery(context, archive, manifest, None).await.map(Some)
+    run_recovery(context, archive, manifest, None, drop).await.map(Some)
 }
 
 async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, RecoveryError> {
     archive.read_log_manifest(log_id).await?.ok_or(RecoveryError::NotFound)
 }
 
-/// `manifest` may be stale, because the put that closes the log checks the ensemble again.
+/// `manifest` may be stale, because the put that closes the log checks the ensemble again. If the recovery uploads
+/// segments beyond `prepared_tail`, it calls `on_tail_uploaded` with the expected result of that put.
 pub(crate) async fn run_recovery(
     context: &NodeContext,
     archive: &Archive,
     manifest: LogManifest,
     prepared_tail: Option<&PreparedTail>,
+    on_tail_uploaded: impl Fn(LogManifest),
 ) -> Result<LogManifest, RecoveryError> {
     if manifest.is_closed() {
         return Ok(manifest);
@@ -97,7 +99,7 @@ pub(crate) async fn run_recovery(
         Recovery::new(RecoveryConfig::default(), log_id, decisions.get_recovery_options(log_id));
     let (mut until_tail_read, mut until_tail_uploaded) = (Duration::ZERO, Duration::ZERO);
     let mut copied_bytes = 0;
-    let mut known_manifest = Some(manifest);
+    let mut known_manifest = Some(manifest.clone());
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
         while let Some(action) = recovery.poll_action(get_time()) {
@@ -143,6 +145,11 @@ pub(crate) async fn run_recovery(
                 }
                 RecoveryAction::ChangeManifest(change) => {
                     until_tail_uploaded = get_time() - start_time;
+                    if copied_bytes > 0
+                        && let Ok(predicted_manifest) = change.apply(&manifest)
+                    {
+                        on_tail_uploaded(predicted_manifest);
+                    }
                     pending.push(Box::pin(async move {
                         Completion::ManifestChanged(change_manifest(archive, log_id, &change).await)
                     }));

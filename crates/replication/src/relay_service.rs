@@ -32,9 +32,9 @@ use crate::{RelayConfig, read_operator_decisions, recover_log};
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_QUEUED_EVENTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 64;
-const MAX_PREPARED_TAILS: usize = 4;
+const MAX_PREPARED_TAILS: usize = 8;
 const MAX_READ_BYTES: u64 = 16 << 20;
-/// A log's tail is prepared at most once in this time.
+/// How long the segments of a prepared tail are remembered.
 const PREPARED_TAIL_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What the relay's failure detector finds.
@@ -62,7 +62,8 @@ struct Relay {
     wakeup: Wakeup,
     /// The manifests of silent logs, which save a recovery its first read.
     manifests: Mutex<BTreeMap<LogId, LogManifest>>,
-    prepared_tails: Mutex<BTreeMap<LogId, PreparedTail>>,
+    /// Each with its expiry time.
+    prepared_tails: Mutex<BTreeMap<LogId, (Duration, PreparedTail)>>,
     disk_log: Arc<DiskLog>,
     read_permits: Arc<Semaphore>,
     probe_server: ProbeServer,
@@ -112,6 +113,7 @@ impl RelayService {
         register_service(&relay.context, Service::Probe, &relay, Relay::handle_probe_request);
         tasks.to_lease_scope().spawn(relay.clone().run_timeouts());
         tasks.spawn(relay.clone().run_ticks());
+        tasks.spawn(relay.clone().handle_closed_ports(relay.context.network.subscribe_closed_ports()));
         Ok(Self { relay })
     }
 
@@ -173,13 +175,12 @@ impl Relay {
             RelayAction::ReadManifest { log_id } => {
                 drop(self.context.tasks.spawn(self.clone().read_manifest(log_id)))
             }
-            RelayAction::PrepareRecovery { log_id } => {
-                drop(self.context.tasks.spawn(self.clone().prepare_recovery(log_id)))
-            }
+            RelayAction::PrepareRecovery { log_id } => self.prepare_recovery(log_id),
             RelayAction::Recover { log_id } => {
                 drop(self.context.tasks.spawn(self.clone().run_recovery(log_id)))
             }
             RelayAction::Suspected { log_id, writer } => {
+                metrics::counter!("pindb_relay_suspicions_total").increment(1);
                 drop(self.events.send(RelayEvent::LogSuspected { log_id, writer }))
             }
             RelayAction::Closed { log_id } => tracing::debug!(%log_id, "a relayed log was closed"),
@@ -194,9 +195,9 @@ impl Relay {
         self.update_core(|core, now| core.handle_manifest(now, log_id, manifest.as_ref()));
     }
 
-    async fn prepare_recovery(self: Arc<Self>, log_id: LogId) {
+    fn prepare_recovery(self: &Arc<Self>, log_id: LogId) {
         let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
-        let (relay, min_silence) = (self.clone(), Duration::from_millis(manifest.lease_period_ms) / 4);
+        let (relay, min_silence) = (self.clone(), Duration::from_millis(manifest.failure_timeout_ms) / 4);
         let read_batches = move |first_index| {
             let relay = relay.clone();
             async move {
@@ -207,26 +208,39 @@ impl Relay {
                 Some(tasks.run_blocking(move || relay.read_batches(log_id, indexes, SEGMENT_BYTES)).await)
             }
         };
-        let tail = {
-            let mut tails = self.prepared_tails.lock();
-            if tails.len() >= MAX_PREPARED_TAILS || tails.contains_key(&log_id) {
-                return;
-            }
-            let tail = PreparedTail::start_uploads(&self.context, &self.archive, &manifest, read_batches);
-            tails.entry(log_id).or_insert(tail).clone()
-        };
-        if let Some(predicted_manifest) = tail.predict_manifest(&manifest).await {
-            drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
+        let (mut tails, now) = (self.prepared_tails.lock(), self.context.environment.get_monotonic_time());
+        tails.retain(|_, (expiry_time, _)| now < *expiry_time);
+        let previous = tails.remove(&log_id).map(|(_, tail)| tail);
+        if tails.len() >= MAX_PREPARED_TAILS {
+            return;
         }
-        tokio::time::sleep(PREPARED_TAIL_LIFETIME).await;
-        self.prepared_tails.lock().remove(&log_id);
+        let tail =
+            PreparedTail::start_uploads(&self.context, &self.archive, &manifest, previous, read_batches);
+        tails.insert(log_id, (now + PREPARED_TAIL_LIFETIME, tail.clone()));
+        let relay = self.clone();
+        self.context.tasks.spawn(async move {
+            if let Some(predicted_manifest) = tail.predict_manifest(&manifest).await {
+                let elapsed = relay.context.environment.get_monotonic_time() - now;
+                tracing::info!(%log_id, ?elapsed, "uploaded the tail of a silent log");
+                relay.announce_tail(predicted_manifest);
+            }
+        });
+    }
+
+    fn announce_tail(&self, predicted_manifest: LogManifest) {
+        drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
     }
 
     async fn run_recovery(self: Arc<Self>, log_id: LogId) {
         let manifest = self.manifests.lock().remove(&log_id);
-        let tail = self.prepared_tails.lock().get(&log_id).cloned();
+        let now = self.context.environment.get_monotonic_time();
+        let entry = self.prepared_tails.lock().get(&log_id).cloned();
+        let tail = entry.and_then(|(expiry_time, tail)| (now < expiry_time).then_some(tail));
+        let announce_tail = |predicted_manifest| self.announce_tail(predicted_manifest);
         let result = match manifest {
-            Some(manifest) => run_recovery(&self.context, &self.archive, manifest, tail.as_ref()).await,
+            Some(manifest) => {
+                run_recovery(&self.context, &self.archive, manifest, tail.as_ref(), announce_tail).await
+            }
             None => recover_log(&self.context, &self.archive, log_id).await,
         };
         self.update_core(|core, now| core.handle_recovery_ended(now, log_id, result.as_ref().ok()));
@@ -240,6 +254,17 @@ impl Relay {
         loop {
             self.wakeup.wait_until_due(&*self.context.environment, &mut Timer::default()).await;
             self.update_core(RelayCore::handle_timeout);
+        }
+    }
+
+    async fn handle_closed_ports(self: Arc<Self>, mut processes: broadcast::Receiver<NodeInstance>) {
+        loop {
+            match processes.recv().await {
+                Ok(process) => self.update_core(|core, now| core.handle_closed_port(now, &process)),
+                // The failure timeout covers the missed reports.
+                Err(broadcast::error::RecvError::Lagged(_)) => {}
+                Err(broadcast::error::RecvError::Closed) => return,
+            }
         }
     }
 

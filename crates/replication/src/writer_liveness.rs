@@ -12,7 +12,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(PartialEq, Eq)]
 pub(crate) enum WriterLiveness {
-    /// A seal quorum has heard nothing for a lease period.
+    /// A seal quorum has heard nothing for the failure timeout.
     Silent,
     /// A member has heard the writer, which may still have its quorum.
     Heard,
@@ -26,7 +26,7 @@ pub(crate) async fn probe_writer_liveness(context: &NodeContext, manifest: &LogM
     if liveness != WriterLiveness::Silent {
         return liveness;
     }
-    tokio::time::sleep(Duration::from_millis(manifest.lease_period_ms / 3)).await;
+    tokio::time::sleep(Duration::from_millis(manifest.failure_timeout_ms / 3)).await;
     probe_members(context, manifest).await
 }
 
@@ -37,7 +37,7 @@ async fn probe_members(context: &NodeContext, manifest: &LogManifest) -> WriterL
     let mut replies = send_probes(context, &remaining_nodes, &request, PROBE_TIMEOUT);
     let mut is_heard = false;
     while let Some((node_id, reply)) = replies.next().await {
-        if matches!(reply, ProbeReply::Silence(silence) if silence >= Duration::from_millis(manifest.lease_period_ms))
+        if matches!(reply, ProbeReply::Silence(silence) if silence >= Duration::from_millis(manifest.failure_timeout_ms))
         {
             remaining_nodes.retain(|remaining| *remaining != node_id);
         } else {

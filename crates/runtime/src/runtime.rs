@@ -181,7 +181,7 @@ impl Runtime {
     pub async fn wait_until_serving(&self) {
         self.host.scheduler.run_closure(|| ()).await;
         if let Some(partition) = self.list_open_partitions().pop()
-            && !partition.owned.log.has_lease(None)
+            && !partition.owned.log.has_recent_quorum()
         {
             let (sender, receiver) = tokio::sync::oneshot::channel();
             partition.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::{NodeId, NodeInstance, SiteId};
-use tokio::sync::mpsc;
+use tokio::sync::{broadcast, mpsc};
 use tokio::time::Instant;
 
+use crate::network::MAX_QUEUED_CLOSED_PORTS;
 use crate::{AcceptedPeers, Lane, MessageHandler, Network, PeerAddress, RequestError, Responder, Service};
 use pindb_executor::TaskScope;
 
@@ -43,6 +44,7 @@ struct Endpoint {
     handlers: Mutex<BTreeMap<Service, Arc<dyn MessageHandler>>>,
     addresses: Mutex<BTreeMap<NodeId, PeerAddress>>,
     accepted_peers: Arc<AcceptedPeers>,
+    closed_ports: broadcast::Sender<NodeInstance>,
 }
 
 impl Endpoint {
@@ -92,6 +94,7 @@ impl MemoryNetwork {
             handlers: Mutex::default(),
             addresses,
             accepted_peers,
+            closed_ports: broadcast::Sender::new(MAX_QUEUED_CLOSED_PORTS),
         });
         let previous = self.endpoints.lock().insert(endpoint.address.address.clone(), endpoint.clone());
         drop(previous);
@@ -102,6 +105,13 @@ impl MemoryNetwork {
             guard.0.tasks.wait_until_cancelled().await;
         });
         Arc::new(NodeNetwork { network: self.clone(), endpoint })
+    }
+
+    /// Tells every node that the port of `process` is closed, whether or not the process has ended.
+    pub fn report_closed_port(&self, process: &NodeInstance) {
+        for endpoint in self.endpoints.lock().values() {
+            let _ = endpoint.closed_ports.send(process.clone());
+        }
     }
 
     fn transmit(
@@ -225,6 +235,10 @@ impl Network for NodeNetwork {
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {
         self.endpoint.addresses.lock().get(node_id).cloned()
+    }
+
+    fn subscribe_closed_ports(&self) -> broadcast::Receiver<NodeInstance> {
+        self.endpoint.closed_ports.subscribe()
     }
 
     fn accepted_peers(&self) -> &Arc<AcceptedPeers> {

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pindb_protocol::{NodeId, NodeInstance, SiteId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
 
 use crate::AcceptedPeers;
 
 /// The largest payload of one message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub(crate) const MAX_QUEUED_CLOSED_PORTS: usize = 64;
 
 /// The receiver of a message within a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,6 +113,10 @@ pub trait Network: Send + Sync + 'static {
     fn set_address(&self, node_id: &NodeId, address: PeerAddress);
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress>;
+
+    /// Yields each process whose [`Lane::Lease`] connection to this node has ended, and whose port then refused a
+    /// connection. This is only a hint that the process has ended, since a firewall can cause the same.
+    fn subscribe_closed_ports(&self) -> broadcast::Receiver<NodeInstance>;
 
     fn accepted_peers(&self) -> &Arc<AcceptedPeers>;
 }

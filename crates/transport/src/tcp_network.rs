@@ -13,13 +13,13 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::{NodeId, NodeInstance};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{broadcast, oneshot};
 use tokio::time::Instant;
 use tokio_util::codec::FramedRead;
 
 use crate::frame::{Frame, FrameDecoder, FrameKind, SERVICES};
 use crate::handshake::{Connection, Handshaker, RefusedByPeer};
-use crate::network::LANES;
+use crate::network::{LANES, MAX_QUEUED_CLOSED_PORTS};
 use crate::send_queue::SendQueue;
 use crate::{
     AcceptedPeers, CertificateError, ClusterAuthority, Lane, MessageHandler, Network, PeerAddress, Refusal,
@@ -29,6 +29,7 @@ use pindb_executor::TaskScope;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_PORT_PROBES: usize = 3;
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
 pub struct TcpNetworkOptions<'a> {
@@ -55,6 +56,7 @@ pub struct TcpNetwork {
     next_request_id: AtomicU64,
     /// The connection on which each peer last began to send.
     incoming_links: RwLock<HashMap<(NodeId, Lane), Weak<Link>>>,
+    closed_ports: broadcast::Sender<NodeInstance>,
 }
 
 struct Peer {
@@ -187,6 +189,7 @@ impl TcpNetwork {
             handlers: RwLock::default(),
             next_request_id: AtomicU64::new(1),
             incoming_links: RwLock::default(),
+            closed_ports: broadcast::Sender::new(MAX_QUEUED_CLOSED_PORTS),
         });
         if let Some(listener) = listener {
             network.tasks.spawn(network.clone().accept_connections(listener));
@@ -222,16 +225,36 @@ impl TcpNetwork {
                 return tracing::debug!(%error, "refused a peer connection");
             }
         };
-        let (node_id, address) = (&connection.peer.instance.node_id, &connection.peer.address);
+        let (peer, address, lane) =
+            (connection.peer.instance.clone(), connection.peer.address.clone(), connection.lane);
         let guard = LinkGuard {
-            link: self.create_link(node_id, address, connection.lane),
+            link: self.create_link(&peer.node_id, &address, lane),
             request_error: RequestError::NoReply,
         };
         let _ = connection
             .tasks
             .clone()
-            .spawn(self.exchange_frames(guard.link.clone(), connection, Direction::Incoming))
+            .spawn(self.clone().exchange_frames(guard.link.clone(), connection, Direction::Incoming))
             .await;
+        drop(guard);
+        if lane == Lane::Lease && Box::pin(self.is_port_closed(&peer.node_id, &address.address)).await {
+            tracing::info!(peer = %peer.node_id, "a peer's port is closed");
+            let _ = self.closed_ports.send(peer);
+        }
+    }
+
+    /// A process that is exiting may close its listener last, which resets the connections in its backlog.
+    async fn is_port_closed(&self, node_id: &NodeId, address: &str) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotConnected, UnexpectedEof};
+        for _ in 0..MAX_PORT_PROBES {
+            match self.handshaker.connect(node_id, address, Lane::Control).await.map_err(|error| error.kind())
+            {
+                Err(ConnectionRefused) => return true,
+                Err(BrokenPipe | ConnectionReset | NotConnected | UnexpectedEof) => {}
+                _ => break,
+            }
+        }
+        false
     }
 
     async fn run_outgoing_link(self: Arc<Self>, mut guard: LinkGuard, lane: Lane, connect_time: Instant) {
@@ -397,6 +420,10 @@ impl Network for TcpNetwork {
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {
         self.peers.read().get(node_id).map(|peer| peer.address.clone())
+    }
+
+    fn subscribe_closed_ports(&self) -> broadcast::Receiver<NodeInstance> {
+        self.closed_ports.subscribe()
     }
 
     fn accepted_peers(&self) -> &Arc<AcceptedPeers> {

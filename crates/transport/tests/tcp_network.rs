@@ -186,3 +186,20 @@ async fn exchanges_nothing_until_both_sides_accept_and_caches_only_acceptance() 
         request_echo(&server, "client", "x".into(), TIMEOUT).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_closed_port_but_not_a_connection_that_a_live_peer_ends() {
+    let (client, server) = start_pair(TlsMode::Auto, None).await;
+    let exiting = start_node("exiting", "secret", TlsMode::Auto, None).await;
+    let (server_id, mut closed_ports) = ("server".into(), server.network.subscribe_closed_ports());
+    exiting.network.set_address(&server_id, server.address.clone());
+    for node in [&client, &exiting] {
+        node.network.request(&server_id, Service::Probe, Lane::Lease, Bytes::new(), TIMEOUT).await.unwrap();
+    }
+    // A changed address ends the connections to the node.
+    client.network.set_address(&server_id, PeerAddress { site: "other".into(), ..server.address.clone() });
+    request_echo(&client, "server", Bytes::new(), TIMEOUT).await.unwrap();
+    exiting.tasks.cancel();
+    let process = tokio::time::timeout(TIMEOUT, closed_ports.recv()).await.unwrap().unwrap();
+    assert_eq!(process.node_id.as_str(), "exiting");
+}

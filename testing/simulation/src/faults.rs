@@ -172,6 +172,7 @@ impl Injection {
         match fault {
             Fault::Kill => {
                 process.kill();
+                world.report_closed_port(&process);
                 self.restart_after_delay(&[node_index]).await;
             }
             Fault::PowerLoss => self.cut_power(&[node_index]).await,
@@ -187,6 +188,10 @@ impl Injection {
             Fault::Isolation => {
                 let store_nodes = self.random.bool().then_some(node_index);
                 let links = self.list_links(&[node_index], true);
+                // A firewall between the nodes may reject connections, although the process runs.
+                if store_nodes.is_none() {
+                    world.report_closed_port(&process);
+                }
                 futures::join!(self.block_links(links), self.block_store(store_nodes.into_iter().collect()));
             }
             Fault::Partition | Fault::OneWayPartition => {

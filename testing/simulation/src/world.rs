@@ -150,6 +150,11 @@ impl World {
         self.cache_disks.lock()[node_index].lose_power(&mut random);
     }
 
+    /// Tells every node that the port of `process` is closed, whether or not the process has ended.
+    pub fn report_closed_port(&self, process: &Process) {
+        self.network.report_closed_port(&process.context.instance);
+    }
+
     /// Kills every process of the node, which never runs again.
     pub fn destroy_node(&self, node_index: usize) {
         self.machines.lock()[node_index].is_destroyed = true;

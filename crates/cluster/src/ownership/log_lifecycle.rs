@@ -110,7 +110,7 @@ async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
 /// A host that can send but not receive confirms nothing, yet its heartbeats keep the relays from recovering it.
 async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let (log, timeout) = (&owned.log, cluster.membership.config.get_node_timeout());
-    let is_isolated = || cluster.membership.get_silence() > timeout && !log.has_lease(None);
+    let is_isolated = || cluster.membership.get_silence() > timeout && !log.has_recent_quorum();
     loop {
         let was_isolated = is_isolated();
         let next_check = tokio::time::sleep(timeout);

@@ -186,7 +186,8 @@ impl Recovery {
             member.seal_request = None;
             if let Some(RecoveryReply::Sealed(reply)) = reply {
                 let lease_end = now
-                    + Duration::from_millis(manifest.lease_period_ms).saturating_sub(reply.time_since_lease);
+                    + Duration::from_millis(manifest.failure_timeout_ms)
+                        .saturating_sub(reply.time_since_lease);
                 member.reply =
                     Some(SealedMember { status: reply.status, last_index: reply.last_index, lease_end });
             } else {
@@ -311,7 +312,7 @@ impl Recovery {
         now: Duration,
         manifest: &LogManifest,
     ) -> Result<SealOutcome, RecoveryBlocked> {
-        let lease_end = now + Duration::from_millis(manifest.lease_period_ms);
+        let lease_end = now + Duration::from_millis(manifest.failure_timeout_ms);
         let removed_reply = SealedMember { status: MemberStatus::Lost, last_index: BatchIndex(0), lease_end };
         let evaluate = |max_failed_read_count: u64| {
             let replies = self.members.iter().zip(&manifest.ensemble.members).map(|(member, instance)| {

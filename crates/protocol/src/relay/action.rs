@@ -31,7 +31,7 @@ pub enum RelayAction {
     ReadManifest {
         log_id: LogId,
     },
-    /// This relay will probably run a recovery when the lease period ends. It may upload its batches now.
+    /// This relay will probably run a recovery when the failure timeout ends. It may upload its batches now.
     PrepareRecovery {
         log_id: LogId,
     },

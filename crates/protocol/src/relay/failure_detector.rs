@@ -7,26 +7,26 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{RelayAction, RelayCoreConfig};
-use crate::{BatchIndex, Generation, LogDescription, LogId, LogManifest, NodeId, RelayMessage};
+use crate::{BatchIndex, Generation, LogDescription, LogId, LogManifest, NodeId, NodeInstance, RelayMessage};
 
 /// How often a relay checks its logs and repeats its votes.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A member whose last vote is older than this is dead or has heard from the writer again.
 const VOTE_LIFETIME: Duration = Duration::from_millis(350);
-/// Suspicion begins after this percentage of a lease period, so that successors can prepare.
+/// Suspicion begins after this percentage of the failure timeout, so that successors can prepare.
 const SUSPICION_PERCENT: u32 = 34;
-/// After this percentage the first live member prepares the recovery.
+/// After this percentage the first live member prepares the recovery, and the writer's next message counts as late.
 const PREPARATION_PERCENT: u32 = 45;
 /// After this percentage a log counts as silent.
 const SILENCE_PERCENT: u32 = 60;
 /// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
 const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
-const ABANDONMENT_LEASE_COUNT: u32 = 6;
+const ABANDONMENT_TIMEOUT_COUNT: u32 = 6;
 /// A late message shows that the writer, this relay or the network is overloaded, and that a longer silence need
 /// not be a failure. It adds this multiple of its lateness to the allowance, or twice that if it is not the first.
-const ALLOWANCE_FACTOR: u32 = 3;
-const MAX_ALLOWANCE_LEASE_COUNT: u32 = 4;
+const ALLOWANCE_FACTOR: u32 = 4;
+const MAX_ALLOWANCE_TIMEOUT_COUNT: u32 = 5;
 /// The allowance shrinks by the time between two messages, divided by this.
 const ALLOWANCE_DECAY_DIVISOR: u32 = 4;
 
@@ -51,6 +51,8 @@ struct ManifestRead {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Suspicion {
     next_vote_time: Duration,
+    /// Whether this relay's last vote reported a silence of the whole failure timeout.
+    has_voted_for_recovery: bool,
     /// Whether a manifest read has confirmed the membership. Without the object store, a seal would only turn an
     /// outage that may end by itself into one that cannot.
     has_read_manifest: bool,
@@ -63,6 +65,8 @@ struct Suspicion {
 pub(super) struct FailureDetector {
     pub description: Option<LogDescription>,
     pub is_sealed: bool,
+    /// Whether the writer's port was found closed after its last heartbeat.
+    is_port_closed: bool,
     heard_time: Duration,
     /// Silence that does not count, because recent messages were late. It is zero in a healthy cluster.
     allowance: Duration,
@@ -82,6 +86,7 @@ impl FailureDetector {
         Self {
             description: None,
             is_sealed: false,
+            is_port_closed: false,
             heard_time: now,
             allowance: Duration::ZERO,
             successful_read_count: None,
@@ -100,14 +105,23 @@ impl FailureDetector {
     }
 
     fn extend_allowance(&mut self, gap: Duration) {
-        let lease_period = self.get_lease_period();
-        let lateness = gap.saturating_sub(lease_period / 3);
+        let failure_timeout = self.get_failure_timeout();
+        let lateness = gap.saturating_sub(self.get_preparation_delay());
         let factor = if self.allowance.is_zero() { ALLOWANCE_FACTOR } else { 2 * ALLOWANCE_FACTOR };
-        self.allowance = (self.allowance + factor * lateness).min(MAX_ALLOWANCE_LEASE_COUNT * lease_period);
+        self.allowance =
+            (self.allowance + factor * lateness).min(MAX_ALLOWANCE_TIMEOUT_COUNT * failure_timeout);
     }
 
-    pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
-        self.successful_read_count = is_unreachable.then(|| self.successful_read_count.unwrap_or(0));
+    /// Appends do not reset `is_port_closed`, because their connection may deliver them after the writer's end.
+    pub fn handle_heartbeat(&mut self, is_object_store_unreachable: bool) {
+        self.is_port_closed = false;
+        self.successful_read_count =
+            is_object_store_unreachable.then(|| self.successful_read_count.unwrap_or(0));
+    }
+
+    pub fn handle_closed_port(&mut self, process: &NodeInstance) {
+        self.is_port_closed |=
+            self.description.as_ref().is_some_and(|description| description.writer == *process);
     }
 
     /// Discounts time in which this process did not run: the writer's messages may be waiting in a socket.
@@ -116,31 +130,42 @@ impl FailureDetector {
         self.extend_allowance(pause);
     }
 
-    fn get_lease_period(&self) -> Duration {
+    fn get_failure_timeout(&self) -> Duration {
         self.description
             .as_ref()
-            .map_or(VOTE_LIFETIME, |description| Duration::from_millis(description.lease_period_ms))
+            .map_or(VOTE_LIFETIME, |description| Duration::from_millis(description.failure_timeout_ms))
     }
 
     fn get_suspicion_delay(&self) -> Duration {
-        self.get_lease_period() * SUSPICION_PERCENT / 100
+        self.get_failure_timeout() * SUSPICION_PERCENT / 100
     }
 
+    fn get_preparation_delay(&self) -> Duration {
+        self.get_failure_timeout() * PREPARATION_PERCENT / 100
+    }
+
+    /// A closed port counts as the whole failure timeout once this relay has read the manifest.
     pub fn get_silence(&self, now: Duration) -> Duration {
         if self.successful_read_count >= Some(REQUIRED_READ_COUNT) {
-            return self.get_lease_period();
+            return self.get_failure_timeout();
         }
-        now.saturating_sub(self.heard_time + self.allowance)
+        let silence = now.saturating_sub(self.heard_time + self.allowance);
+        let has_read_manifest = self.suspicion.as_ref().is_some_and(|state| state.has_read_manifest);
+        if self.is_port_closed && has_read_manifest {
+            silence.max(self.get_failure_timeout())
+        } else {
+            silence
+        }
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.get_silence(now) >= self.get_lease_period() * SILENCE_PERCENT / 100
+        self.get_silence(now) >= self.get_failure_timeout() * SILENCE_PERCENT / 100
     }
 
     /// Whether a former member may forget the log. Each late message would create a forgotten log anew, and
     /// cause another read of its manifest.
     pub fn is_abandoned(&self, now: Duration) -> bool {
-        self.get_silence(now) >= ABANDONMENT_LEASE_COUNT * self.get_lease_period()
+        self.get_silence(now) >= ABANDONMENT_TIMEOUT_COUNT * self.get_failure_timeout()
     }
 
     pub fn handle_vote(
@@ -184,7 +209,7 @@ impl FailureDetector {
             self.description = Some(LogDescription {
                 writer: manifest.writer.clone(),
                 ensemble: manifest.ensemble.clone(),
-                lease_period_ms: manifest.lease_period_ms,
+                failure_timeout_ms: manifest.failure_timeout_ms,
             });
             if let Some(suspicion) = &mut self.suspicion {
                 suspicion.has_read_manifest = true;
@@ -210,7 +235,7 @@ impl FailureDetector {
         actions: &mut VecDeque<RelayAction>,
     ) -> Duration {
         self.votes.retain(|vote| now < vote.receive_time + VOTE_LIFETIME);
-        let is_suspected = self.get_silence(now) >= self.get_suspicion_delay();
+        let is_suspected = self.is_port_closed || self.get_silence(now) >= self.get_suspicion_delay();
         let own_index =
             self.description.as_ref().and_then(|description| description.ensemble.find_node(own_node));
         match own_index {
@@ -225,7 +250,9 @@ impl FailureDetector {
         {
             actions.push_back(RelayAction::ReadManifest { log_id });
         }
+        let preparation_time = self.heard_time + self.allowance + self.get_preparation_delay();
         match &self.suspicion {
+            Some(suspicion) if now < preparation_time => suspicion.next_vote_time.min(preparation_time),
             Some(suspicion) => suspicion.next_vote_time,
             None if is_suspected => now + CHECK_INTERVAL,
             None => self.heard_time + self.allowance + self.get_suspicion_delay(),
@@ -240,14 +267,17 @@ impl FailureDetector {
         config: &RelayCoreConfig,
         actions: &mut VecDeque<RelayAction>,
     ) {
-        let (silence, lease_period) = (self.get_silence(now), self.get_lease_period());
+        let (silence, failure_timeout) = (self.get_silence(now), self.get_failure_timeout());
+        let is_preparation_due = silence >= self.get_preparation_delay();
         let Some(description) = &self.description else { return };
         let ensemble = &description.ensemble;
         let suspicion = self.suspicion.get_or_insert_with(|| {
             actions.push_back(RelayAction::Suspected { log_id, writer: description.writer.clone() });
             // A recent read of this ensemble suffices, so that an overloaded writer causes no storm of reads.
+            // The first member needs the current archived index for its uploads, and the current ETag for its put.
             let has_read_manifest = self.last_read.is_some_and(|read| {
-                read.generation == ensemble.generation
+                own_index > 0
+                    && read.generation == ensemble.generation
                     && now < read.time + Duration::from_millis(config.manifest_poll_interval_ms)
             });
             if !has_read_manifest {
@@ -255,15 +285,18 @@ impl FailureDetector {
             }
             Suspicion {
                 next_vote_time: now,
+                has_voted_for_recovery: false,
                 has_read_manifest,
                 is_recovery_prepared: false,
                 justified_time: None,
             }
         });
 
-        // Votes before the lease period has passed do not count. They show which members are alive.
-        if suspicion.next_vote_time <= now {
-            let remaining = lease_period.checked_sub(silence).filter(|remaining| !remaining.is_zero());
+        // Votes before the failure timeout has passed do not count. They show which members are alive.
+        let has_timed_out = silence >= failure_timeout;
+        if suspicion.next_vote_time <= now || has_timed_out != suspicion.has_voted_for_recovery {
+            suspicion.has_voted_for_recovery = has_timed_out;
+            let remaining = failure_timeout.checked_sub(silence).filter(|remaining| !remaining.is_zero());
             suspicion.next_vote_time =
                 now + remaining.map_or(CHECK_INTERVAL, |time| time.min(CHECK_INTERVAL));
             let mut recipients: Vec<_> =
@@ -274,30 +307,37 @@ impl FailureDetector {
         }
 
         let voters = || self.votes.iter().filter_map(|vote| Some((ensemble.find_node(&vote.node_id)?, vote)));
-        if silence >= lease_period * PREPARATION_PERCENT / 100
-            && suspicion.has_read_manifest
-            && !self.is_sealed
+        // With a closed port, a member whose vote has a shorter silence has not read the manifest.
+        let can_recover = |vote: &Vote| !self.is_port_closed || vote.silence >= failure_timeout;
+        let earlier_member_count =
+            voters().filter(|(index, vote)| *index < own_index && can_recover(vote)).count();
+        // All members find a closed port at the same time, so the votes of earlier members may still be in transit.
+        let vote_delay = if self.is_port_closed && own_index > 0 { CHECK_INTERVAL } else { Duration::ZERO };
+
+        // When a partition heals, the writer's next heartbeat must be able to overtake the votes.
+        let is_valid = |vote: &Vote| {
+            vote.silence >= failure_timeout
+                && (self.is_port_closed || vote.first_receive_time + failure_timeout / 4 <= now)
+        };
+        let vote_count = 1 + voters().filter(|(_, vote)| is_valid(vote)).count();
+        let is_justified = self.is_sealed || has_timed_out && vote_count >= ensemble.get_seal_quorum();
+        suspicion.justified_time = is_justified.then(|| suspicion.justified_time.unwrap_or(now));
+        // Every live member before this one gets a turn first, and so does the recovery that sealed this relay.
+        let turn = earlier_member_count as u64 + u64::from(self.is_sealed);
+        let start_delay = vote_delay + Duration::from_millis(turn * config.recovery_takeover_ms);
+        let is_recovery_due = suspicion.justified_time.is_some_and(|time| time + start_delay <= now);
+        if !suspicion.has_read_manifest {
+            return;
+        }
+        if is_preparation_due
+            && turn == 0
+            && (vote_delay.is_zero() || is_recovery_due)
             && voters().count() + 1 >= ensemble.get_seal_quorum()
-            && voters().all(|(index, _)| index > own_index)
             && !std::mem::replace(&mut suspicion.is_recovery_prepared, true)
         {
             actions.push_back(RelayAction::PrepareRecovery { log_id });
         }
-        // When a partition heals, the writer's next heartbeat must be able to overtake the votes.
-        let is_valid =
-            |vote: &Vote| vote.silence >= lease_period && vote.first_receive_time + lease_period / 4 <= now;
-        let vote_count = 1 + voters().filter(|(_, vote)| is_valid(vote)).count();
-        if !self.is_sealed && (silence < lease_period || vote_count < ensemble.get_seal_quorum()) {
-            suspicion.justified_time = None;
-            return;
-        }
-        // Every live member before this one gets a turn first, and so does the recovery that sealed this relay.
-        let turn =
-            voters().filter(|(index, _)| *index < own_index).count() as u64 + u64::from(self.is_sealed);
-        let start_time = *suspicion.justified_time.get_or_insert(now)
-            + Duration::from_millis(turn * config.recovery_takeover_ms);
-        if start_time <= now && suspicion.has_read_manifest && !self.is_recovering {
-            self.is_recovering = true;
+        if is_recovery_due && !std::mem::replace(&mut self.is_recovering, true) {
             actions.push_back(RelayAction::Recover { log_id });
         }
     }

@@ -42,6 +42,8 @@ struct RelayLog {
     unsynced_bytes: u64,
     /// No lease on the log was granted after this time.
     lease_time: Duration,
+    /// By how much the writer's leases are known to be shorter than the log's failure timeout.
+    lease_reduction: Duration,
     detector: FailureDetector,
 }
 
@@ -57,6 +59,7 @@ impl RelayLog {
 struct Seal {
     last_index: BatchIndex,
     lease_time: Duration,
+    lease_reduction: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -124,6 +127,7 @@ impl RelayCore {
                 received_index: BatchIndex(0),
                 unsynced_bytes: 0,
                 lease_time: self.forgotten_lease_time,
+                lease_reduction: Duration::ZERO,
                 detector: FailureDetector::new(now),
             }
         })
@@ -174,7 +178,7 @@ impl RelayCore {
                     let log = self.open_log(now, log_id);
                     log.lease_time = log.lease_time.max(now);
                     let detector = &mut log.detector;
-                    detector.set_object_store_unreachable(is_object_store_unreachable);
+                    detector.handle_heartbeat(is_object_store_unreachable);
                     let is_capacity_due =
                         description.is_some() || round.number.is_multiple_of(CAPACITY_REPORT_ROUNDS);
                     detector.description = description.or(detector.description.take());
@@ -206,6 +210,11 @@ impl RelayCore {
                     self.check_logs(now);
                 }
             }
+            RelayMessage::ShortLeases { log_id, reduction, .. } => {
+                if let Some(log) = self.logs.get_mut(&log_id) {
+                    log.lease_reduction = reduction;
+                }
+            }
             RelayMessage::Closed { log_id } => self.close_log(now, log_id),
             RelayMessage::Dismissed { log_id, description } => {
                 if let Some(log) = self.logs.get_mut(&log_id) {
@@ -213,6 +222,12 @@ impl RelayCore {
                 }
             }
         }
+    }
+
+    /// Reports that the connection from `process` has ended, and that its port refuses new ones.
+    pub fn handle_closed_port(&mut self, now: Duration, process: &NodeInstance) {
+        self.logs.values_mut().for_each(|log| log.detector.handle_closed_port(process));
+        self.check_logs(now);
     }
 
     /// Applies R4 and R7 to a writer's message. Returns whether it is accepted, and answers it if not.
@@ -328,7 +343,7 @@ impl RelayCore {
         Some(SealReply {
             status,
             last_index: seal.last_index,
-            time_since_lease: now.saturating_sub(seal.lease_time),
+            time_since_lease: now.saturating_sub(seal.lease_time).saturating_add(seal.lease_reduction),
         })
     }
 
@@ -338,7 +353,11 @@ impl RelayCore {
         }
         let log = self.open_log(now, log_id);
         log.detector.is_sealed = true;
-        let seal = Seal { last_index: log.durable_index, lease_time: log.lease_time };
+        let seal = Seal {
+            last_index: log.durable_index,
+            lease_time: log.lease_time,
+            lease_reduction: log.lease_reduction,
+        };
         self.seals.insert(log_id, seal);
         seal
     }

@@ -5,9 +5,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LogWriterConfig {
-    /// How long a heartbeat's acknowledgement permits local reads, and how long relays wait before a failover.
+    /// How long relays wait for a silent host before a failover. A higher `lease_period_ms` replaces this value.
+    pub failure_timeout_ms: u64,
+    /// How long a heartbeat's acknowledgement permits local reads. A failover after a crash takes at least this long.
     pub lease_period_ms: u64,
-    /// How much earlier than the relays the writer ends its lease, to allow for clock drift.
+    /// How much earlier than the relays the writer ends its lease, for clock drift. At least a tenth of `lease_period_ms` applies.
     pub lease_margin_ms: u64,
     /// The time between heartbeats.
     pub heartbeat_interval_ms: u64,
@@ -46,8 +48,9 @@ pub struct LogWriterConfig {
 impl Default for LogWriterConfig {
     fn default() -> Self {
         Self {
-            lease_period_ms: 750,
-            lease_margin_ms: 75,
+            failure_timeout_ms: 550,
+            lease_period_ms: 300,
+            lease_margin_ms: 30,
             heartbeat_interval_ms: 100,
             relay_timeout_ms: 800,
             relay_stall_timeout_ms: 2000,
@@ -73,12 +76,21 @@ impl Default for LogWriterConfig {
 pub struct InvalidLogConfig(&'static str);
 
 impl LogWriterConfig {
+    /// The value for the log's manifest, which must not be less than the lease period (R9).
+    pub fn get_failure_timeout_ms(&self) -> u64 {
+        self.failure_timeout_ms.max(self.lease_period_ms)
+    }
+
+    /// How long the writer uses a lease.
+    pub(super) fn get_usable_lease_ms(&self) -> u64 {
+        self.lease_period_ms.saturating_sub(self.lease_margin_ms.max(self.lease_period_ms / 10))
+    }
+
     pub fn validate(&self) -> Result<(), InvalidLogConfig> {
-        let lease_ms = self.lease_period_ms.saturating_sub(self.lease_margin_ms);
         let requirements = [
             (self.heartbeat_interval_ms > 0, "heartbeat_interval_ms must be positive"),
             (
-                lease_ms > self.heartbeat_interval_ms,
+                self.get_usable_lease_ms() > self.heartbeat_interval_ms,
                 "lease_period_ms must exceed lease_margin_ms plus heartbeat_interval_ms",
             ),
             (

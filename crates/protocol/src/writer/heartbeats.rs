@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{LogWriter, State, WriterAction};
-use crate::{Ensemble, HeartbeatRound, LogDescription, Mutation, RelayMessage};
+use crate::{Ensemble, HeartbeatRound, LogDescription, Mutation, NodeInstance, RelayMessage};
 
 impl<T> LogWriter<T> {
     /// Reads may be answered locally while the time is less than the result. The result can decrease in
@@ -16,7 +16,10 @@ impl<T> LogWriter<T> {
         if Mutation::R6NeverEndLease.is_active() {
             return round.send_time + Duration::from_secs(3600);
         }
-        round.send_time + Duration::from_millis(self.config.lease_period_ms - self.config.lease_margin_ms)
+        if Mutation::R9ExceedAnnouncedLease.is_active() {
+            return round.send_time + Duration::from_millis(self.config.get_failure_timeout_ms() * 9 / 10);
+        }
+        round.send_time + Duration::from_millis(self.config.get_usable_lease_ms())
     }
 
     /// Completes `token` once a quorum has acknowledged a heartbeat that is sent after this call.
@@ -96,6 +99,14 @@ impl<T> LogWriter<T> {
         self.send(informed, self.build_heartbeat(None));
     }
 
+    /// The message is not repeated: without it, a recovery waits for the whole failure timeout.
+    pub(super) fn announce_short_leases(&mut self, member: &NodeInstance) {
+        let reduction =
+            Duration::from_millis(self.config.get_failure_timeout_ms() - self.config.lease_period_ms);
+        let message = RelayMessage::ShortLeases { log_id: self.log_id, recipient: member.boot_id, reduction };
+        self.send(vec![member.node_id.clone()], message);
+    }
+
     fn build_heartbeat(&self, description: Option<LogDescription>) -> RelayMessage {
         RelayMessage::Heartbeat {
             log_id: self.log_id,
@@ -115,7 +126,7 @@ impl<T> LogWriter<T> {
         LogDescription {
             writer: self.instance.clone(),
             ensemble: ensemble.clone(),
-            lease_period_ms: self.config.lease_period_ms,
+            failure_timeout_ms: self.config.get_failure_timeout_ms(),
         }
     }
 }

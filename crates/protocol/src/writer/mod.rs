@@ -114,10 +114,10 @@ impl<T> LogWriter<T> {
     /// Starts to write the empty log of `manifest`, which must already be in the object store (R5).
     ///
     /// # Panics
-    /// If `config` is invalid, or `manifest` is not that of an empty log with `config`'s lease period.
+    /// If `config` is invalid, or `manifest` is not that of an empty log with `config`'s failure timeout.
     pub fn new(config: LogWriterConfig, manifest: &LogManifest, now: Duration) -> Self {
         assert_eq!(config.validate(), Ok(()));
-        assert_eq!(manifest.lease_period_ms, config.lease_period_ms);
+        assert_eq!(manifest.failure_timeout_ms, config.get_failure_timeout_ms());
         assert!(manifest.archived_index == BatchIndex(0) && !manifest.is_closed());
         assert!(manifest.ensemble.is_valid_for(&manifest.writer.node_id));
         Self {
@@ -185,8 +185,12 @@ impl<T> LogWriter<T> {
             (RelayResponse::LeaseGranted { round, generation, progress }, Some(member))
                 if round <= self.round =>
             {
+                let is_first_lease = member.granted_round.number == 0;
                 member.handle_progress(progress, &self.tail);
                 member.handle_lease(round, generation, &self.config);
+                if is_first_lease {
+                    self.announce_short_leases(sender);
+                }
             }
             (RelayResponse::Capacity { capacity_bytes }, Some(member)) => {
                 member.capacity_bytes = capacity_bytes

@@ -51,7 +51,7 @@ proptest! {
         let (log_id, member, archived_index) = (LOG_ID, create_instance("relay", 5), BatchIndex(3));
         let batches = vec![Batch { index: BatchIndex(4), payload: vec![1, 2, 3].into() }];
         let ensemble = Ensemble { generation: Generation(2), members: vec![member.clone(); 3] };
-        let description = LogDescription { writer: member.clone(), ensemble, lease_period_ms: 750 };
+        let description = LogDescription { writer: member.clone(), ensemble, failure_timeout_ms: 750 };
         let round = HeartbeatRound { number: 9, send_time: ms(1500) };
         let boot_ids = || [member.boot_id].into();
         for message in [

@@ -198,3 +198,109 @@ fn writer_that_cannot_reach_the_object_store_is_recovered_only_if_its_relays_can
     harness.run_for(ms(10_000));
     harness.assert_closed_without_loss();
 }
+
+fn report_closed_port(harness: &mut Harness, relay_indexes: std::ops::Range<usize>) {
+    for relay in &mut harness.relays[relay_indexes] {
+        relay.core.handle_closed_port(harness.now, &harness.manifest.writer);
+    }
+}
+
+#[test]
+fn a_closed_port_leaves_only_the_wait_for_the_lease() {
+    for dead_relay_count in 0..=2 {
+        let mut harness = start_with_dead_writer(5);
+        harness.relays[..dead_relay_count].iter_mut().for_each(|relay| relay.is_up = false);
+        harness.run_for(ms(15));
+        report_closed_port(&mut harness, dead_relay_count..5);
+        // The harness asserts that the writer's lease ends before the log is closed.
+        harness.run_for(ms(345));
+        harness.assert_closed_without_loss();
+        assert_eq!(harness.recoveries.len(), 1);
+    }
+}
+
+#[test]
+fn a_port_that_is_closed_to_two_relays_causes_no_failover() {
+    let mut harness = Harness::start(5);
+    harness.relays[..2].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
+    harness.run_load(ms(20));
+    report_closed_port(&mut harness, 0..2);
+    for relay in &mut harness.relays[2..] {
+        relay.core.handle_closed_port(harness.now, &create_instance("writer", 0));
+    }
+    harness.run_load(ms(3000));
+    assert!(harness.recoveries.is_empty());
+}
+
+#[test]
+fn a_closed_port_seals_nothing_while_the_object_store_is_down() {
+    let mut harness = start_with_dead_writer(5);
+    harness.is_object_store_up = false;
+    harness.run_for(ms(15));
+    report_closed_port(&mut harness, 0..5);
+    harness.run_for(ms(2000));
+    harness.is_writer_paused = false;
+    harness.run_for(ms(100));
+    harness.is_object_store_up = true;
+    harness.run_load(ms(2000));
+    assert!(harness.recoveries.is_empty());
+}
+
+#[test]
+fn a_relay_reports_shorter_leases_only_if_the_writer_announced_them() {
+    for reduction in [None, Some(ms(250))] {
+        let (writer, member) = (create_instance("writer", 1), create_instance("relay", 2));
+        let mut relay =
+            RelayCore::new(RelayCoreConfig::default(), member.clone(), DiskContents::default(), ms(0));
+        let heartbeat = RelayMessage::Heartbeat {
+            log_id: LOG_ID,
+            boot_ids: [member.boot_id].into(),
+            archived_index: BatchIndex(0),
+            round: HeartbeatRound { number: 1, send_time: ms(0) },
+            description: None,
+            is_object_store_unreachable: false,
+        };
+        relay.handle_message(ms(1000), &writer, heartbeat);
+        if let Some(reduction) = reduction {
+            let message = RelayMessage::ShortLeases { log_id: LOG_ID, recipient: member.boot_id, reduction };
+            relay.handle_message(ms(1010), &writer, message);
+        }
+        let reply = relay.seal(ms(1030), LOG_ID, &member).unwrap();
+        assert_eq!(reply.time_since_lease, ms(30) + reduction.unwrap_or_default());
+    }
+}
+
+#[test]
+fn a_lease_period_above_the_failure_timeout_delays_the_failover() {
+    let config = LogWriterConfig { lease_period_ms: 5000, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    harness.is_writer_paused = true;
+    harness.run_for(ms(4800));
+    assert!(harness.recoveries.is_empty());
+    harness.run_for(ms(300));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn the_lease_has_no_gap_with_a_round_trip_of_100_ms() {
+    let mut harness = Harness::start(5);
+    harness.relays.iter_mut().for_each(|relay| relay.delay = ms(50));
+    for _ in 0..2000 {
+        harness.run_for(ms(1));
+        assert!(harness.writer.get_lease_end() > harness.now + ms(50));
+    }
+}
+
+#[test]
+fn frequent_stalls_of_200_ms_do_not_delay_a_failover() {
+    let mut harness = start_with_dead_writer(5);
+    for _ in 0..20 {
+        harness.run_for(ms(200));
+        harness.is_writer_paused = false;
+        harness.run_load(ms(50));
+        harness.is_writer_paused = true;
+    }
+    assert!(harness.recoveries.is_empty());
+    harness.run_for(ms(570));
+    assert_eq!(harness.recoveries.len(), 1);
+}

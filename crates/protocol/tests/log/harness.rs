@@ -108,7 +108,7 @@ impl Harness {
         let relays: Vec<_> = (0..relay_count).map(create_relay).collect();
         let members = relays.iter().take(ENSEMBLE_SIZE).map(|relay| relay.instance.clone()).collect();
         let manifest =
-            LogManifest::new(LOG_ID, create_instance("writer", 1), members, config.lease_period_ms);
+            LogManifest::new(LOG_ID, create_instance("writer", 1), members, config.get_failure_timeout_ms());
         let mut harness = Self {
             now: ms(0),
             events: BTreeMap::new(),

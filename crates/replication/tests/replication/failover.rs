@@ -256,3 +256,46 @@ async fn a_tail_of_many_segments_is_uploaded_before_the_seal() {
     assert_eq!(cluster.wait_until_closed(log.log_id(), SECOND).await, predicted_manifest);
     entity.assert_restored(&cluster, &predicted_manifest).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_needs_one_put_and_no_read_after_the_seal_even_after_a_false_suspicion() {
+    let (cluster, _log, entity) = start_writing().await;
+    let first_relay = cluster.get_node(1);
+    cluster.network.set_delivery_policy(|message| {
+        if *message.sender == format_node_id(0) { vec![] } else { vec![ONE_WAY_DELAY] }
+    });
+    let first_prediction = wait_for_uploaded_tail(&first_relay.relay).await;
+    cluster.network.set_delivery_policy(|_| vec![ONE_WAY_DELAY]);
+    sleep(3 * SECOND / 2).await;
+    cluster.get_node(0).crash();
+    let crash_time = tokio::time::Instant::now();
+    let prediction = wait_for_uploaded_tail(&first_relay.relay).await;
+    assert!(prediction.segments.starts_with(&first_prediction.segments));
+    // The failure timeout, the votes, the seal and one request to the object store.
+    let failure_timeout = Duration::from_millis(LogConfig::default().failure_timeout_ms);
+    let mut events = first_relay.relay.subscribe_events();
+    tokio::time::sleep_until(crash_time + failure_timeout + 5 * ONE_WAY_DELAY + STORE_LATENCY).await;
+    assert!(matches!(events.try_recv(), Ok(RelayEvent::LogClosed { manifest }) if manifest == prediction));
+    entity.assert_restored(&cluster, &prediction).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_relay_that_can_read_the_manifest_recovers_a_log_whose_port_is_closed() {
+    for recovering_index in [1, 2] {
+        let (cluster, _log, entity) = start_writing().await;
+        (1..recovering_index).for_each(|index| cluster.get_node(index).set_store_latency(ONE_DAY));
+        let mut events = cluster.get_node(recovering_index).relay.subscribe_events();
+        cluster.get_node(0).crash();
+        sleep(3 * ONE_WAY_DELAY).await;
+        cluster.network.report_closed_port(&cluster.get_node(0).context.instance);
+        sleep(Duration::from_millis(LogConfig::default().lease_period_ms) + STORE_LATENCY).await;
+        let events: Vec<_> = std::iter::from_fn(|| events.try_recv().ok()).collect();
+        let [_, RelayEvent::TailUploaded { predicted_manifest }, RelayEvent::LogClosed { manifest }] =
+            &events[..]
+        else {
+            panic!("unexpected events: {events:?}");
+        };
+        assert_eq!(manifest, predicted_manifest);
+        entity.assert_restored(&cluster, manifest).await;
+    }
+}

@@ -128,6 +128,35 @@ pub fn log_is_sealed_while_its_owner_holds_a_fresh_lease() {
 }
 
 #[test]
+pub fn firewall_closes_the_port_of_an_owner_that_holds_a_lease() {
+    check_scenario(Settings { max_clock_drift: 0.04, ..Settings::default() }, async |world, target| {
+        world.isolate_nodes(&[target.owner.node_index]);
+        sleep_ms(15).await;
+        world.report_closed_port(&target.owner);
+        sleep_ms(500).await;
+        assert!(target.is_log_closed());
+    });
+}
+
+#[test]
+fn failover_follows_a_crash_sooner_than_a_silent_death() {
+    for (site_delay_ms, is_port_closed, max_duration_ms) in
+        [(5, true, 600), (5, false, 900), (50, true, 1100), (50, false, 1400)]
+    {
+        check_scenario(Settings { site_delay_ms, ..Settings::default() }, async |world, target| {
+            target.owner.kill();
+            sleep_ms(3 * site_delay_ms).await;
+            if is_port_closed {
+                world.report_closed_port(&target.owner);
+            }
+            sleep_ms(max_duration_ms - 3 * site_delay_ms).await;
+            let owner = world.find_owner(&target.key);
+            assert!(owner.is_some(), "no owner after {max_duration_ms} ms");
+        });
+    }
+}
+
+#[test]
 fn successor_dies_before_it_archives() {
     check_scenario(Settings::default(), async |world, target| {
         world.destroy_node(target.owner.node_index);

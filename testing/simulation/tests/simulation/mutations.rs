@@ -27,6 +27,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R8TakeShortestTail, owner_and_two_most_advanced_relays_are_destroyed, "P1"),
     (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "P1"),
     (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),
+    (Mutation::R9ExceedAnnouncedLease, firewall_closes_the_port_of_an_owner_that_holds_a_lease, "R9"),
     (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "R10"),
     (
         Mutation::R11AssumeFailedPutApplied,
