@@ -6,6 +6,7 @@
 
 mod cursor;
 mod decode;
+mod holes;
 mod logs;
 mod page;
 mod plan;

@@ -231,8 +231,12 @@ impl Planner {
             let problem = format!("the segment with batch {} is missing", position.batch);
             return Err(ArchiveError::from_damage(format_args!("log {log_id}"), problem).into());
         }
-        if self.read_leaves(partition).await?.iter().any(|leaf| position < get_oldest_start(leaf)) {
-            return Err(ChangeFeedError::CursorExpired(partition));
+        for leaf in self.read_leaves(partition).await? {
+            if position < get_oldest_start(&leaf) {
+                return Err(ChangeFeedError::CursorExpired(partition));
+            }
+            let end = LogPosition { batch: hole.next_batch, ..position };
+            self.feed.archive.check_hole_is_empty(&leaf, position..end).await?;
         }
         Ok(hole.next_batch)
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::{Checkpoint, LogPosition, PartitionManifest};
+use pindb_protocol::partition_manifest::{Checkpoint, LogPosition, LogRange, PartitionManifest};
 use pindb_protocol::{
-    EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence,
+    EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, SegmentReference,
+    Sequence,
 };
 
 use super::commit_pages::CommitPages;
@@ -245,13 +246,26 @@ impl Archive {
         Ok((layers, entities.concat()))
     }
 
-    /// The partition's runs from `start` on, segment by segment. Pruned segments are found by listing. They
-    /// can overlap, and can include uploads that were never recorded, which hold the same batches (R3).
+    /// The partition's runs from `start` on, segment by segment.
     pub(crate) async fn stream_retained_runs(
         &self,
         manifest: &PartitionManifest,
         start: LogPosition,
     ) -> Result<BoxStream<'_, Result<Vec<LogRun>>>> {
+        let inputs = self.list_retained_segments(manifest, start).await?;
+        let loads = stream::iter(inputs).map(move |(range, segment)| async move {
+            Ok(self.load_log_runs(&range, &segment, &[]).await?.0)
+        });
+        Ok(loads.buffered(CONCURRENT_INDEX_READS).boxed())
+    }
+
+    /// The segments of the partition's log ranges from `start` on. Pruned segments are found by listing. They
+    /// can overlap, and can include uploads that were never recorded, which hold the same batches (R3).
+    pub(crate) async fn list_retained_segments(
+        &self,
+        manifest: &PartitionManifest,
+        start: LogPosition,
+    ) -> Result<Vec<(LogRange, SegmentReference)>> {
         let mut inputs = Vec::new();
         for range in manifest.get_ranges_from(start).collect::<Vec<_>>() {
             let log = self.require_log_manifest(range.log_id).await?;
@@ -268,9 +282,6 @@ impl Archive {
                     .map(|segment| (range, segment)),
             );
         }
-        let loads = stream::iter(inputs).map(move |(range, segment)| async move {
-            Ok(self.load_log_runs(&range, &segment, &[]).await?.0)
-        });
-        Ok(loads.buffered(CONCURRENT_INDEX_READS).boxed())
+        Ok(inputs)
     }
 }

@@ -202,3 +202,27 @@ async fn deleted_segments_cause_an_error_and_no_gap() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_oldest_pruned_segments_causes_an_error_and_no_gap() {
+    // The entity of the lost commit has later commits in the first case only.
+    for (entity_count, deleted_count) in [(1, 1), (5, 1), (1, 5)] {
+        let config = ArchiveConfig { merge_segment_count: 0, ..create_eager_config(10_000) };
+        let cluster = TestCluster::new(FaultyStore::new(0), config, 0);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(0));
+        let mut stopped_consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+        stopped_consumer.read_to_end(100).await.unwrap();
+        for index in 0..5 {
+            host.append_commit(&mut model, &create_key(index % entity_count), 3);
+            host.archive_tail().await;
+            sleep_seconds(20).await;
+        }
+        for path in &host.archive.list_paths("segments").await.unwrap()[..deleted_count] {
+            host.archive.delete_object(path).await.unwrap();
+        }
+        for mut consumer in [stopped_consumer, Consumer::new(&cluster, Arc::default(), "0/1")] {
+            let error = consumer.read_to_end(100).await.unwrap_err();
+            assert!(error.to_string().contains("the segment with sequence 1 is missing"), "{error}");
+        }
+    }
+}

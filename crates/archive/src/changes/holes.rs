@@ -1,0 +1,109 @@
+//! Decides whether batches that no segment holds had commits of a partition.
+//!
+//! A log's manifest does not record which pruned segments garbage collection has deleted, so the listing cannot tell
+//! that from a loss, such as by a lifecycle rule of the bucket. But every commit in a pruned segment is in a
+//! checkpoint, and sequences are consecutive.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::{Checkpoint, LogPosition, PartitionManifest};
+use pindb_protocol::{EntityKey, Sequence};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::restore::pieces::{PieceQuery, collect_addresses};
+use crate::restore::run::LogRun;
+use crate::store::read_cache::ReadMode;
+
+const CONCURRENT_READS: usize = 16;
+
+type Sequences = BTreeMap<EntityKey, Sequence>;
+
+fn create_gap_error(key: &EntityKey, previous: Sequence) -> ArchiveError {
+    ArchiveError::from_damage(key, format!("the segment with sequence {} is missing", previous.next()))
+}
+
+impl Archive {
+    /// Fails if `hole` had a commit of `leaf`. The hole must not begin before the leaf's oldest checkpoint.
+    pub(super) async fn check_hole_is_empty(
+        &self,
+        leaf: &PartitionManifest,
+        hole: Range<LogPosition>,
+    ) -> Result<()> {
+        let earlier = (leaf.iterate_checkpoints().rfind(|checkpoint| checkpoint.replay_start <= hole.start))
+            .expect("the hole is inside the retention window");
+        let later = (leaf.iterate_checkpoints().find(|checkpoint| checkpoint.replay_start >= hole.end))
+            .unwrap_or(&leaf.checkpoint);
+        if earlier.layers == later.layers {
+            return Ok(());
+        }
+        let (mut sequences, mut unchecked) =
+            futures::try_join!(self.read_sequences(earlier), self.read_sequences(later))?;
+        // `sequences` advances to the start of the hole. `unchecked` has the entities that have changed after that,
+        // until their next commit is found.
+        unchecked
+            .retain(|key, sequence| leaf.partition.contains(key) && sequences.get(key) < Some(&*sequence));
+        let inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
+        let mut segments = stream::iter(inputs)
+            .map(|(range, segment)| async move {
+                let start = LogPosition { epoch: range.epoch, batch: segment.first_batch };
+                self.load_log_runs(&range, &segment, &[]).await.map(|loaded| (start, loaded))
+            })
+            .buffered(CONCURRENT_READS)
+            .boxed();
+        let mut checks = Vec::new();
+        while let Some(key) = unchecked.keys().next() {
+            let Some((start, (runs, updates))) =
+                segments.try_next().await?.filter(|(start, _)| *start < later.replay_start)
+            else {
+                return Err(create_gap_error(key, sequences.get(key).copied().unwrap_or_default()));
+            };
+            let mut previous_sequences = Sequences::new();
+            for (key, metadata) in updates {
+                let sequence = sequences.entry(key.clone()).or_default();
+                if start < hole.start {
+                    *sequence = metadata.sequence.max(*sequence);
+                    if unchecked.get(&key) <= Some(&*sequence) {
+                        unchecked.remove(&key);
+                    }
+                } else if unchecked.remove(&key).is_some() && metadata.sequence != sequence.next() {
+                    previous_sequences.insert(key, *sequence);
+                }
+            }
+            if !previous_sequences.is_empty() {
+                checks.push(self.check_next_commits(runs, previous_sequences));
+            }
+        }
+        drop(segments);
+        stream::iter(checks).buffered(CONCURRENT_READS).boxed().try_collect().await
+    }
+
+    async fn read_sequences(&self, checkpoint: &Checkpoint) -> Result<Sequences> {
+        let entities = self.load_checkpoint(checkpoint).await?.1;
+        let mut sequences = Sequences::new();
+        sequences.extend(entities.into_iter().map(|(key, metadata)| (key, metadata.sequence)));
+        Ok(sequences)
+    }
+
+    /// Fails unless `runs` hold the commit after each of `previous_sequences`.
+    async fn check_next_commits(&self, runs: Vec<LogRun>, previous_sequences: Sequences) -> Result<()> {
+        let create_query = |key| PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run));
+        let queries = Vec::from_iter(previous_sequences.keys().map(create_query));
+        let mut blocks = self.fetch_blocks(collect_addresses(&queries), ReadMode::Direct).await?;
+        let check_pieces = move || {
+            for (query, (key, previous)) in queries.iter().zip(previous_sequences) {
+                let pieces = blocks.take_pieces(query)?;
+                if !pieces
+                    .iter()
+                    .any(|piece| piece.completes_commit() && piece.metadata.sequence == previous.next())
+                {
+                    return Err(create_gap_error(&key, previous));
+                }
+            }
+            Ok(())
+        };
+        self.run_decoder(check_pieces).await
+    }
+}
