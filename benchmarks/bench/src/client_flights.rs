@@ -71,7 +71,7 @@ impl FlightSession for ClientSession {
                 flight,
                 "holdSeat",
                 arguments,
-                Idempotency::Key(format!("{:032x}", request.idempotency_key)),
+                Idempotency::NewKey(format!("{:032x}", request.idempotency_key)),
             )
             .await?
             .hold_id)

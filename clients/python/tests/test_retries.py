@@ -96,6 +96,19 @@ def test_the_outcome_covers_all_attempts(first_reply: Reply, expected: Outcome) 
     assert raised.value.idempotency_key == node.requests[0].headers["idempotency-key"]
 
 
+@pytest.mark.parametrize(
+    ("status", "code", "expected"),
+    [(429, "overloaded", "unknown"), (422, "application_error", "not_applied")],
+)
+def test_only_an_error_after_the_lookup_of_the_callers_key_resolves_an_earlier_request(
+    status: int, code: str, expected: Outcome
+) -> None:
+    error = {"code": code, "message": "", "outcome": "not_applied", "retry_after_ms": 1_000_000}
+    with start_node(Reply(status, json.dumps({"error": error}))) as node, pytest.raises(PindbError) as raised:
+        node.entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
+    assert (raised.value.code, raised.value.outcome) == (code, expected)
+
+
 def test_calls_go_to_the_owner_until_it_fails() -> None:
     with (
         start_node(Reply(), Reply(), TRUNCATED) as owner,

@@ -56,8 +56,10 @@ pub enum Idempotency {
     /// Every attempt carries the same new key.
     #[default]
     GeneratedKey,
-    /// Every attempt carries this key.
+    /// Every attempt carries this key. An error's outcome also covers earlier requests with the key.
     Key(String),
+    /// Like `Key`, for a caller that has no unresolved request with the key. An outcome covers only this request.
+    NewKey(String),
     /// The server refuses the request if it attempts any effect. It needs no key, and so causes no commit.
     ReadOnly,
     /// Nothing does: the request has no key, and is repeated only after a `not_applied` error.

@@ -25,6 +25,8 @@ pub(crate) struct Request {
     method: Method,
     path: Uri,
     idempotency_key: Option<HeaderValue>,
+    /// Whether the caller chose the key, so that an earlier request may have had it.
+    pub has_caller_key: bool,
     /// Whether the request may be sent again after an unknown outcome.
     pub is_repeatable: bool,
     /// JSON, or empty.
@@ -54,7 +56,9 @@ impl Request {
         let key = match idempotency {
             Idempotency::GeneratedKey => Some(format!("{:032x}", rand::random::<u128>())),
             // HTTP/1.1 removes the white space around a value, and HTTP/2 forbids it.
-            Idempotency::Key(key) => Some(key.trim_matches([' ', '\t']).to_owned()),
+            Idempotency::Key(key) | Idempotency::NewKey(key) => {
+                Some(key.trim_matches([' ', '\t']).to_owned())
+            }
             Idempotency::ReadOnly | Idempotency::None => None,
         };
         Ok(Self {
@@ -62,6 +66,7 @@ impl Request {
             path: Uri::try_from(path)
                 .map_err(|error| Error::invalid_request(format!("the request's path is invalid: {error}")))?,
             idempotency_key: key.map(encode_idempotency_key).transpose()?,
+            has_caller_key: matches!(idempotency, Idempotency::Key(_)),
             is_repeatable: *idempotency != Idempotency::None,
             body: Bytes::new(),
             is_read_only: false,

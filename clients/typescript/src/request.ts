@@ -27,6 +27,8 @@ export interface Request {
   /** The headers whose values repeat between requests. */
   headers: Header[];
   idempotencyKey?: string;
+  /** Whether the caller chose the key, so that an earlier request may have had it. */
+  hasCallerKey?: boolean;
   body?: string;
   startTime: number;
   deadline: number;
@@ -72,6 +74,7 @@ export class RequestFactory {
       path: `${target.path}/${suffix}`,
       headers,
       idempotencyKey,
+      hasCallerKey: options.idempotencyKey != null && !isReadOnly,
       body: body && encodeJson(body),
       startTime,
       // A longer delay overflows in setTimeout.

@@ -78,6 +78,20 @@ test("the outcome covers all attempts", async (context) => {
   }
 });
 
+test("only an error after the lookup of the caller's key resolves an earlier request", async (context) => {
+  for (const [status, code, outcome] of [
+    [429, "overloaded", "unknown"],
+    [422, "application_error", "not_applied"],
+  ] as const) {
+    const body = JSON.stringify({
+      error: { code, message: "", outcome: "not_applied", retry_after_ms: 1e6 },
+    });
+    const { entity } = await startNode(context, (response) => response.writeHead(status).end(body));
+    await assert.rejects(entity.callWithOptions("hold", [], { idempotencyKey: "a" }), { code, outcome });
+    await assert.rejects(entity.call("hold"), { code, outcome: "not_applied" });
+  }
+});
+
 test("calls go to the owner until it fails", async (context) => {
   const owner = await startNode(context, succeed, succeed, disconnect);
   const seed = await startNode(context, (response) =>

@@ -42,6 +42,18 @@ async fn the_outcome_covers_all_attempts() {
 }
 
 #[tokio::test]
+async fn a_refusal_does_not_resolve_an_earlier_request_with_the_same_key() {
+    let node = start_node(&[Reply::Error(401, "not_applied")]).await;
+    for (idempotency, expected) in [
+        (Idempotency::Key("a".into()), Outcome::Unknown),
+        (Idempotency::NewKey("b".into()), Outcome::NotApplied),
+    ] {
+        let result = connect(&node.url).call_with_options::<u32>("hold", (), &idempotency.into()).await;
+        assert_eq!(result.unwrap_err().outcome, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_request_without_a_key_stops_at_an_unknown_outcome() {
     let node =
         start_node(&[Reply::Error(503, "not_applied"), Reply::Error(503, "unknown"), Reply::Success]).await;
