@@ -26,6 +26,8 @@ const OPTIONS: &[&str] = &[
     "SQLITE_THREADSAFE",
     "SQLITE_USE_URI",
     "SQLITE_OMIT_SHARED_CACHE",
+    // See `patches/10-update-delete-limit.patch`.
+    "SQLITE_ENABLE_UPDATE_DELETE_LIMIT",
 ];
 
 fn main() -> Result<()> {

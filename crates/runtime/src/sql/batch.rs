@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pindb_storage::{Session, SqlPermissions, split_first_statement};
+use pindb_storage::{Session, SqlPermissions, split_first_statement, tokenize_sql};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -118,6 +118,16 @@ fn run_statement(
     Ok(())
 }
 
+fn has_only_pragma_assignments(statement: &SqlStatement) -> bool {
+    let tokens: Vec<_> = tokenize_sql(&statement.sql).collect();
+    tokens.split(|token| *token == ";").all(|tokens| match tokens {
+        [] => true,
+        [keyword, tail @ ..] => {
+            keyword.eq_ignore_ascii_case("PRAGMA") && (tail.contains(&"=") || tail.contains(&"("))
+        }
+    })
+}
+
 pub(crate) fn run_batch(
     store: &mut Store<'_>,
     responder: &Responder,
@@ -158,6 +168,12 @@ pub(crate) fn run_batch(
     // A batch is a transaction itself, whose commit releases its savepoints.
     if transaction.has_open_begin() {
         transaction.check_ended()?;
+    }
+    // The caller means the setting for its next batches, in which a table rebuild would then delete child rows.
+    if !session.enforces_foreign_keys() && statements.iter().all(has_only_pragma_assignments) {
+        return Err(create_sql_error(
+            "PRAGMA foreign_keys = OFF lasts only for its batch; send it together with the statements that need it",
+        ));
     }
     close_array(&mut output);
     host.check_response_size(output.len())?;

@@ -45,3 +45,17 @@ async fn a_bad_statement_fails_the_whole_batch() {
     let read = create_raw_request(r#"{"statements": [{"sql": "SELECT value FROM counter"}]}"#, true);
     assert_eq!(host.execute_json(read).await.unwrap()[0]["rows"], json!([[1]]));
 }
+
+#[tokio::test]
+async fn a_batch_that_only_turns_foreign_keys_off_is_refused() {
+    let host = start_host();
+    for sql in
+        ["PRAGMA foreign_keys=OFF;", "/* a */ pragma main.foreign_keys('no'); PRAGMA legacy_alter_table = 1"]
+    {
+        let message = assert_refused(host.run_sql("Counter", "a", sql).await, ErrorCode::SqlError);
+        assert!(message.contains("lasts only for its batch"), "{message}");
+        let rows = host.run_sql("Counter", "a", &format!("{sql}; PRAGMA foreign_keys")).await;
+        assert_eq!(rows.unwrap(), json!([[0]]));
+    }
+    host.run_sql("Counter", "a", "PRAGMA foreign_keys = ON").await.unwrap();
+}

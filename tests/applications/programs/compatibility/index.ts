@@ -5,6 +5,7 @@ import { DurableObject } from "cloudflare:workers";
 import * as eventScenarios from "./events.ts";
 import * as libraryScenarios from "./libraries.ts";
 import { describeValue } from "./observation.ts";
+import { limitClauses } from "./limit-clauses.ts";
 import * as storageScenarios from "./storage.ts";
 import * as stubScenarios from "./stubs.ts";
 import * as webScenarios from "./web.ts";
@@ -17,6 +18,7 @@ export { Tracer } from "./tracer.ts";
 
 const scenarios: Record<string, (ctx: DurableObjectState, env: Env) => unknown[] | Promise<unknown[]>> = {
   ...storageScenarios,
+  limitClauses,
   ...stubScenarios,
   ...eventScenarios,
   ...webScenarios,
