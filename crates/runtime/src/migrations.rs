@@ -168,7 +168,7 @@ pub(crate) fn migrate_if_possible(
     }
 }
 
-/// Drops the application's tables and views, erases the stored results, and runs its migrations again.
+/// Drops the application's tables and views, and runs its migrations again.
 pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(), CallError> {
     // Virtual tables go before the tables that hold their data.
     const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
@@ -184,6 +184,5 @@ pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(
             session.execute_batch(&format!("DROP {kind} IF EXISTS {}", quote_identifier(name)))
         })
     })?;
-    idempotency::erase_results(session)?;
     run_migrations(session, migrations, 0)
 }

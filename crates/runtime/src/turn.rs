@@ -11,7 +11,7 @@ use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
 use crate::gate::Output;
-use crate::idempotency::Progress;
+use crate::idempotency::{Progress, erase_older_results, erase_results};
 use crate::instance::{Activity, CallKind, OperationKind, PendingCall, PendingOperation};
 use crate::job::Job;
 use crate::responder::Responder;
@@ -47,6 +47,8 @@ pub(crate) struct ActiveTurn<'a> {
     new_call_id: Option<CallId>,
     effects: Vec<Effect>,
     savepoints: Vec<Savepoint>,
+    /// Set if `delete_all` has left the stored results before this id to later commits.
+    erased_result_id: Option<i64>,
     /// Once set, nothing more commits, and the instance is dropped after the turn.
     failure: Option<CallError>,
 }
@@ -70,6 +72,7 @@ impl<'a> ActiveTurn<'a> {
             new_call_id,
             effects,
             savepoints,
+            erased_result_id: None,
             failure: None,
         }
     }
@@ -89,6 +92,12 @@ impl<'a> ActiveTurn<'a> {
             self.activity
                 .calls_by_key_hash
                 .extend(call.fingerprint.map(|fingerprint| (fingerprint.key_hash, call_id)));
+        }
+        if let Some(result_id) = self.erased_result_id
+            && let Err(error) = erase_older_results(&mut self.store, result_id)
+        {
+            let (entity, error) = (&self.store.slot.key, self.store.abort(error));
+            tracing::warn!(%entity, %error, "deleteAll() has not erased the oldest stored results; call it again");
         }
         Ok(())
     }
@@ -391,8 +400,13 @@ impl Turn for ActiveTurn<'_> {
     fn delete_all(&mut self) -> Result<(), EntityError> {
         self.check_effect("delete its data")?;
         self.begin_savepoint()?;
-        match migrations::reset_schema(&self.store.session, &self.store.class.definition.migrations) {
-            Ok(()) => self.release_savepoint(),
+        let session = &self.store.session;
+        let result = migrations::reset_schema(session, &self.store.class.definition.migrations);
+        match result.and_then(|()| Ok(erase_results(session, i64::MAX)?)) {
+            Ok(result_id) => {
+                self.erased_result_id = self.erased_result_id.max(result_id);
+                self.release_savepoint()
+            }
             Err(error) => self.roll_back_savepoint().and(Err(error.into())),
         }
     }

@@ -2,10 +2,12 @@
 //!
 //! Inserts append a row, and expiry removes the first rows.
 
+mod erasure;
 mod expiry;
 mod key_index;
 
 use bytes::Bytes;
+pub(crate) use erasure::{erase_older_results, erase_results};
 pub(crate) use key_index::Bucket;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
@@ -45,14 +47,6 @@ pub(crate) fn create_table(session: &Session) -> rusqlite::Result<()> {
 pub(crate) fn drop_table(session: &Session) -> rusqlite::Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_results")?.execute([])?;
     key_index::drop_table(session)
-}
-
-/// Erases the stored results and error messages, which can quote deleted rows. The keys stay, so that no retry is
-/// applied twice. The result `null` holds no data, and stays too.
-pub(crate) fn erase_results(session: &Session) -> rusqlite::Result<()> {
-    const ERASE: &str =
-        "UPDATE _pindb_results SET status = ?, body = x'' WHERE body NOT IN (x'', CAST('null' AS BLOB))";
-    session.prepare_internal(ERASE)?.execute([ERASED]).map(drop)
 }
 
 /// What is recorded for a key.
