@@ -54,7 +54,7 @@ for (const mode of ["hibernation", "listeners"]) {
 }
 
 for (const mode of ["hibernation", "listeners"]) {
-  for (const ending of ["close", "no code", "client", "disconnect"]) {
+  for (const ending of ["close", "no code", "client", "other code", "disconnect"]) {
     compareOnBothPlatforms(`order of WebSocket events with ${mode}, ended by ${ending}`, async (platform) => {
       const entity = `Tracer/${mode}-${ending.replace(" ", "-")}`;
       const options = { protocols: ["v1", "v2"], headers: { Host: "seats.test", Cookie: "user=ada" } };
@@ -65,6 +65,7 @@ for (const mode of ["hibernation", "listeners"]) {
         for (const message of messages) if (message !== "throw") await client.receiveMessage();
       }
       if (ending === "client") client.socket.close(4001, "by the client");
+      else if (ending === "other code") client.socket.close(4002, "by the client");
       else if (ending === "disconnect") client.socket.terminate();
       else client.socket.send(ending);
       const events = await waitUntil("the close handler has run", async () => {
@@ -76,6 +77,18 @@ for (const mode of ["hibernation", "listeners"]) {
     });
   }
 }
+
+compareOnBothPlatforms("a WebSocket handler is stopped at the event timeout", async (platform) => {
+  const client = await platform.openWebSocket("Tracer/timeout", "?mode=hibernation", { protocols: ["v2"] });
+  client.socket.send("limit");
+  await client.receiveMessage();
+  const lateMessages: unknown[] = [];
+  client.socket.on("message", (message) => lateMessages.push(message));
+  client.socket.send("stall");
+  await new Promise((resolve) => setTimeout(resolve, 2000));
+  client.socket.terminate();
+  return [lateMessages];
+});
 
 compareOnBothPlatforms("a refused WebSocket gets the handler's status", async (platform) => [
   await platform.openWebSocket("Tracer/refusal", "?refuse").catch(String),

@@ -14,7 +14,7 @@ import {
 import { host, viewBytes } from "./host.ts";
 import { packResponse, type Request, requireResponse, unpackRequest } from "./http.ts";
 import { getSession, type Instance, type Session } from "./session.ts";
-import { clearInterval, setInterval } from "./timers.ts";
+import { clearInterval, clearTimeout, setInterval, setTimeout } from "./timers.ts";
 import { enterTransaction } from "./transaction.ts";
 import { URL } from "./url.ts";
 import { convertToOptions, convertToText, defineConstants, defineTag, rejectFeature } from "./web-idl.ts";
@@ -421,8 +421,19 @@ export function deliverClose(instance: Instance, socketId: number, code: number,
  * failure closes the socket. On workerd, neither is the case.
  */
 function runMethod(callMethod: () => unknown): unknown {
-  if (!getSession().entityClass.isDurableObject) return callMethod();
-  return void Promise.try(callMethod).catch(reportError);
+  if (!getSession().entityClass.isDurableObject) return applyEventTimeout(callMethod());
+  return void Promise.try(() => applyEventTimeout(callMethod())).catch(reportError);
+}
+
+/** Ends the instance if `result` is a promise that is still pending after the event timeout. Returns `result`. */
+function applyEventTimeout(result: unknown): unknown {
+  const { eventTimeoutMs } = getRegistry().settings;
+  if (eventTimeoutMs === undefined || !(result instanceof Promise)) return result;
+  const description = `Error: a WebSocket handler exceeded the event timeout of ${eventTimeoutMs} ms`;
+  const timerId = setTimeout(() => host.abort(description), eventTimeoutMs);
+  const cancelTimer = (): void => clearTimeout(timerId);
+  result.then(cancelTimer, cancelTimer);
+  return result;
 }
 
 /** Returns the promise of an async listener that has thrown, so that the event fails and not the whole instance. */

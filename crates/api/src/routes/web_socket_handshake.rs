@@ -2,6 +2,7 @@
 
 use axum::extract::ws::WebSocketUpgrade;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pindb_runtime::{CallError, ErrorCode};
 use serde::Deserialize;
@@ -88,10 +89,16 @@ impl HandshakeResponse {
     }
 
     /// Selects the default subprotocol if the client offered it and the entity selected none.
-    pub fn select_default_protocol(&self, upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
-        match self.headers.contains_key(header::SEC_WEBSOCKET_PROTOCOL) {
-            true => upgrade,
-            false => upgrade.protocols([DEFAULT_PROTOCOL]),
+    pub fn accept_upgrade(mut self, upgrade: WebSocketUpgrade, key: &HeaderValue) -> Response {
+        if let Some(protocol) = upgrade.protocols([DEFAULT_PROTOCOL]).selected_protocol() {
+            self.headers.entry(header::SEC_WEBSOCKET_PROTOCOL).or_insert(protocol.clone());
         }
+        let accept_key = tungstenite::handshake::derive_accept_key(key.as_bytes());
+        let connection_headers = [
+            (header::CONNECTION, "upgrade"),
+            (header::UPGRADE, "websocket"),
+            (header::SEC_WEBSOCKET_ACCEPT, &accept_key),
+        ];
+        (self.status, self.headers, connection_headers).into_response()
     }
 }

@@ -3,19 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::extract::ws::{WebSocketUpgrade, close_code};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use futures::stream::{SplitSink, SplitStream};
 use futures::{SinkExt, StreamExt};
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
 use pindb_runtime::{
     ErrorCode, RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketMessage, WebSocketOutput,
 };
+use tokio::io::AsyncWriteExt;
+use tungstenite::Message;
+use tungstenite::protocol::frame::Frame;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 
 use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
@@ -33,6 +40,10 @@ const PING_INTERVAL: Duration = Duration::from_secs(45);
 /// Closing a connection with unread data resets it, so the client first gets this long to read the close frame.
 const LINGER_TIME: Duration = Duration::from_secs(1);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the reply to a client's close frame waits for the entity's close handler.
+const CLOSE_HANDLER_TIMEOUT: Duration = Duration::from_secs(5);
+
+type WebSocket = tokio_tungstenite::WebSocketStream<TokioIo<Upgraded>>;
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/entities/{class}/{name}/websocket", get(open_web_socket))
@@ -43,24 +54,30 @@ async fn open_web_socket(
     target: EntityTarget,
     uri: Uri,
     headers: HeaderMap,
+    connection: Option<Extension<OnUpgrade>>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> ApiResult<Response> {
     target.permissions.require_method("fetch")?;
     let token_end = target.permissions.clone().wait_until_invalid(node.context.environment.clone());
     let upgrade = upgrade.map_err(|rejection| ApiError::new(ErrorCode::BadRequest, rejection.body_text()))?;
+    let Extension(connection) = connection.expect("a valid upgrade request has this extension");
+    let key = headers[header::SEC_WEBSOCKET_KEY].clone();
     let (url, headers) = describe_request(&node.url, &uri, headers);
     let (input, mut output) = get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers).await?;
     let handshake = HandshakeResponse::parse(&std::mem::take(&mut output.open_result))?;
     if handshake.status != StatusCode::SWITCHING_PROTOCOLS {
         return Ok((handshake.status, handshake.headers, Body::from(handshake.body)).into_response());
     }
-    let response = handshake
-        .select_default_protocol(upgrade)
+    let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(MAX_MESSAGE_BYTES)
-        .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(|socket| exchange_messages(socket, input, output, token_end));
-    Ok((handshake.headers, response).into_response())
+        .max_frame_size(Some(MAX_MESSAGE_BYTES))
+        .max_message_size(Some(MAX_MESSAGE_BYTES));
+    tokio::spawn(async move {
+        let Ok(stream) = connection.await else { return };
+        let socket = WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
+        exchange_messages(socket, input, output, token_end).await;
+    });
+    Ok(handshake.accept_upgrade(upgrade, &key))
 }
 
 async fn exchange_messages(
@@ -70,22 +87,31 @@ async fn exchange_messages(
     token_end: impl Future<Output = &'static str>,
 ) {
     let (mut sink, mut stream) = socket.split();
+    let (mut is_sending, mut has_received_close) = (false, false);
     let ((code, reason), is_from_entity) = tokio::select! {
-        closure = send_frames(&mut sink, &mut output) => (closure, true),
-        closure = receive_messages(&mut stream, &input) => (closure, false),
+        closure = send_frames(&mut sink, &mut output, &mut is_sending) => (closure, true),
+        closure = receive_messages(&mut stream, &input, &mut has_received_close) => (closure, false),
         reason = token_end => ((close_code::POLICY, reason.into()), false),
     };
-    drop(output);
-    // These two codes describe a closure, but must not be sent.
-    let frame = (![close_code::STATUS, close_code::ABNORMAL].contains(&code)).then(|| CloseFrame {
-        code,
-        reason: reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into(),
-    });
+    let frame = create_close_frame(code, &reason);
     // An entity that closes a socket receives the client's reply. Dropping the input reports that there was none.
     let mut input = Some(input);
     if let Some(input) = input.take_if(|_| !is_from_entity || code == close_code::ABNORMAL) {
         input.close(code, reason);
     }
+    if has_received_close
+        && !is_sending
+        && let Ok(Some(reply)) =
+            tokio::time::timeout(CLOSE_HANDLER_TIMEOUT, encode_close_reply(&mut output)).await
+    {
+        // tungstenite has queued an echo of the client's frame and accepts no other, so this bypasses it.
+        let mut socket = sink.reunite(stream).expect("both halves belong to one socket");
+        let connection = socket.get_mut();
+        let send_reply = async { connection.write_all(&reply).await.and(connection.shutdown().await) };
+        let _ = tokio::time::timeout(SEND_TIMEOUT, send_reply).await;
+        return;
+    }
+    drop(output);
     let finish_close_handshake = async {
         let _ = sink.send(Message::Close(frame)).await;
         while let Some(Ok(message)) = stream.next().await {
@@ -103,15 +129,45 @@ async fn exchange_messages(
     }
 }
 
-fn parse_close_frame(frame: Option<CloseFrame>) -> (u16, String) {
-    frame.map_or((close_code::STATUS, String::new()), |frame| (frame.code, frame.reason.to_string()))
+/// Encodes the entity's remaining frames, or returns `None` if its close handler does not close the socket.
+async fn encode_close_reply(output: &mut WebSocketOutput) -> Option<Vec<u8>> {
+    let mut reply = Vec::new();
+    loop {
+        let frame = match output.receive_frame().await {
+            WebSocketFrame::Message(WebSocketMessage::Text(text)) => {
+                Frame::message(text, OpCode::Data(Data::Text), true)
+            }
+            WebSocketFrame::Message(WebSocketMessage::Binary(bytes)) => {
+                Frame::message(bytes, OpCode::Data(Data::Binary), true)
+            }
+            WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, .. } => return None,
+            WebSocketFrame::Close { code, reason } => {
+                return Frame::close(create_close_frame(code, &reason))
+                    .format(&mut reply)
+                    .ok()
+                    .map(|()| reply);
+            }
+        };
+        frame.format(&mut reply).ok()?;
+    }
 }
 
-fn describe_read_error(error: axum::Error) -> (u16, String) {
-    let error = error.into_inner();
-    let code = match error.downcast_ref() {
-        Some(tungstenite::Error::Capacity(_)) => close_code::SIZE,
-        Some(tungstenite::Error::Utf8(_)) => close_code::INVALID,
+fn create_close_frame(code: u16, reason: &str) -> Option<CloseFrame> {
+    // These two codes describe a closure, but must not be sent.
+    (![close_code::STATUS, close_code::ABNORMAL].contains(&code)).then(|| CloseFrame {
+        code: code.into(),
+        reason: reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into(),
+    })
+}
+
+fn parse_close_frame(frame: Option<CloseFrame>) -> (u16, String) {
+    frame.map_or((close_code::STATUS, String::new()), |frame| (frame.code.into(), frame.reason.to_string()))
+}
+
+fn describe_read_error(error: tungstenite::Error) -> (u16, String) {
+    let code = match error {
+        tungstenite::Error::Capacity(_) => close_code::SIZE,
+        tungstenite::Error::Utf8(_) => close_code::INVALID,
         _ => close_code::ABNORMAL,
     };
     (code, error.to_string())
@@ -121,6 +177,7 @@ fn describe_read_error(error: axum::Error) -> (u16, String) {
 async fn send_frames(
     sink: &mut SplitSink<WebSocket, Message>,
     output: &mut WebSocketOutput,
+    is_sending: &mut bool,
 ) -> (u16, String) {
     loop {
         let message = match tokio::time::timeout(PING_INTERVAL, output.receive_frame()).await {
@@ -129,11 +186,13 @@ async fn send_frames(
             Ok(WebSocketFrame::Close { code, reason }) => return (code, reason),
             Err(_) => Message::Ping(Default::default()),
         };
+        *is_sending = true;
         let is_sent = tokio::select! {
             biased;
             result = sink.send(message) => result.is_ok(),
             () = wait_for_stall_timeout(&output.memory, SEND_TIMEOUT) => false,
         };
+        *is_sending = false;
         if !is_sent {
             return (close_code::ABNORMAL, String::new());
         }
@@ -141,13 +200,20 @@ async fn send_frames(
 }
 
 /// Returns the close code and reason.
-async fn receive_messages(stream: &mut SplitStream<WebSocket>, input: &WebSocketInput) -> (u16, String) {
+async fn receive_messages(
+    stream: &mut SplitStream<WebSocket>,
+    input: &WebSocketInput,
+    has_received_close: &mut bool,
+) -> (u16, String) {
     loop {
         let message = match stream.next().await {
             Some(Ok(Message::Text(text))) => WebSocketMessage::Text(text.to_string()),
             Some(Ok(Message::Binary(bytes))) => WebSocketMessage::Binary(bytes),
-            Some(Ok(Message::Ping(_) | Message::Pong(_))) => continue,
-            Some(Ok(Message::Close(frame))) => return parse_close_frame(frame),
+            Some(Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_))) => continue,
+            Some(Ok(Message::Close(frame))) => {
+                *has_received_close = true;
+                return parse_close_frame(frame);
+            }
             Some(Err(error)) => return describe_read_error(error),
             None => return (close_code::ABNORMAL, String::new()),
         };

@@ -49,6 +49,8 @@ export class Tracer extends DurableObject {
     if (message === "throw") throw new Error("the handler fails on purpose");
     if (message === "close") socket.close(4000, "by the server");
     if (message === "no code") socket.close();
+    if (message === "limit") this.ctx.setHibernatableWebSocketEventTimeout(100);
+    if (message === "stall") await new Promise((resolve) => setTimeout(resolve, 1000));
     if (message === "slow") await new Promise((resolve) => setTimeout(resolve, 200));
     this.#recordEvent(
       socket,
