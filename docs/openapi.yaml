@@ -1189,9 +1189,10 @@ components:
         relayed_log_count: { type: integer }
     ClusterStatus:
       type: object
-      required: [node, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, failovers]
+      required: [node, is_isolated, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, failovers]
       properties:
         node: { type: string }
+        is_isolated: { type: boolean, description: "No other node answered a probe, so the other fields may be outdated." }
         partition_count: { type: integer }
         unowned_partition_count: { type: integer }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }

@@ -24,6 +24,11 @@ pub struct Arguments {
 
 #[derive(Deserialize)]
 pub struct ClusterStatus {
+    /// The responding node.
+    node: NodeId,
+    /// A node of version 0.2.0 omits it.
+    #[serde(default)]
+    is_isolated: bool,
     partition_count: usize,
     unowned_partition_count: usize,
     pub nodes: Vec<NodeStatus>,
@@ -33,6 +38,18 @@ pub struct ClusterStatus {
     standbys: BTreeMap<NodeId, StandbyStatus>,
     pins: Vec<Pin>,
     failovers: Vec<FailoverEvent>,
+}
+
+impl ClusterStatus {
+    /// A node that reaches at most half of the nodes cannot tell their failure from its own isolation.
+    fn list_unreachable_nodes(&self) -> BTreeSet<&NodeId> {
+        let expected = self.nodes.iter().filter(|node| node.state != NodeState::Stopped);
+        let missing: BTreeSet<_> = (expected.clone())
+            .filter(|node| node.id != self.node && (self.is_isolated || node.state == NodeState::Down))
+            .map(|node| &node.id)
+            .collect();
+        if 2 * missing.len() >= expected.count() { missing } else { BTreeSet::new() }
+    }
 }
 
 #[derive(Deserialize)]
@@ -78,6 +95,12 @@ pub fn print_section<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) 
 
 pub fn print_summary(status: &ClusterStatus) {
     let ClusterStatus { nodes, partition_count, unowned_partition_count, .. } = status;
+    let unreachable_count = status.list_unreachable_nodes().len();
+    if unreachable_count > 0 {
+        println!("Nodes:      {} cannot reach {unreachable_count} of {}", status.node, nodes.len());
+        println!("It may be isolated, so its figures may be outdated. Ask another node with --url.");
+        return;
+    }
     let active_count = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     let site_count = nodes.iter().map(|node| &node.site).collect::<BTreeSet<_>>().len();
     println!("Nodes:      {active_count} of {} active\nSites:      {site_count}", nodes.len());
@@ -96,13 +119,18 @@ pub fn print_summary(status: &ClusterStatus) {
 }
 
 fn print_nodes(status: &ClusterStatus) {
+    let unreachable = status.list_unreachable_nodes();
     let rows = status.nodes.iter().map(|node| {
         let roles = node.roles.iter().map(ToString::to_string);
         let roles: Vec<_> = roles.chain(node.is_coordinator.then(|| "coordinator".into())).collect();
         [
             node.id.to_string(),
             node.site.to_string(),
-            format_value(&json!(node.state)),
+            if unreachable.contains(&node.id) {
+                "unreachable".into()
+            } else {
+                format_value(&json!(node.state))
+            },
             roles.join(","),
             node.partition_count.to_string(),
             status

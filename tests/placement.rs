@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pindb_client::{Entity, Method};
-use pindb_test_support::{Signal, TestCluster, send_request, wait_until, write_application};
+use pindb_test_support::{
+    Signal, TestCluster, create_command, run_command, send_request, wait_until, write_application,
+};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -192,4 +194,22 @@ async fn rolling_restart_fails_no_call() {
     }
     workload.stop().await;
     assert_eq!(get_status(&cluster).await["failovers"], json!([]));
+}
+
+#[tokio::test]
+async fn status_of_an_isolated_node_calls_no_other_node_active_or_down() {
+    let cluster = start_cluster(&[]).await;
+    let status = get_status(&cluster).await;
+    for is_coordinator in [false, true] {
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        let node_id =
+            nodes.find(|node| node["is_coordinator"] == is_coordinator).unwrap()["id"].as_str().unwrap();
+        let arguments = ["status", "--url", &cluster.get_node(node_id).url, "--token", &cluster.file.token];
+        let run_status = async || run_command(&mut create_command(&arguments), "").await.expect_success();
+        assert!(!run_status().await.contains("unreachable"));
+        cluster.set_node_faults(node_id, json!({"isolated": true})).await;
+        let output = run_status().await;
+        assert!(output.contains(&format!("{node_id} cannot reach 5 of 6")), "{output}");
+        assert_eq!(output.matches("unreachable").count(), 5, "{output}");
+    }
 }

@@ -83,9 +83,13 @@ async fn probe_object_store(node: &Node) -> Option<String> {
     }
 }
 
-/// The list of nodes cannot show isolation: a node that is not a coordinator keeps the last states that it received.
 async fn check_connectivity(State(node): State<Arc<Node>>, Caller(grant): Caller) -> ApiResult<Json<Value>> {
     grant.require_scope(Scope::SqlRead)?;
+    Ok(Json(json!({ "is_isolated": detect_isolation(&node).await })))
+}
+
+/// The list of nodes cannot show isolation: a node that is not a coordinator keeps the last states that it received.
+pub(super) async fn detect_isolation(node: &Node) -> bool {
     let mut peers = node.cluster.list_nodes();
     peers.retain(|peer| peer.state.is_running() && peer.id != node.context.instance.node_id);
     peers.shuffle(&mut rand::rng());
@@ -93,8 +97,7 @@ async fn check_connectivity(State(node): State<Arc<Node>>, Caller(grant): Caller
     let query = HistoryQuery { sample_count: 0 };
     let probes: Vec<_> =
         peers.iter().map(|peer| Box::pin(query_node(&*node.context.network, &peer.id, &query))).collect();
-    let is_isolated = !probes.is_empty() && futures::future::select_ok(probes).await.is_err();
-    Ok(Json(json!({ "is_isolated": is_isolated })))
+    !probes.is_empty() && futures::future::select_ok(probes).await.is_err()
 }
 
 async fn get_activity(

@@ -12,6 +12,7 @@ use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode};
 use serde_json::{Value, json};
 
+use super::activity::detect_isolation;
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Administrator, EntityTarget, PathParameters};
 use super::request_body::JsonBody;
@@ -43,7 +44,8 @@ impl From<AdministrationError> for ApiError {
 
 async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Value> {
     let cluster = &node.cluster;
-    let (loads, standbys) = tokio::join!(cluster.collect_loads(), cluster.collect_standby_statuses());
+    let (loads, standbys, is_isolated) =
+        tokio::join!(cluster.collect_loads(), cluster.collect_standby_statuses(), detect_isolation(&node));
     let round_trips = cluster.get_site_round_trips().into_iter();
     let round_trips_ms: BTreeMap<_, _> =
         round_trips.map(|(site, time)| (site, time.as_micros() as f64 / 1e3)).collect();
@@ -53,6 +55,7 @@ async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Val
         .collect();
     Json(json!({
         "node": node.context.instance.node_id,
+        "is_isolated": is_isolated,
         "partition_count": cluster.count_partitions(),
         "unowned_partition_count": cluster.count_unowned_partitions(),
         "nodes": cluster.list_nodes(),
