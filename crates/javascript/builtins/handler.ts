@@ -26,6 +26,9 @@ interface TurnFailures {
   hasCaller: boolean;
 }
 
+/** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
+const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
+
 const nativeThen = Reflect.get(Promise.prototype, "then");
 
 export let turnFailures: TurnFailures | undefined;
@@ -155,15 +158,20 @@ export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConst
 
 /**
  * Whether `handler` may have left work in the instance's memory that other code will do, such as an entry in a
- * batch (X4). That is ruled out only for a call that ran in a single turn and left no promise unresolved.
+ * batch (X4). That is ruled out only for a call that ran in a single turn, left no promise unresolved, and created no
+ * function that is still alive.
  */
-function mayHaveQueuedWork(handler: Handler): boolean {
-  return handler !== newHandler || host.getUnresolvedPromiseCount() > 0;
+function mayHaveQueuedWork(handler: Handler, maxCollectedHeapBytes: number): boolean {
+  return (
+    handler !== newHandler ||
+    host.getUnresolvedPromiseCount() > 0 ||
+    host.hasNewFunctions(maxCollectedHeapBytes)
+  );
 }
 
 /** Whether the outcome of a failed call can be `not_applied` only if the instance ends. */
 export function needsInstanceEnd(failures: TurnFailures): boolean {
-  return failures.hasCaller && failures.responses.keys().some(mayHaveQueuedWork);
+  return failures.hasCaller && failures.responses.keys().some((handler) => mayHaveQueuedWork(handler, 0));
 }
 
 export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean): void {
@@ -171,7 +179,7 @@ export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean)
     host.queueFailure(
       handler.callId as number,
       description,
-      !hasInstanceEnded && mayHaveQueuedWork(handler),
+      !hasInstanceEnded && mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES),
       exceptionJson,
     );
 }

@@ -29,6 +29,7 @@ export interface Host {
   discardJob(reason: Error): void;
   resetUnresolvedPromiseCount(): void;
   getUnresolvedPromiseCount(): number;
+  hasNewFunctions(maxCollectedHeapBytes: number): boolean;
   hasUnhandledRejections(): boolean;
   takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
 

@@ -34,9 +34,16 @@ unsafe extern "C" {
     /// function must be called at most once.
     pub fn JS_TakePendingJob(context: *mut JSContext) -> JSValue;
 
-    /// Makes [`JS_GetUnresolvedPromiseCount`] ignore the promises that exist now.
+    /// Makes [`JS_GetUnresolvedPromiseCount`] and [`JS_HasNewFunctions`] ignore the objects that exist now.
     pub fn JS_ResetUnresolvedPromiseCount(context: *mut JSContext);
 
     /// Returns the number of promises that were created since the last reset and can still be resolved.
     pub fn JS_GetUnresolvedPromiseCount(context: *mut JSContext) -> u32;
+
+    /// Returns whether a function or generator that was created since the last reset may still be alive. If the heap
+    /// is smaller than `max_collected_heap_bytes`, it collects reference cycles before it returns true.
+    pub fn JS_HasNewFunctions(context: *mut JSContext, max_collected_heap_bytes: usize) -> bool;
+
+    /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
+    pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
 }

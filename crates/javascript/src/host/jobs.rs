@@ -42,6 +42,10 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define_native(c"discardJob", discard_job)?;
     host.define_native(c"resetUnresolvedPromiseCount", reset_unresolved_promise_count)?;
     host.define("getUnresolvedPromiseCount", |ctx: Ctx<'js>| count_unresolved_promises(&ctx))?;
+    // SAFETY: the context is alive.
+    host.define("hasNewFunctions", |ctx: Ctx<'js>, max_collected_heap_bytes: usize| unsafe {
+        patched::JS_HasNewFunctions(ctx.as_raw().as_ptr(), max_collected_heap_bytes)
+    })?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
 }

@@ -110,3 +110,38 @@ async fn calls_that_end_in_one_turn_share_one_commit() {
         assert_eq!(sequences, [1; 3]);
     }
 }
+
+#[tokio::test]
+async fn function_that_a_failed_call_stores_never_runs_after_not_applied() {
+    for (statement, is_stored) in [
+        ("this.callback = () => this.append(1)", true),
+        ("this.callback = async () => this.append(1)", true),
+        ("this.callback = this.append.bind(this, 1)", true),
+        ("this.callback = Array.from({ length: 100 }, () => () => this.append(1)).pop()", true),
+        ("this.generator = this.#appendLater()", true),
+        ("this.values = [1].map((value) => value)", false),
+        ("const cycle = { getCycle: () => cycle }", false),
+        ("new URL('http://localhost'), this.ctx.storage.kv.get('key')", false),
+    ] {
+        let members = format!(
+            "{HELPERS} *#appendLater() {{ this.append(1); }}
+             run() {{ {statement}; throw new Error('failure'); }}
+             flush() {{ this.callback?.(); this.generator?.next(); this.second.resolve(); }}"
+        );
+        let kept_outcome = if is_stored { Unknown } else { NotApplied };
+        for (host, methods, expected) in [
+            (start_class(&members), &["run", "flush"][..], NotApplied),
+            (start_class(&members), &["waitForSecond", "run", "flush"], kept_outcome),
+            (start_durable_object(&members), &["run", "flush"], kept_outcome),
+        ] {
+            let outcomes = run_methods(&host, methods).await;
+            assert_eq!(
+                Vec::from_iter(outcomes.into_iter().flatten()),
+                [expected],
+                "{methods:?}: {statement}"
+            );
+            let rows = host.run_sql("Test", "a", "SELECT count(*) FROM log WHERE value = 1").await.unwrap();
+            assert_eq!(rows, json!([[u8::from(expected == Unknown)]]), "{methods:?}: {statement}");
+        }
+    }
+}

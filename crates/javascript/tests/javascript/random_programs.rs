@@ -20,6 +20,7 @@ use crate::support::*;
 const CALLS_PER_SEED: usize = 5;
 const SEEDS_PER_HOST: u64 = 200;
 const CONCURRENT_SEED_COUNT: usize = 50;
+const MAX_RETRY_COUNT: usize = 100;
 
 /// The state that the calls of one entity share.
 const SHARED_MEMBERS: &str = "
@@ -158,7 +159,7 @@ async fn run_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Resu
 /// Repeats a retry that a busy host has refused before looking up its key, since `not_applied` then says nothing about
 /// the first attempt.
 async fn retry_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Result<Value, CallError>) {
-    loop {
+    for _ in 0..MAX_RETRY_COUNT {
         match run_call(host, seed, call_index).await.1 {
             Err(CallError {
                 code: ErrorCode::Overloaded | ErrorCode::DeadlineExceeded,
@@ -168,6 +169,7 @@ async fn retry_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Re
             result => return (call_index, result),
         }
     }
+    run_call(host, seed, call_index).await
 }
 
 async fn check_results(host: &TestHost, seed: u64, results: &[(usize, Result<Value, CallError>)]) {

@@ -184,3 +184,30 @@ async fn call_that_resumes_at_any_step_of_the_propagation_reads_only_what_commit
         }
     }
 }
+
+#[tokio::test]
+async fn caught_exception_that_also_rejects_an_unused_promise_rolls_back() {
+    let body = "try { const result = PATH; result.finally(() => {}); await result; } catch {} await scheduler.wait(1);";
+    for (mut host, body) in start_each_path(body) {
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        let log = read_log_after_failover(&mut host, "a").await;
+        assert_eq!((error.outcome, log), (Outcome::NotApplied, json!([])), "{body}");
+    }
+}
+
+#[tokio::test]
+async fn unhandled_rejection_of_a_helper_without_writes_rolls_back_its_caller() {
+    for helper in [
+        "this.readLog(); throw new Error('failure');",
+        "this.sql.exec('INSERT INTO log VALUES (abs(-9223372036854775808))');",
+        "this.ctx.storage.transactionSync(() => this.fail());",
+        "await this.ctx.storage.transaction(() => this.failSoon());",
+    ] {
+        let mut host = start_class(&format!(
+            "{HELPERS} async #help() {{ {helper} }} run() {{ this.append(1); this.#help(); this.append(2); }}"
+        ));
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        let log = read_log_after_failover(&mut host, "a").await;
+        assert_eq!((error.outcome, log), (Outcome::NotApplied, json!([])), "{helper}");
+    }
+}
