@@ -64,5 +64,6 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | Two reviews by models: the upper layers, and the changes since version 0.1.0 |
+| | [correctness-review](correctness-review.md) | A model's check of the fixes above the log, and the faults that remained |
 | | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |
 | | [first-use](first-use.md) | A model's trial as a new user, the upgrade from 0.1.0, and a deadlock in restores |

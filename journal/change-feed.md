@@ -41,7 +41,8 @@ Pruned segments are found by listing, among uploads that were never recorded. Ga
 the segments that it contains. Pieces have no batch index, so the feed then repeats a section. That is its only source of duplicates.
 
 Batches that no segment holds are skipped only if a manifest, read after the listing, shows that the partition's retention began before them,
-and no earlier segment of the log is still needed. Otherwise the cursor has expired, or the archive is damaged.
+and no earlier segment of the log is still needed. Otherwise the cursor has expired, or the archive is damaged. That missed the loss of a
+log's oldest segments, which [a later check](correctness-review.md) detects from the checkpoints.
 
 ## A wrong guess: outdated routes only delay
 

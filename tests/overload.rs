@@ -134,6 +134,12 @@ async fn check_overload(cluster: &TestCluster, node_id: &str, entity_count: usiz
         for _ in 0..100 {
             call_method(cluster, "cold", "countEntries", 0).await;
         }
+        // The flood of one entity does not keep others from running the same method, even with large arguments.
+        for index in (0..20).filter(|_| entity_count == 1) {
+            let request = build_call(cluster, node_id, &format!("cold-{index}"), "append", 0);
+            let (status, body) = send_request(request.json(&(0, "x".repeat(1 << index)))).await;
+            assert_eq!(status, 200, "{body}");
+        }
         is_stopped.store(true, Ordering::Relaxed);
     };
     let (success_count, ()) = tokio::join!(send_flood, call_other_entity);
