@@ -10,4 +10,6 @@ export { FareBucket, Flight, Itinerary, Route };
 export interface Env {
   FareBucket: EntityNamespace<FareBucket>;
   Flight: EntityNamespace<Flight>;
+  /** Without it, bookings are not charged. */
+  PAYMENT_URL?: string;
 }

@@ -7,9 +7,11 @@ import { checkInteger, checkText } from "./validation.ts";
 const MAX_LEG_COUNT = 8;
 const MAX_NAME_LENGTH = 64;
 const DEFAULT_HOLD_TTL_MS = 60_000;
-const RETRY_DELAY_MS = 2_000;
+/** The delays add up to about 50 s, after which the booking is cancelled. */
+const PURCHASE_RETRIES = { maxAttempts: 10 };
+const CANCELLATION_RETRIES = { maxAttempts: Infinity };
 
-export type BookingStatus = "reserving" | "confirming" | "confirmed" | "cancelling" | "cancelled";
+export type BookingStatus = "booking" | "confirmed" | "cancelling" | "cancelled";
 
 export interface LegRequest {
   flight: string;
@@ -37,13 +39,11 @@ export interface Booking {
 }
 
 /**
- * A booking of several flights, as a saga: it ends with a seat and a ticket on every leg, or on none.
+ * A booking of several flights, as a saga: it ends paid, with a seat and a ticket on every leg, or else refunded,
+ * with none. Its methods are durable, so the saga goes on after a failover without any client.
  *
- *     reserving ──▶ confirming ──▶ confirmed
- *         └─────────────┴──────────────┴──▶ cancelling ──▶ cancelled
- *
- * Each status is durable before the calls of that phase leave, and every call can be repeated. An alarm stays
- * set until the last phase ends, so the saga goes on after a failover or a failed call without any client.
+ *     booking ──▶ confirmed
+ *        └────────────┴──▶ cancelling ──▶ cancelled
  */
 export class Itinerary extends Entity<Env> {
   static migrations = [
@@ -52,42 +52,25 @@ export class Itinerary extends Entity<Env> {
                         seat INTEGER, price_cents INTEGER);`,
   ];
 
-  readonly #sql = this.ctx.storage.sql;
-  #runningSaga: Promise<Booking> | undefined;
+  static durableMethods = ["book", "cancel"];
 
-  /** Books `legs`. An itinerary is booked once, so a later call returns the first one's result. */
+  readonly #sql = this.ctx.storage.sql;
+
+  /** Books `legs`. An itinerary is booked once, so a later call only returns the booking's current state. */
   async book(passenger: string, legs: LegRequest[], holdTtlMs = DEFAULT_HOLD_TTL_MS): Promise<Booking> {
-    if (this.getBooking() === null) {
-      checkText("the itinerary's name", this.ctx.id.name, MAX_NAME_LENGTH);
-      checkText("passenger", passenger);
-      checkInteger("the number of legs", legs?.length, 1, MAX_LEG_COUNT);
-      checkInteger("holdTtlMs", holdTtlMs, 1, 3_600_000);
-      this.#sql.exec("INSERT INTO booking VALUES ('reserving', NULL, ?, ?)", passenger, holdTtlMs);
-      for (const [index, { flight, fareClass, seat = null }] of legs.entries()) {
-        checkText("flight", flight, MAX_NAME_LENGTH);
-        checkText("fareClass", fareClass, MAX_NAME_LENGTH);
-        if (seat !== null) checkInteger("seat", seat, 1, Number.MAX_SAFE_INTEGER);
-        this.#sql.exec(
-          "INSERT INTO legs VALUES (?, ?, ?, ?, NULL)",
-          `${this.ctx.id.name}/${index}`,
-          flight,
-          fareClass,
-          seat,
-        );
-      }
-      this.#scheduleRetry();
+    if (await this.ctx.step("create", () => this.#createBooking(passenger, legs, holdTtlMs))) {
+      const reason = await this.#buyLegs().catch((error: unknown) => String(error));
+      if (reason !== null) await this.#cancelBooking(reason);
+      else this.#sql.exec("UPDATE booking SET status = 'confirmed' WHERE status = 'booking'");
     }
-    return this.#resumeSaga();
+    return this.#requireBooking();
   }
 
-  /** Gives back every seat and ticket. */
+  /** Refunds the payment, and releases every seat and ticket. */
   async cancel(): Promise<Booking> {
-    const { status } = this.#requireBooking();
-    if (status !== "cancelling" && status !== "cancelled") {
-      this.#changeStatus(status, "cancelling", "cancelled by the passenger");
-      this.#scheduleRetry();
-    }
-    return this.#resumeSaga();
+    if (this.#requireBooking().status !== "cancelled")
+      await this.#cancelBooking("cancelled by the passenger");
+    return this.#requireBooking();
   }
 
   getBooking(): Booking | null {
@@ -101,32 +84,59 @@ export class Itinerary extends Entity<Env> {
     return booking ? { ...booking, legs: legs.toArray() } : null;
   }
 
-  async alarm(): Promise<void> {
-    this.#scheduleRetry();
-    await this.#resumeSaga().catch((error: unknown) => console.warn("the saga will be retried:", error));
-  }
-
-  #resumeSaga(): Promise<Booking> {
-    return (this.#runningSaga ??= this.#runSaga().finally(() => (this.#runningSaga = undefined)));
-  }
-
-  async #runSaga(): Promise<Booking> {
-    for (;;) {
-      const booking = this.#requireBooking();
-      if (booking.status === "reserving") {
-        const reason = await this.#reserveLegs(booking);
-        this.#changeStatus("reserving", reason ? "cancelling" : "confirming", reason);
-      } else if (booking.status === "confirming") {
-        const reason = await this.#confirmLegs(booking);
-        this.#changeStatus("confirming", reason ? "cancelling" : "confirmed", reason);
-      } else if (booking.status === "cancelling") {
-        await this.#releaseLegs(booking);
-        this.#changeStatus("cancelling", "cancelled", booking.reason);
-      } else {
-        void this.ctx.storage.deleteAlarm();
-        return booking;
-      }
+  /** Returns false if the booking exists. */
+  #createBooking(passenger: string, legs: LegRequest[], holdTtlMs: number): boolean {
+    if (this.getBooking() !== null) return false;
+    checkText("the itinerary's name", this.ctx.id.name, MAX_NAME_LENGTH);
+    checkText("passenger", passenger);
+    checkInteger("the number of legs", legs?.length, 1, MAX_LEG_COUNT);
+    checkInteger("holdTtlMs", holdTtlMs, 1, 3_600_000);
+    this.#sql.exec("INSERT INTO booking VALUES ('booking', NULL, ?, ?)", passenger, holdTtlMs);
+    for (const [index, { flight, fareClass, seat = null }] of legs.entries()) {
+      checkText("flight", flight, MAX_NAME_LENGTH);
+      checkText("fareClass", fareClass, MAX_NAME_LENGTH);
+      if (seat !== null) checkInteger("seat", seat, 1, Number.MAX_SAFE_INTEGER);
+      const holdId = `${this.ctx.id.name}/${index}`;
+      this.#sql.exec("INSERT INTO legs VALUES (?, ?, ?, ?, NULL)", holdId, flight, fareClass, seat);
     }
+    return true;
+  }
+
+  /** Returns the reason for a refusal, if there is one. */
+  async #buyLegs(): Promise<string | null> {
+    return (
+      (await this.ctx.step("reserve", () => this.#reserveLegs(this.#requireBooking()), PURCHASE_RETRIES)) ??
+      (await this.ctx.step("pay", (key) => this.#chargePassenger(key), PURCHASE_RETRIES)) ??
+      (await this.ctx.step("confirm", () => this.#confirmLegs(this.#requireBooking()), PURCHASE_RETRIES))
+    );
+  }
+
+  /** The status updates need no step, because repeating them changes nothing. */
+  async #cancelBooking(reason: string): Promise<void> {
+    this.#sql.exec("UPDATE booking SET status = 'cancelling', reason = ? WHERE reason IS NULL", reason);
+    await this.ctx.step("refund", (key) => this.#postPayment("refunds", key), CANCELLATION_RETRIES);
+    await this.ctx.step("release", () => this.#releaseLegs(this.#requireBooking()), CANCELLATION_RETRIES);
+    this.#sql.exec("UPDATE booking SET status = 'cancelled'");
+  }
+
+  async #chargePassenger(key: string): Promise<string | null> {
+    const amountCents = this.#requireBooking().legs.reduce((sum, leg) => sum + (leg.priceCents ?? 0), 0);
+    return (await this.#postPayment("charges", key, amountCents)) ? null : "payment_declined";
+  }
+
+  /**
+   * Returns false if the service declines with 402. It applies each `key` once. A refund returns whatever the booking
+   * was charged, and makes the service decline a charge that arrives later.
+   */
+  async #postPayment(path: "charges" | "refunds", key: string, amountCents?: number): Promise<boolean> {
+    if (this.env.PAYMENT_URL === undefined) return true;
+    const { ok, status } = await fetch(`${this.env.PAYMENT_URL}/${path}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json", "Idempotency-Key": key },
+      body: JSON.stringify({ booking: this.ctx.id.name, amountCents }),
+    });
+    if (!ok && status !== 402) throw new Error(`the payment service answered /${path} with ${status}`);
+    return ok;
   }
 
   /** Returns the reason for the first refusal, if there is one. */
@@ -163,20 +173,6 @@ export class Itinerary extends Entity<Env> {
       await this.env.Flight.getByName(flight).revokeHold(holdId);
       await this.env.FareBucket.getByName(formatFareBucketName(flight, fareClass)).releaseTicket(holdId);
     }
-  }
-
-  /** Does nothing if another call changed the status during an `await`. */
-  #changeStatus(expectedStatus: BookingStatus, status: BookingStatus, reason: string | null): void {
-    this.#sql.exec(
-      "UPDATE booking SET status = ?, reason = ? WHERE status = ?",
-      status,
-      reason,
-      expectedStatus,
-    );
-  }
-
-  #scheduleRetry(): void {
-    void this.ctx.storage.setAlarm(Date.now() + RETRY_DELAY_MS);
   }
 
   #requireBooking(): Booking {

@@ -1,10 +1,14 @@
-// Multi-leg bookings while nodes are destroyed, paused and isolated: no seat or ticket is sold twice or leaks.
+// Multi-leg bookings while nodes are destroyed, paused and isolated: no seat or ticket is sold twice or leaks,
+// and exactly the confirmed bookings are charged.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Cluster, waitUntil } from "./cluster.ts";
+import { BINARY_PATH, Cluster, waitUntil } from "./cluster.ts";
+import { startHttpServer } from "./http-server.ts";
 
 const FLIGHTS = ["MF1", "MF2", "MF3", "MF4", "MF5"];
 const SEAT_COUNT = 40;
@@ -23,9 +27,37 @@ interface Booking {
 const cluster = await Cluster.start("examples/marisol-fares", "--site-rtt-ms=4");
 after(() => cluster.stop());
 
-/** For each itinerary, the status that its client was last told, if that call was answered. */
+/** For each itinerary, the amount of each charge by its idempotency key. */
+const charges = new Map<string, Map<unknown, number>>();
+const refundedNames = new Set<string>();
+let repeatedChargeCount = 0;
+/** The service answers charges only once this has resolved. */
+let chargeDelay: Promise<void> | undefined;
+const delayedNames = new Set<string>();
+
+const paymentUrl = await startHttpServer((request, response) => {
+  const handleBody = async (body: unknown): Promise<void> => {
+    const { booking, amountCents } = body as { booking: string; amountCents: number };
+    if (request.url === "/refunds") refundedNames.add(booking);
+    else if (refundedNames.has(booking) || booking.endsWith("7")) response.statusCode = 402;
+    else {
+      const amounts = charges.get(booking) ?? new Map<unknown, number>();
+      repeatedChargeCount += amounts.size;
+      charges.set(booking, amounts.set(request.headers["idempotency-key"], amountCents));
+      if (chargeDelay) delayedNames.add(booking);
+      await chargeDelay;
+    }
+    response.end();
+  };
+  json(request).then(handleBody, () => response.destroy());
+});
+execFileSync(BINARY_PATH, ["secret", "put", "PAYMENT_URL"], {
+  input: paymentUrl,
+  env: { PINDB_URL: cluster.listLiveNodes()[0].url, PINDB_TOKEN: cluster.getToken() },
+});
+
+/** For each itinerary, the status that its client was last told. */
 const reportedStatuses = new Map<string, string | undefined>();
-let interruptedCount = 0;
 
 async function callItinerary(
   name: string,
@@ -33,16 +65,10 @@ async function callItinerary(
   ...parameters: unknown[]
 ): Promise<string | undefined> {
   reportedStatuses.set(name, undefined);
-  try {
-    reportedStatuses.set(
-      name,
-      (await cluster.callMethod<Booking>(`Itinerary/${name}`, method, ...parameters)).status,
-    );
-  } catch (error) {
-    // The client gives up, so only the alarm can finish this saga.
-    if ((error as { status?: number }).status !== 422) throw error;
-    interruptedCount++;
-  }
+  reportedStatuses.set(
+    name,
+    (await cluster.callMethod<Booking>(`Itinerary/${name}`, method, ...parameters)).status,
+  );
   return reportedStatuses.get(name);
 }
 
@@ -69,6 +95,13 @@ async function injectFaults(): Promise<void> {
   };
   const locateUnderLoad = (entity: string): ReturnType<Cluster["locateEntity"]> =>
     waitForTraffic().then(() => cluster.locateEntity(entity));
+
+  let releaseCharges = (): void => {};
+  chargeDelay = new Promise((resolve) => (releaseCharges = resolve));
+  await cluster.failOver(
+    `Itinerary/${await waitUntil("a payment is in progress", () => [...delayedNames][0])}`,
+  );
+  releaseCharges();
 
   const { owner, relays } = await locateUnderLoad("Flight/MF1");
   const destroyedNodes = [owner, ...relays.slice(0, 2)];
@@ -112,12 +145,17 @@ test("no seat or ticket is sold twice or leaks", async (context) => {
       return ["confirmed", "cancelled"].includes(booking.status) ? booking : undefined;
     });
     assert.equal(booking.status, reportedStatus ?? booking.status, name);
+    assert.deepEqual(
+      refundedNames.has(name) ? [] : [...(charges.get(name)?.values() ?? [])],
+      booking.status === "confirmed" ? [100 * booking.legs.length] : [],
+      `the charges of ${name}`,
+    );
     if (booking.status === "confirmed") soldLegs.push(...booking.legs);
   }
   context.diagnostic(
-    `${reportedStatuses.size} itineraries, ${interruptedCount} interrupted calls, ${soldLegs.length} seats sold`,
+    `${reportedStatuses.size} itineraries, ${repeatedChargeCount} repeated charges, ${soldLegs.length} seats sold`,
   );
-  assert.ok(soldLegs.length > 0 && interruptedCount > 0, "the run must sell seats and interrupt sagas");
+  assert.ok(soldLegs.length > 0 && repeatedChargeCount > 0, "the run must sell seats and interrupt payments");
 
   for (const flight of FLIGHTS) {
     const legs = soldLegs

@@ -83,9 +83,11 @@ define_catalog! {
     Gauge pindb_cluster_unowned_partitions: "Partitions without a serving owner, in this node's routing table.";
     Gauge pindb_cluster_unreachable_sites: "Sites that this site's coordinator cannot reach.";
 
+    Counter pindb_host_abandoned_durable_calls_total: "Durable calls that used up their resumptions.";
     Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation.";
     Counter pindb_host_alarm_retries_total: "Runs of alarm handlers that follow a failed one.";
     Counter pindb_host_alarms_total: "Runs of alarm handlers.";
+    Counter pindb_host_resumed_durable_calls_total: "Runs of durable methods that follow an interrupted one.";
     Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or on its disk.";
     Counter pindb_host_commit_bytes_total: "The size of all commits' page deltas.";
     Counter pindb_host_commits_total: "Commits that were appended to this host's log.";

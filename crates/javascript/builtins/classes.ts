@@ -56,6 +56,18 @@ function listMethods(prototype: object, includesInherited: boolean): string[] {
     : methods;
 }
 
+function listDurableMethods(className: string, construct: object, methods: unknown[]): unknown[] {
+  const names: unknown = Reflect.get(construct, "durableMethods") ?? [];
+  if (!Array.isArray(names))
+    throw new TypeError(`${className}.durableMethods must be an array of method names`);
+  for (const name of names)
+    if (!methods.includes(name))
+      throw new TypeError(
+        `${className}.durableMethods lists ${String(name)}, which is not a callable method`,
+      );
+  return names;
+}
+
 /** Registers the entity classes among `exports`, fills `env`, and returns the classes' definitions as JSON. */
 export function registerClasses(exports: Record<string, unknown>, bindings: Record<string, string>): string {
   const definitions = [];
@@ -76,10 +88,11 @@ export function registerClasses(exports: Record<string, unknown>, bindings: Reco
     }
     const isDurableObject = !hasBaseClass || prototype instanceof DurableObject;
     const methods = hasBaseClass ? listMethods(prototype, isDurableObject) : [];
+    const durableMethods = hasBaseClass ? listDurableMethods(name, value, methods) : [];
     // On workerd, `fetch` can also be a field.
     if (isDurableObject || "fetch" in prototype) methods.push(FETCH_METHOD);
     classes.set(name, { name, construct: value as EntityClass["construct"], isDurableObject });
-    definitions.push([name, methods, migrations]);
+    definitions.push([name, methods, durableMethods, migrations]);
     namespaces[name] = new EntityNamespace(name);
     bindings[name] ??= name;
   }

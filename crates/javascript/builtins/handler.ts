@@ -128,6 +128,8 @@ export function cancelHandler(handler: Handler, description: string): void {
   const { session } = handler;
   if (handler.callId !== undefined && handler.responseTurnId === undefined) recordDiscardedCode(session);
   handler.isCancelled = session.isStale = true;
+  if (handler.callId !== undefined && !turnFailures?.responses.has(handler))
+    host.reportCancelledCall(handler.callId);
   failHandler(handler, description);
   // A `blockConcurrencyWhile` callback that cannot finish ends the instance, like one that throws.
   for (const section of session.gate?.sections ?? [])

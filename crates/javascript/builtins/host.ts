@@ -96,6 +96,11 @@ export interface Host {
   setReadOnlyCall(callId: number | undefined): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
 
+  // steps.rs
+  beginStep(callId: number, name: string): [isFinished: boolean, resultOrKey: string];
+  finishStep(callId: number, name: string, result: string): void;
+  reportCancelledCall(callId: number): void;
+
   // writes.rs
   getWriteCount(): number;
 
@@ -163,6 +168,7 @@ export interface LazyModules {
   "intl-number": typeof import("./intl-number.ts");
   "key-value": typeof import("./key-value.ts");
   "remote-errors": typeof import("./remote-errors.ts");
+  steps: typeof import("./steps.ts");
   stub: typeof import("./stub.ts");
   timers: typeof import("./timers.ts");
   url: typeof import("./url.ts");

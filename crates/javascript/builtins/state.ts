@@ -6,6 +6,7 @@ import { host, loadModule } from "./host.ts";
 import { emitEvent } from "./json.ts";
 import { EntityId } from "./namespace.ts";
 import type { Session } from "./session.ts";
+import type { StepCallback, StepOptions } from "./steps.ts";
 import { EntityStorage } from "./storage.ts";
 import { enterTransaction } from "./transaction.ts";
 import type { WebSocket, WebSocketRegistry, WebSocketRequestResponsePair } from "./web-socket.ts";
@@ -52,6 +53,11 @@ export class EntityState {
     if (event === undefined || typeof event === "function" || typeof event === "symbol")
       throw new TypeError(`emit() takes a value that JSON can represent, but its type is ${typeof event}`);
     emitEvent(event);
+  }
+
+  step(name: string, callback: StepCallback, options?: StepOptions): Promise<unknown> {
+    enterTransaction(this.#session);
+    return loadModule("steps").runStep(name, callback, options);
   }
 
   waitUntil(): void {

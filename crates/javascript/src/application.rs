@@ -60,11 +60,11 @@ fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityErr
     let (isolate, classes_json) = Isolate::create(&program)?;
     let startup_duration = start_time.elapsed();
     let mut classes = Vec::new();
-    for (name, methods, migrations) in
-        serde_json::from_str::<Vec<(String, BTreeSet<String>, Vec<String>)>>(&classes_json)?
+    for (name, methods, durable_methods, migrations) in
+        serde_json::from_str::<Vec<(String, BTreeSet<String>, BTreeSet<String>, Vec<String>)>>(&classes_json)?
     {
         EntityKey::new(&name, "name")?;
-        classes.push(ClassDefinition { name, methods, migrations });
+        classes.push(ClassDefinition { name, methods, durable_methods, migrations });
     }
     Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate, startup_duration) })
 }

@@ -79,6 +79,13 @@ declare module "pindb:runtime" {
     toString(): string;
   }
 
+  export interface StepOptions {
+    /** How often the callback may run before its exception becomes the step's result. The default is 1. */
+    maxAttempts?: number;
+    /** The delay before the second attempt, by default 100. It doubles up to 30,000. */
+    retryDelayMs?: number;
+  }
+
   export interface EntityState {
     readonly id: EntityId;
     readonly storage: EntityStorage;
@@ -86,6 +93,12 @@ declare module "pindb:runtime" {
     blockConcurrencyWhile<T>(callback: () => T | Promise<T>): Promise<T>;
     /** Adds a JSON value to the open transaction. The change feed reports it if the transaction commits. */
     emit(event: unknown): void;
+    /**
+     * In a durable method, runs `callback` and stores a structured clone of its result or exception. When the method
+     * is resumed, a stored step returns that clone instead. `name` must be unique in the call. `key` is the same each
+     * time that the step runs, so it can be the idempotency key of a request to another service.
+     */
+    step<T>(name: string, callback: (key: string) => T | Promise<T>, options?: StepOptions): Promise<T>;
     waitUntil(promise: Promise<unknown>): void;
     /** Rolls back the open transaction, fails all unanswered calls and discards the instance. */
     abort(reason?: string): never;
@@ -139,6 +152,8 @@ declare module "pindb:runtime" {
   export abstract class Entity<Env = Record<string, unknown>> {
     /** SQL scripts. Each runs once per entity, in order and atomically. Only ever append to the list. */
     static migrations?: string[];
+    /** The methods that may use `ctx.step`. After an interruption they run again, until they return or throw. */
+    static durableMethods?: string[];
     protected readonly ctx: EntityState;
     protected readonly env: Env;
     constructor(ctx: EntityState, env: Env);

@@ -18,6 +18,10 @@ const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// The wall clock can jump, so a sleep until an alarm is divided into steps of this length.
 const MAX_SLEEP_MS: u64 = 5_000;
 
+pub(crate) fn compute_retry_delay_ms(first_delay_ms: u64, retry_count: u32) -> u64 {
+    first_delay_ms.max(1) << retry_count.min(MAX_BACKOFF_EXPONENT)
+}
+
 #[derive(Clone, Copy)]
 struct Alarm {
     due_time_ms: u64,
@@ -52,6 +56,17 @@ impl AlarmQueue {
         index.by_time.insert((due_time_ms, key.clone()));
     }
 
+    /// Unlike [`Self::schedule`], it keeps an earlier time and the count of the handler's attempts.
+    pub fn schedule_no_later_than(&self, key: &EntityKey, time_ms: u64) {
+        let index = &mut *self.index.lock();
+        let new_alarm = Alarm { due_time_ms: time_ms, dispatch_count: 0, attempt_count: 0 };
+        let alarm = index.by_key.entry(key.clone()).or_insert(new_alarm);
+        index.by_time.remove(&(alarm.due_time_ms, key.clone()));
+        (alarm.due_time_ms, alarm.dispatch_count) = (alarm.due_time_ms.min(time_ms), alarm.attempt_count);
+        index.by_time.insert((alarm.due_time_ms, key.clone()));
+        self.earliest_time_changed.notify_one();
+    }
+
     /// Records that the handler starts, and returns the number of earlier attempts.
     pub fn count_attempt(&self, key: &EntityKey) -> u32 {
         self.index.lock().by_key.get_mut(key).map_or(0, |alarm| {
@@ -70,8 +85,7 @@ impl AlarmQueue {
         }
         let (_, key) = index.by_time.pop_first().expect("an alarm is due");
         let alarm = index.by_key.get_mut(&key).expect("both indexes have the same keys");
-        alarm.due_time_ms =
-            now_ms + (retry_delay_ms.max(1) << alarm.dispatch_count.min(MAX_BACKOFF_EXPONENT));
+        alarm.due_time_ms = now_ms + compute_retry_delay_ms(retry_delay_ms, alarm.dispatch_count);
         alarm.dispatch_count += 1;
         index.by_time.insert((alarm.due_time_ms, key.clone()));
         Ok(key)

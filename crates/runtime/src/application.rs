@@ -14,6 +14,8 @@ pub struct ClassDefinition {
     pub name: String,
     /// The methods that clients and other entities may call.
     pub methods: BTreeSet<String>,
+    /// The methods whose calls are resumed after an interruption, and may use [`crate::Turn::begin_step`].
+    pub durable_methods: BTreeSet<String>,
     /// SQL scripts. Each runs once per entity, in order and atomically, before the entity's next event.
     pub migrations: Vec<String>,
 }

@@ -86,6 +86,13 @@ impl Answer {
     }
 }
 
+pub enum StepState {
+    /// An earlier run of the call passed `result` to [`Turn::finish_step`].
+    Finished { result: String },
+    /// `key` is the same in every run of the step, and differs from that of every other step and call.
+    Pending { key: String },
+}
+
 pub type TaskOutput = Box<dyn Any + Send>;
 
 pub enum OperationOutput {
@@ -197,6 +204,16 @@ pub trait Turn {
 
     /// False while the cluster has a node that is too old to read events.
     fn can_emit_events(&self) -> bool;
+
+    /// Begins a step of a call to a durable method. Each run of the call may use `name` once.
+    fn begin_step(&mut self, call_id: CallId, name: &str) -> Result<StepState, EntityError>;
+
+    /// Adds the result of a pending step to the open transaction.
+    fn finish_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError>;
+
+    /// Reports that the call's error will stem from a rollback, and not from its method. A durable call is then
+    /// resumed.
+    fn report_cancelled_call(&mut self, call_id: CallId);
 
     /// Calls another entity. `arguments` is a JSON array.
     fn call_entity(

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::arguments::parse_arguments;
+use crate::durable::{DurableRun, RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::Fingerprint;
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
@@ -84,8 +85,22 @@ impl EntityState {
             let result = result.and_then(|body| responder.claim().map(|()| Response { body, sequence }));
             return self.send_response(slot, responder, result);
         }
+        let Instance { activity, class, .. } =
+            self.instance.as_deref().expect("an event follows the reservation of its instance");
+        if let (Some(state), Some(fingerprint)) = (&activity.durable_state, &fingerprint)
+            && let Some(call) = state.find_suspended_call(fingerprint)
+        {
+            return self.retry_suspended_call(slot, call, fingerprint, responder);
+        }
+        let is_durable = !is_read_only && class.definition.durable_methods.contains(method);
+        let durable_run =
+            match is_durable.then(|| DurableRun::create(slot, activity, method, arguments)).transpose() {
+                Ok(durable_run) => durable_run,
+                Err(error) => return self.refuse_durable_call(slot, fingerprint, responder, error),
+            };
         let call = PendingCall {
             call_depth,
+            durable_run,
             responder: Some(responder),
             fingerprint,
             is_read_only,
@@ -99,6 +114,9 @@ impl EntityState {
         let alarm_time_ms = self.get_stored().metadata.alarm_time_ms;
         if alarm_time_ms.is_none_or(|time_ms| time_ms > host.environment.get_wall_time_ms()) {
             return alarms.schedule(&slot.key, alarm_time_ms);
+        }
+        if !self.resume_next_call(slot) {
+            return;
         }
         if self.instance.as_ref().is_some_and(|instance| instance.activity.running_alarm.is_some()) {
             return;
@@ -135,7 +153,7 @@ impl EntityState {
         }
     }
 
-    fn start_call<'a>(
+    pub fn start_call<'a>(
         &mut self,
         slot: &Arc<Slot>,
         call: PendingCall,
@@ -148,6 +166,8 @@ impl EntityState {
             self.web_sockets.remove(socket_id);
         }
         let result = result.and_then(|stored_result| stored_result.expect("only a retry is not delivered"));
+        let result =
+            result.map_err(|error| if call.is_resumed() { create_suspension_error(&error) } else { error });
         match (call.responder, result) {
             (Some(responder), result) => self.send_response(slot, responder, result),
             (None, Err(error)) => tracing::warn!(entity = %slot.key, %error, "cannot deliver an event"),
@@ -164,6 +184,7 @@ impl EntityState {
     ) -> Result<Option<CallResult>, CallError> {
         let host = slot.get_host();
         let PendingCall { responder, fingerprint, .. } = call.as_ref().expect("the caller passes a call");
+        let is_resumed = call.as_ref().is_some_and(PendingCall::is_resumed);
         let claim = || responder.as_ref().map_or(Ok(()), Responder::claim);
         let stored = self.stored.as_mut().expect("a job runs only on an activated entity");
         let instance =
@@ -180,6 +201,7 @@ impl EntityState {
         store.queue_time =
             responder.as_ref().map_or(Duration::ZERO, |responder| responder.arrival_time.elapsed());
         if let Some(fingerprint) = fingerprint
+            && !is_resumed
             && let Some(result) = fingerprint.find_result(&mut store).map_err(|error| store.abort(error))?
         {
             // The first request has had its effect, so a failure of this one must not say `not_applied`.
@@ -201,6 +223,9 @@ impl EntityState {
         if call.kind == CallKind::Alarm {
             let _drain_token = slot.partition.unfinished_work.token();
             activity.running_alarm = Some(RunningAlarm { is_superseded: false, _drain_token });
+        }
+        if let (Some(state), Some(run)) = (&mut activity.durable_state, &call.durable_run) {
+            state.mark_running(run);
         }
         let read_only_call_id = call.is_read_only.then_some(call_id);
         activity.calls.insert(call_id, Box::new(call));
@@ -280,11 +305,20 @@ impl EntityState {
             }
         }
         for call in calls.into_values() {
+            let had_effect = call.may_have_had_effect(effect_count);
+            // A deletion or a replacement of the database ends a durable call too.
+            let is_suspended =
+                had_effect && call.durable_run.is_some() && error.code != ErrorCode::CallInterrupted;
+            if is_suspended {
+                slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
+            }
             if let CallKind::WebSocketOpen(socket_id) = call.kind {
                 self.web_sockets.remove(socket_id);
             }
             for responder in call.responder.into_iter().chain(call.retries) {
-                let error = if call.initial_effect_count == effect_count {
+                let error = if is_suspended && error.code != ErrorCode::NotOwner {
+                    create_suspension_error(error)
+                } else if !had_effect {
                     responder.release_claim();
                     error.clone()
                 } else {

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::application::Class;
+use crate::durable::{DurableRun, DurableState};
 use crate::idempotency::Fingerprint;
 use crate::job::Job;
 use crate::panic_guard::catch_entity_panic;
@@ -42,6 +43,18 @@ pub(crate) struct PendingCall {
     /// Set once the open transaction has the call's result: whether the call may have had or may still have an
     /// effect outside that transaction.
     pub has_other_effect: Option<bool>,
+    pub durable_run: Option<Box<DurableRun>>,
+}
+
+impl PendingCall {
+    pub fn is_resumed(&self) -> bool {
+        self.durable_run.as_ref().is_some_and(|run| run.is_resumed)
+    }
+
+    /// Whether an ended transaction may hold an effect of the call. `effect_count` is the instance's.
+    pub fn may_have_had_effect(&self, effect_count: u64) -> bool {
+        self.initial_effect_count != effect_count || self.is_resumed()
+    }
 }
 
 pub(crate) struct PendingOperation {
@@ -91,6 +104,8 @@ pub(crate) struct Activity {
     /// The time by which the instance must unblock its events.
     pub block_deadline: Option<Instant>,
     pub running_alarm: Option<RunningAlarm>,
+    /// Present while the database has durable calls.
+    pub durable_state: Option<Box<DurableState>>,
     /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
     pub is_stale: bool,
     /// The pragmas that the instance has set.

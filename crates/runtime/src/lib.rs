@@ -10,6 +10,7 @@ mod application;
 mod arguments;
 mod call_order;
 mod config;
+mod durable;
 mod emitted_events;
 mod entity;
 mod error;

@@ -41,6 +41,7 @@ pub(crate) fn create_internal_tables(session: &Session, applied_hashes: &[u64]) 
 
 pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_schema")?.execute([])?;
+    crate::durable::drop_tables(session)?;
     idempotency::drop_table(session)
 }
 

@@ -46,7 +46,10 @@ impl EntityState {
         migrations::migrate(slot, self.get_stored(), &class)?;
         match &mut self.instance {
             Some(instance) => instance.is_recently_used = true,
-            None => self.instance = Some(Instance::create(slot, class)?),
+            None => {
+                let durable_state = self.get_stored().read_durable_state(slot)?;
+                self.instance.insert(Instance::create(slot, class)?).activity.durable_state = durable_state;
+            }
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use pindb_protocol::EntityKey;
 use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
+use crate::durable::{RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::{Progress, erase_older_results, erase_results};
 use crate::instance::{Activity, CallKind, OperationKind, PendingCall, PendingOperation};
@@ -19,7 +20,7 @@ use crate::store::Store;
 use crate::web_socket::WebSockets;
 use crate::{
     Answer, CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Response,
-    TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    StepState, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
 };
 
 /// Something that leaves the entity if the open transaction commits.
@@ -118,16 +119,18 @@ impl<'a> ActiveTurn<'a> {
         if !self.savepoints.is_empty() {
             return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
         }
+        self.new_call_id.map_or(Ok(()), |call_id| self.store_durable_call(call_id))?;
         if !self.activity.unstored_results.is_empty() && (self.has_outputs() || self.store.has_changes()) {
             self.activity.unstored_results.insert_rows(&mut self.store)?;
         }
         let has_started_calls = self.record_started_calls()?;
+        let has_alarm_change = self.store.transaction.alarm_change.is_some();
+        self.update_resume_marker()?;
         let new_call =
             self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
         if self.has_outputs() {
             claim_call(new_call)?;
         }
-        let has_alarm_change = self.store.transaction.alarm_change.is_some();
         self.store.commit(|| claim_call(new_call))?;
         assert!(
             self.store.has_committed || !has_started_calls,
@@ -157,7 +160,7 @@ impl<'a> ActiveTurn<'a> {
     fn record_started_calls(&mut self) -> Result<bool, CallError> {
         let mut fingerprints = (self.activity.calls.iter().rev())
             .take_while(|(_, call)| call.initial_effect_count == self.activity.effect_count)
-            .filter(|(_, call)| call.has_other_effect.is_none())
+            .filter(|(_, call)| call.has_other_effect.is_none() && call.durable_run.is_none())
             .filter_map(|(_, call)| call.fingerprint)
             .peekable();
         if fingerprints.peek().is_none() || (!self.has_outputs() && !self.store.has_changes()) {
@@ -183,7 +186,7 @@ impl<'a> ActiveTurn<'a> {
     fn record_result(&mut self, answer: &Answer, has_changes: bool) -> Result<(), CallError> {
         let Some(call) = self.activity.calls.get_mut(&answer.call_id) else { return Ok(()) };
         self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
-        let had_effect = call.initial_effect_count != self.activity.effect_count;
+        let had_effect = call.may_have_had_effect(self.activity.effect_count);
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
         let has_unfinished_work = (answer.has_queued_work && answer.result.is_err())
             || self.activity.operations.range(later_ids).next().is_some();
@@ -191,7 +194,11 @@ impl<'a> ActiveTurn<'a> {
         if has_unfinished_work {
             claim_call(Some(call))?;
         }
-        if let Some(fingerprint) = call.fingerprint {
+        let PendingCall { kind, fingerprint, .. } = **call;
+        if call.durable_run.is_some() && self.end_durable_run(answer.call_id)? {
+            return Ok(());
+        }
+        if let Some(fingerprint) = fingerprint {
             let has_effect = had_effect || has_unfinished_work || has_changes;
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
@@ -209,7 +216,7 @@ impl<'a> ActiveTurn<'a> {
                 _ => {}
             }
         }
-        if call.kind == CallKind::Alarm && answer.result.is_ok() {
+        if kind == CallKind::Alarm && answer.result.is_ok() {
             self.store.transaction.alarm_change = Some(self.get_alarm_time_ms());
         }
         Ok(())
@@ -221,12 +228,14 @@ impl<'a> ActiveTurn<'a> {
             || call.has_other_effect == Some(true)
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
+        let is_suspended = call.is_suspended();
         for responder in call.responder.into_iter().chain(call.retries) {
             if !has_effect {
                 responder.release_claim();
             }
             let result = match answer.result.clone() {
                 Ok(body) => Ok(Response { body, sequence: self.store.get_sequence() }),
+                Err(error) if is_suspended => Err(create_suspension_error(&error)),
                 Err(error) if has_effect => Err(CallError::from(error).into_unknown()),
                 Err(error) => Err(error.into()),
             };
@@ -413,17 +422,17 @@ impl Turn for ActiveTurn<'_> {
 
     fn get_alarm_time_ms(&self) -> Option<u64> {
         let is_running = self.activity.running_alarm.as_ref().is_some_and(|alarm| !alarm.is_superseded);
-        let committed_time_ms = self.store.stored.metadata.alarm_time_ms.filter(|_| !is_running);
+        let committed_time_ms = self.get_committed_alarm_time_ms().filter(|_| !is_running);
         self.store.transaction.alarm_change.unwrap_or(committed_time_ms)
     }
 
     fn get_stored_alarm_time_ms(&self) -> Option<u64> {
-        self.store.get_alarm_time_ms()
+        self.store.transaction.alarm_change.unwrap_or(self.get_committed_alarm_time_ms())
     }
 
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>) {
         if self.check_effect("change its alarm").is_ok() {
-            self.store.transaction.alarm_change = Some(time_ms);
+            self.store.transaction.alarm_change = Some(time_ms.map(|time_ms| time_ms.max(RESUME_MARKER + 1)));
         }
     }
 
@@ -434,6 +443,18 @@ impl Turn for ActiveTurn<'_> {
 
     fn can_emit_events(&self) -> bool {
         self.store.can_emit_events()
+    }
+
+    fn begin_step(&mut self, call_id: CallId, name: &str) -> Result<StepState, EntityError> {
+        self.read_step(call_id, name)
+    }
+
+    fn finish_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError> {
+        self.write_step(call_id, name, result)
+    }
+
+    fn report_cancelled_call(&mut self, call_id: CallId) {
+        self.mark_run_interrupted(call_id);
     }
 
     fn call_entity(

@@ -26,3 +26,40 @@ export class ChaosProxy extends Entity {
     return this.env.ChaosLedger.getByName(name)[method](...parameters);
   }
 }
+
+/** A booking, or with the suffix `-seat` in its name, that booking's seat. */
+export class ChaosBooking extends Entity {
+  static migrations = ["CREATE TABLE steps (name TEXT)"];
+  static durableMethods = ["book"];
+
+  /** @param {string} paymentUrl @returns {Promise<unknown[]>} */
+  async book(paymentUrl) {
+    const { id, storage } = this.ctx;
+    await this.ctx.step("hold", () => void storage.sql.exec("INSERT INTO steps VALUES ('hold')"));
+    await this.#runStep("pay", (key) => fetch(`${paymentUrl}/${id.name}/${key}`, { method: "POST" }));
+    await this.#runStep("confirm", () => this.env.ChaosBooking.getByName(`${id.name}-seat`).confirmSeat());
+    return storage.sql.exec("SELECT name FROM steps ORDER BY rowid").raw().toArray().flat();
+  }
+
+  /** @returns {void} */
+  confirmSeat() {
+    this.ctx.storage.kv.put("isConfirmed", true);
+  }
+
+  /** @returns {boolean} */
+  isConfirmed() {
+    return this.ctx.storage.kv.get("isConfirmed") === true;
+  }
+
+  /** @param {string} name @param {(key: string) => Promise<unknown>} sendRequest @returns {Promise<void>} */
+  #runStep(name, sendRequest) {
+    return this.ctx.step(
+      name,
+      async (key) => {
+        await sendRequest(key);
+        this.ctx.storage.sql.exec("INSERT INTO steps VALUES (?)", name);
+      },
+      { maxAttempts: Infinity },
+    );
+  }
+}

@@ -4,6 +4,7 @@
 //! `pindb-history-checker` judges what it records.
 
 mod application;
+mod bookings;
 mod faults;
 mod health;
 mod injector;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use futures::future::join_all;
 use pindb_bench::workload::generate_run_id;
 use pindb_client::{Client, ClientConfig};
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::application::{create_bundle, deploy_application};
+use crate::bookings::run_bookings;
 use crate::faults::{Fault, Target, inject_fault};
 use crate::health::{sum_metric, wait_until_ok};
 use crate::injector::{Injector, sleep_for_random_time};
@@ -77,11 +79,17 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
     let cluster_file = cluster.get_cluster_file();
     let client = Client::new(ClientConfig::new(cluster_file.list_host_urls(), &cluster_file.token))?;
     let workload = Workload::prepare(&client, options.workload, recorder).await?;
-    let injector = Injector::new(cluster, client, workload.clone())?;
+    let injector = Injector::new(cluster, client.clone(), workload.clone())?;
 
     let recorder = injector.get_recorder();
     run_workload(&workload, options.seed, async {
-        recorder.record_failure(run_rounds(&injector, options, random).await);
+        let stop = CancellationToken::new();
+        let (rounds_result, bookings_result) = tokio::join!(
+            run_rounds(&injector, options, random).inspect(|_| stop.cancel()),
+            run_bookings(&client, &workload.client.hosts, &stop),
+        );
+        recorder.record_failure(rounds_result);
+        recorder.record_failure(bookings_result);
     })
     .await?;
     injector.restart_exited_processes()?;

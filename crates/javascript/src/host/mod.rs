@@ -13,6 +13,7 @@ mod modules;
 mod responses;
 mod scope;
 mod sql;
+mod steps;
 mod transaction;
 mod url;
 mod web_socket;
@@ -44,6 +45,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     modules::install_functions(&host, &program.modules)?;
     responses::install_functions(&host)?;
     sql::install_functions(&host)?;
+    steps::install_functions(&host)?;
     transaction::install_functions(&host)?;
     url::install_functions(&host)?;
     web_socket::install_functions(&host)?;

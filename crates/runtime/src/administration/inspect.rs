@@ -62,7 +62,7 @@ impl EntityState {
             size_bytes: stored.database.get_size_bytes(),
             cached_bytes: stored.database.get_cached_bytes(),
             commit_time_ms: stored.metadata.commit_time_ms,
-            alarm_time_ms: stored.metadata.alarm_time_ms,
+            alarm_time_ms: stored.read_alarm_time_ms(slot)?,
             applied_migration_count,
             deployed_migration_count: host
                 .find_class(slot.key.class())

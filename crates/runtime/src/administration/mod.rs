@@ -38,6 +38,9 @@ impl EntityState {
         self.reset_instance(slot, &CallError::not_applied(ErrorCode::CallInterrupted, message));
         self.web_sockets = Default::default();
         self.get_stored().migration_digest = None;
+        if self.get_stored().has_resume_marker() {
+            slot.partition.alarms.schedule(&slot.key, Some(crate::durable::RESUME_MARKER));
+        }
     }
 
     pub fn handle_migrate(&mut self, slot: &Arc<Slot>, responder: Responder) {

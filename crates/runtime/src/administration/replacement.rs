@@ -136,12 +136,16 @@ impl EntityState {
             return self.send_response(slot, responder, result);
         }
         let metadata = self.get_stored().metadata;
+        let final_alarm_time_ms =
+            match options.alarm_change.map_or_else(|| self.get_stored().read_alarm_time_ms(slot), Ok) {
+                Ok(time_ms) => time_ms,
+                Err(error) => return self.send_response(slot, responder, Err(error)),
+            };
         let (session, size_bytes) =
             match source.and_then(|source| open_replacement(slot, self.get_stored(), source, options)) {
                 Ok(opened) => opened,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
-        let final_alarm_time_ms = options.alarm_change.unwrap_or(metadata.alarm_time_ms);
         let replacement = Replacement {
             session,
             responder,

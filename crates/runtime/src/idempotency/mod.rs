@@ -63,7 +63,7 @@ pub(crate) enum Progress<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     pub(crate) key_hash: u128,
-    request_hash: i64,
+    pub(crate) request_hash: i64,
 }
 
 impl Fingerprint {

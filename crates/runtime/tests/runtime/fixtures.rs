@@ -140,6 +140,7 @@ pub fn create_application(counter: NativeClass<u32>) -> Arc<dyn Application> {
         name: "Script".into(),
         methods: ["run".into()].into(),
         migrations: vec![SCHEMA.into()],
+        ..ClassDefinition::default()
     };
     Arc::new(
         NativeApplication::default()

@@ -1,0 +1,26 @@
+//! The steps of durable calls.
+
+use pindb_runtime::{CallId, StepState};
+use rquickjs::convert::List;
+use rquickjs::{Ctx, Result};
+
+use super::HostObject;
+use super::entity::use_turn;
+use super::scope::with_turn;
+use super::writes::count_writes;
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("beginStep", |ctx: Ctx<'js>, call_id: u64, name: String| {
+        with_turn(&ctx, |turn| turn.begin_step(CallId(call_id), &name)).map(|state| match state {
+            StepState::Finished { result } => List((true, result)),
+            StepState::Pending { key } => List((false, key)),
+        })
+    })?;
+    host.define("finishStep", |ctx: Ctx<'js>, call_id: u64, name: String, result: String| {
+        count_writes(1);
+        with_turn(&ctx, |turn| turn.finish_step(CallId(call_id), &name, &result))
+    })?;
+    host.define("reportCancelledCall", |ctx: Ctx<'js>, call_id: u64| {
+        use_turn(&ctx, |turn| turn.report_cancelled_call(CallId(call_id)))
+    })
+}

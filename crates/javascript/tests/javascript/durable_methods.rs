@@ -1,0 +1,205 @@
+//! Durable methods and their steps.
+
+use std::time::Duration;
+
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::testing::{TestHost, create_call_request};
+use pindb_runtime::{CallError, ErrorCode, HostConfig, Operation, Outcome, Request};
+use serde_json::{Value, json};
+
+use crate::support::{assert_contains, call_method, format_main_module, load_class, load_files};
+
+/// `pause()` waits until the test has appended `name` to the log.
+const MEMBERS: &str = "static durableMethods = ['run'];
+    step = (...parameters) => this.ctx.step(...parameters);
+    async pause(name = 'go') { while (!this.readLog().includes(name)) await scheduler.wait(2); }
+    reset() { this.ctx.abort(); }
+    setAlarm(time) { this.ctx.storage.setAlarm(time); }
+    getAlarm() { return this.ctx.storage.getAlarmSync(); }
+    alarm() { this.append('alarm'); }";
+
+/// Each run of the step `pay` logs its key.
+const BOOKING: &str = "const first = await this.step('hold', () => { this.append('hold'); return new Map([[1, 2n]]); });
+    const error = await this.step('fail', () => this.env.Test.getByName('b').missing()).catch((error) => error);
+    await this.step('pay', async (key) => { this.append(key); await this.pause(); });
+    this.append('done');
+    return [first.get(1), error.code];";
+
+fn format_members(body: &str) -> String {
+    format!("{MEMBERS} async run() {{ {body} }}")
+}
+
+fn start_host(body: &str) -> TestHost {
+    let config = HostConfig { alarm_retry_delay_ms: 1, deploy_drain_timeout_ms: 1, ..HostConfig::default() };
+    TestHost::start_with_config(load_class(&format_members(body), &JavaScriptConfig::default()), config)
+}
+
+fn create_keyed_request(method: &str) -> Request {
+    let mut request = create_call_request("Test", "a", method, &json!([]));
+    request.idempotency_key = Some("key".into());
+    request
+}
+
+fn spawn_call(host: &TestHost) -> tokio::task::JoinHandle<Option<CallError>> {
+    let runtime = host.runtime.clone();
+    tokio::spawn(async move { runtime.execute(create_keyed_request("run")).await.err() })
+}
+
+/// Retries as a client does.
+async fn retry_call(host: &TestHost) -> Result<Value, CallError> {
+    loop {
+        match host.execute_json(create_keyed_request("run")).await {
+            Err(error) if error.code == ErrorCode::Unavailable => assert_eq!(error.outcome, Outcome::Unknown),
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn append_value(host: &TestHost, value: &str) {
+    host.call_method("Test", "a", "append", json!([value])).await.unwrap();
+}
+
+/// Reads through SQL, which starts no application code.
+async fn wait_for_log(host: &TestHost, row_count: usize) -> Vec<Value> {
+    for _ in 0..6000 {
+        let rows = host.run_sql("Test", "a", "SELECT value FROM log ORDER BY rowid").await.unwrap();
+        let values: Vec<_> = rows.as_array().unwrap().iter().map(|row| row[0].clone()).collect();
+        if values.len() >= row_count {
+            return values;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    panic!("the log never had {row_count} rows");
+}
+
+#[tokio::test]
+async fn a_call_is_resumed_after_a_failover_a_reset_and_a_deploy() {
+    let mut host = start_host(BOOKING);
+    let first_call = spawn_call(&host);
+    let key = wait_for_log(&host, 2).await[1].clone();
+    host.fail_over();
+    assert_eq!(first_call.await.unwrap().unwrap().outcome, Outcome::Unknown);
+    wait_for_log(&host, 3).await;
+    call_method(&host, "a", "reset").await.unwrap_err();
+    let error = host.execute_json(create_keyed_request("readLog")).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::IdempotencyKeyReused);
+    wait_for_log(&host, 4).await;
+    host.runtime.set_application(load_class(&format_members(BOOKING), &JavaScriptConfig::default()));
+    wait_for_log(&host, 5).await;
+    append_value(&host, "go").await;
+    assert_eq!(json!(wait_for_log(&host, 7).await), json!(["hold", key, key, key, key, "go", "done"]));
+    host.fail_over();
+    assert_eq!(retry_call(&host).await.unwrap(), json!([2, "unknown_method"]));
+
+    call_method(&host, "a", "run").await.unwrap();
+    let log = wait_for_log(&host, 10).await;
+    assert!(log.len() == 10 && log[8] != key, "another call must have another step key: {log:?}");
+}
+
+#[tokio::test]
+async fn the_alarm_keeps_its_time_and_runs_during_a_call() {
+    const ALARM_TIME_MS: u64 = 1 << 50;
+    let mut host = start_host(BOOKING);
+    host.call_method("Test", "a", "setAlarm", json!([ALARM_TIME_MS])).await.unwrap();
+    spawn_call(&host);
+    wait_for_log(&host, 2).await;
+    host.fail_over();
+    wait_for_log(&host, 3).await;
+    assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), ALARM_TIME_MS);
+    let inspection = Request::new(create_keyed_request("run").key, Operation::Inspect);
+    assert_eq!(host.execute_json(inspection).await.unwrap()["alarm_time_ms"], ALARM_TIME_MS);
+
+    host.call_method("Test", "a", "setAlarm", json!([1])).await.unwrap();
+    assert_eq!(wait_for_log(&host, 4).await[3], "alarm");
+    assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), Value::Null);
+    host.call_method("Test", "a", "setAlarm", json!([ALARM_TIME_MS + 1])).await.unwrap();
+    append_value(&host, "go").await;
+    retry_call(&host).await.unwrap();
+    host.fail_over();
+    assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), ALARM_TIME_MS + 1);
+    assert_eq!(wait_for_log(&host, 6).await[3..], ["alarm", "go", "done"]);
+}
+
+#[tokio::test]
+async fn a_call_that_another_handler_rolls_back_is_resumed() {
+    let host = start_host(
+        "await this.step('hold', () => this.append('hold'));
+         await this.step('wait', () => this.readLog().includes('go') || new Promise((wake) => this.wake = wake));
+         this.append('done');
+         return 1; }
+         async fail() { this.append('lost'); this.wake(); for (let i = 0; i < 50; i++) await null; throw new Error();",
+    );
+    let first_call = spawn_call(&host);
+    wait_for_log(&host, 1).await;
+    append_value(&host, "go").await;
+    // Another unanswered call keeps the instance alive.
+    let (pause_result, ()) = tokio::join!(host.call_method("Test", "a", "pause", json!(["done"])), async {
+        call_method(&host, "a", "fail").await.unwrap_err();
+    });
+    pause_result.unwrap();
+    assert_contains(&first_call.await.unwrap().unwrap().message, "will be resumed");
+    assert_eq!(wait_for_log(&host, 3).await, ["hold", "go", "done"]);
+    assert_eq!(retry_call(&host).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn an_exception_is_final() {
+    for (wait, outcome, expected_log) in
+        [("", Outcome::NotApplied, json!([])), ("await scheduler.wait(1);", Outcome::Unknown, json!([1]))]
+    {
+        let mut host =
+            start_host(&format!("await this.step('a', () => this.append(1)); {wait} throw new Error('no');"));
+        for _ in 0..2 {
+            let error = retry_call(&host).await.unwrap_err();
+            assert_eq!((error.code, error.outcome), (ErrorCode::ApplicationError, outcome));
+            host.fail_over();
+        }
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log);
+    }
+}
+
+#[tokio::test]
+async fn a_call_without_progress_is_abandoned() {
+    let host = start_host("this.append(1); await scheduler.wait(1); this.ctx.abort();");
+    for _ in 0..2 {
+        assert_contains(&retry_call(&host).await.unwrap_err().message, "abandoned after 20 resumptions");
+    }
+    assert_eq!(wait_for_log(&host, 0).await.len(), 21);
+}
+
+#[tokio::test]
+async fn an_import_ends_the_calls_and_keeps_the_alarm() {
+    let host = start_host(BOOKING);
+    let (first_call, request) = (spawn_call(&host), create_keyed_request("run"));
+    wait_for_log(&host, 2).await;
+    host.call_method("Test", "a", "setAlarm", json!([1_u64 << 50])).await.unwrap();
+    let export = host.runtime.export_database(&request).await.unwrap();
+    host.runtime.import_database(&request.key, export.chunks, Default::default()).await.unwrap();
+    assert_eq!(first_call.await.unwrap().unwrap().code, ErrorCode::CallInterrupted);
+    assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), 1_u64 << 50);
+    assert_eq!(wait_for_log(&host, 0).await.len(), 2);
+}
+
+#[tokio::test]
+async fn steps_retry_and_enforce_their_limits() {
+    for (body, expected_message) in [
+        (
+            "let count = 0; await this.step('a', () => { throw new Error(`attempt ${++count}`); }, { maxAttempts: 3, retryDelayMs: 1 })",
+            "attempt 3",
+        ),
+        ("await this.step('a', () => 1); await this.step('a', () => 2)", "already has a step named \"a\""),
+        ("for (let i = 0; ; i++) await this.step(`${i}`, () => i)", "already has 1000 steps"),
+        ("await this.step('a', () => 'x'.repeat(5 << 20))", "the limit is 4194304"),
+        ("await this.step('', () => 1)", "1 to 256 bytes"),
+        (
+            "await this.env.Test.getByName('b').other(); } other() { return this.step('a', () => 1)",
+            "durableMethods",
+        ),
+    ] {
+        assert_contains(&retry_call(&start_host(body)).await.expect_err(body).message, expected_message);
+    }
+    let source = format_main_module("", "static durableMethods = ['missing'];");
+    let error = load_files(&[("index.js", &source)], &JavaScriptConfig::default()).err().unwrap();
+    assert_contains(&error, "Test.durableMethods lists missing");
+}

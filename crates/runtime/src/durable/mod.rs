@@ -1,0 +1,126 @@
+//! Durable calls, which run again from their stored steps until they end. See journal/durable-methods.md.
+//!
+//! A call is stored by its first transaction, and deleted by the one that stores its result. In between, the alarm time
+//! in the entity's metadata is [`RESUME_MARKER`], so that every new owner opens the entity, and the entity's own alarm
+//! time is in its database. An entity without the marker never reads the tables of this module.
+
+mod resume;
+mod tables;
+mod transaction;
+
+use std::collections::BTreeSet;
+
+use pindb_protocol::ProtocolVersion;
+pub(crate) use tables::drop_tables;
+
+use crate::instance::Activity;
+use crate::slot::Slot;
+use crate::store::StoredEntity;
+use crate::{CallError, ErrorCode, Fingerprint};
+
+/// An alarm time that is always due. Application code cannot set it.
+pub(crate) const RESUME_MARKER: u64 = 0;
+
+const MAX_CALLS_PER_ENTITY: usize = 1000;
+const MAX_ARGUMENT_BYTES: usize = 1 << 20;
+
+/// One run of a durable call's method.
+#[derive(Default)]
+pub(crate) struct DurableRun {
+    /// The call's row id. It is random, so that step keys are not reused after a restore or a deletion.
+    id: i64,
+    pub is_resumed: bool,
+    /// The method and the arguments, until they are stored.
+    unstored_request: Option<(String, String)>,
+    step_names: BTreeSet<String>,
+    has_stored_step: bool,
+    /// Whether the run's failure leaves the call stored, so that it is resumed.
+    is_interrupted: bool,
+}
+
+/// A stored call that is not running.
+#[derive(Clone, Copy)]
+pub(crate) struct SuspendedCall {
+    id: i64,
+    fingerprint: Option<Fingerprint>,
+    resume_time_ms: u64,
+}
+
+/// An instance's copy of the stored state. A failed commit drops the instance, so the copy is never ahead.
+#[derive(Default)]
+pub(crate) struct DurableState {
+    /// The entity's own alarm.
+    pub alarm_time_ms: Option<u64>,
+    stored_call_count: usize,
+    suspended_calls: Vec<SuspendedCall>,
+}
+
+impl DurableRun {
+    pub fn create(
+        slot: &Slot,
+        activity: &Activity,
+        method: &str,
+        arguments: &str,
+    ) -> Result<Box<Self>, CallError> {
+        let host = slot.get_host();
+        // A node of an earlier version would take the marker for the entity's alarm.
+        if (host.get_cluster_version)() < ProtocolVersion::V2 {
+            let message = "a durable method cannot be called until every node of the cluster is upgraded";
+            return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+        }
+        if arguments.len() > MAX_ARGUMENT_BYTES {
+            let message = format!(
+                "the arguments have {} bytes, and the limit for a durable method is {MAX_ARGUMENT_BYTES}",
+                arguments.len()
+            );
+            return Err(CallError::not_applied(ErrorCode::TooLarge, message));
+        }
+        if activity
+            .durable_state
+            .as_ref()
+            .is_some_and(|state| state.stored_call_count >= MAX_CALLS_PER_ENTITY)
+        {
+            let message = format!("the entity already has {MAX_CALLS_PER_ENTITY} unfinished durable calls");
+            return Err(CallError::overloaded(&message));
+        }
+        Ok(Box::new(Self {
+            id: ((host.environment.generate_random() >> 1) as i64).max(1),
+            unstored_request: Some((method.into(), arguments.into())),
+            ..Self::default()
+        }))
+    }
+}
+
+impl DurableState {
+    pub fn find_suspended_call(&self, fingerprint: &Fingerprint) -> Option<SuspendedCall> {
+        let has_key = |other: Fingerprint| other.key_hash == fingerprint.key_hash;
+        self.suspended_calls.iter().copied().find(|call| call.fingerprint.is_some_and(has_key))
+    }
+}
+
+impl StoredEntity {
+    pub fn has_resume_marker(&self) -> bool {
+        self.metadata.alarm_time_ms == Some(RESUME_MARKER)
+    }
+
+    /// Returns `None` if no call is stored. The database must have no session.
+    pub fn read_durable_state(&self, slot: &Slot) -> Result<Option<Box<DurableState>>, CallError> {
+        if !self.has_resume_marker() {
+            return Ok(None);
+        }
+        let session = slot.get_host().storage.open(&self.database)?;
+        session.begin()?;
+        Ok(tables::read_state(&session)?.map(Box::new))
+    }
+
+    /// Returns the time of the entity's own alarm. The database must have no session.
+    pub fn read_alarm_time_ms(&self, slot: &Slot) -> Result<Option<u64>, CallError> {
+        Ok(self.read_durable_state(slot)?.map_or(self.metadata.alarm_time_ms, |state| state.alarm_time_ms))
+    }
+}
+
+/// The error for the callers of a stored call that is not running. Clients retry it with the same key.
+pub(crate) fn create_suspension_error(cause: &dyn std::fmt::Display) -> CallError {
+    let message = format!("the durable call was interrupted and will be resumed: {cause}");
+    CallError::unknown(ErrorCode::Unavailable, message)
+}

@@ -1,0 +1,31 @@
+# Durable methods
+
+## Problem
+
+Killing or stopping an itinerary's owner during a payment left the card charged, the seats unconfirmed and the caller with
+`call_interrupted`. The example avoided that with a hand-written state machine and an alarm every 2 s, which used up the entity's one
+alarm and still could not answer the caller.
+
+## How a new owner learns of an unfinished call
+
+It must not open every database. Only the last option was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| A new field in the entity's metadata | It changes the log, segment and layer formats, and costs every commit a byte. |
+| The metadata holds the earlier of the alarm and a periodic wake-up | The value does not say which it is, so every `getAlarm()` of every entity needs a query. A running call needs commits to renew the wake-up, and a successor waits for it. |
+| Steps in a JavaScript library, on the key-value table and the alarm | It cannot join a retry to the call, and `deleteAll()` would lose the call. |
+| **Alarm time 0 as a marker, with the real alarm in the database meanwhile** | No format changes. The marker is always due, so a successor resumes at once. Other entities pay one comparison per new instance. A point-in-time restore carries it with the rows. |
+
+The cost is that listings, which read only metadata, show 0 during a call, and that each durable call causes one alarm job that finds
+nothing to do.
+
+## Decisions
+
+- A call is stored by its first transaction, so the output gate keeps its first request back until the row is durable. That lets the row id be
+  random, and step keys derive from it. A key derived from the sequence would be reused after a restore.
+- A step's result joins the open transaction and has no commit of its own. The gate already orders it before the next request.
+- An attempt is counted in its own commit. In the method's first turn, the count would be rolled back by the very failures that it must bound.
+- A step's exception is stored. Otherwise a resumed run could take the success branch after the first run had begun to compensate.
+- A call that a rollback cancels (X3) is resumed. Failing it would let an unrelated call's exception end a paid booking.
+- The tables are created on first use, so other entities do not grow.
