@@ -17,7 +17,7 @@ from record import OK, UNKNOWN, Event
 # The report prints these counters, to show which mechanisms a run has exercised.
 COUNTER_PATTERN = (
     r"^pindb_(log_throttled_commits|cache_spill_read_pages|cache_page_fetches|host_dropped_databases"
-    r"|http_stalled_connections)_total (\d+)"
+    r"|archive_disk_cache_failures|standby_prepared_restores|host_\w+_durable_calls|http_stalled_connections)_total (\d+)"
 )
 
 

@@ -27,6 +27,7 @@ function insertRow(ctx, id, paddingCount = 1, note = null) {
       id.repeat(paddingCount),
     )
     .raw();
+  ctx.emit?.(row);
   for (const socket of ctx.getWebSockets()) socket.send(JSON.stringify(row));
   return row;
 }
@@ -64,6 +65,9 @@ async function rethrowFailure(promise) {
 // An append-only table. A row whose id ends in ".never" is always rolled back.
 export class Ledger extends Entity {
   static migrations = MIGRATIONS;
+  static durableMethods = ["appendDurably"];
+
+  #sharedTurn = null;
 
   read() {
     return createResult(selectLastRows(this.ctx));
@@ -99,6 +103,7 @@ export class Ledger extends Entity {
     try {
       this.ctx.storage.transactionSync(() => {
         this.ctx.storage.sql.exec("INSERT INTO entries (id, nonce) VALUES (?, 0)", `${id}.never`);
+        this.ctx.emit?.([0, `${id}.never`, 0]);
         throw new RangeError("deliberate failure");
       });
     } catch (error) {
@@ -256,6 +261,39 @@ export class Ledger extends Entity {
     return createResult([firstRow, insertRow(this.ctx, `${id}.1`)]);
   }
 
+  // All calls that arrive within 60 ms resume in one turn, and get that turn's id.
+  #joinSharedTurn() {
+    this.#sharedTurn ??= scheduler.wait(60).then(() => {
+      this.#sharedTurn = null;
+      return `turn-${crypto.randomUUID().replaceAll("-", "")}`;
+    });
+    return this.#sharedTurn;
+  }
+
+  async appendInSharedTurn(id) {
+    const turn = await this.#joinSharedTurn();
+    return { ...this.append(id, 1), outcomes: turn };
+  }
+
+  async throwInSharedTurn(id) {
+    const turn = await this.#joinSharedTurn();
+    insertRow(this.ctx, `${id}.never`);
+    throw new Error(`deliberate failure in ${turn}`);
+  }
+
+  // The last step can be rolled back by throwInSharedTurn, which must cause another run.
+  async appendDurably(id, target, delayMs) {
+    const firstRow = await this.ctx.step("first", () => insertRow(this.ctx, `${id}.0`));
+    await this.ctx.step("wait", () => scheduler.wait(delayMs));
+    const storeKey = (key) => this.env.Ledger.getByName(target).storeNote(`${id}.step.${key}`, null);
+    await this.ctx.step("call", storeKey, { maxAttempts: 50 });
+    const lastRow = await this.ctx.step("last", async () => {
+      await this.#joinSharedTurn();
+      return insertRow(this.ctx, `${id}.1`);
+    });
+    return createResult([firstRow, lastRow]);
+  }
+
   fetch() {
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
@@ -301,6 +339,10 @@ export class Attachment extends Entity {
       view: new Uint8Array(content).subarray(1, -1),
       nested,
     };
+  }
+
+  canEmit() {
+    return this.ctx.emit !== undefined;
   }
 
   readSecret() {

@@ -17,6 +17,7 @@ from pathlib import Path
 from client import Target
 from cluster_faults import UPGRADES
 from database_file import describe_database
+from feed_workload import ARCHIVE_WAIT_SECONDS
 from local_cluster import LocalCluster
 from record import OK, UNKNOWN, Event, Recorder, load_events, save_events
 from report import print_report
@@ -35,8 +36,6 @@ SETTINGS = [
 ]
 # This lets one Python process overload a host. An earlier version may refuse the key.
 OVERLOAD_SETTINGS = ["host.worker_threads=4"]
-# A host uploads a segment after 10 s.
-ARCHIVE_WAIT_SECONDS = 13
 
 
 def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:

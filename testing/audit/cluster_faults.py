@@ -19,13 +19,16 @@ def list_site_nodes(cluster: LocalCluster, member: str) -> list[str]:
     return [node for node in cluster.nodes if cluster.processes[node]["site"] == cluster.processes[member]["site"]]
 
 
-def kill_site(cluster: LocalCluster, victims: Victims) -> Fault:
-    """Every Ledger must be served again while the site is still down and the load goes on."""
-    nodes = list_site_nodes(cluster, victims.owner)
+def kill_nodes(cluster: LocalCluster, nodes: list[str]) -> Fault:
+    """Every Ledger must be served again while `nodes` are still down and the load goes on."""
     cluster.stop_processes(nodes)
     write_to_all_ledgers(cluster.target, cluster.recorder, excluded_nodes=nodes)
     yield []
     cluster.start_processes(nodes)
+
+
+def kill_site(cluster: LocalCluster, victims: Victims) -> Fault:
+    return kill_nodes(cluster, list_site_nodes(cluster, victims.owner))
 
 
 def partition_site(cluster: LocalCluster, victims: Victims) -> Fault:

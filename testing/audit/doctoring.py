@@ -122,9 +122,29 @@ class Forger:
         event = self.find_event("blob_exchange")
         return self.change_event(event, result=event.result | {field: "other"})
 
+    def succeed_in_failed_turn(self) -> list[Event]:
+        turn = self.find_event("appendInSharedTurn").result
+        return self.add_copy(self.find_event("throwInSharedTurn", bool), message=f"deliberate failure in {turn}")
+
+    def change_feed_page(self, change_page: Callable[[list[Any]], list[Any]]) -> list[Event]:
+        page = self.find_event("changes", lambda event: any(change[3] for change in event.result or []))
+        return self.change_event(page, result=change_page(page.result))
+
+    def list_feed_forgeries(self) -> Iterator[Forgery]:
+        def add_events(changes: list[Any]) -> list[Any]:
+            return [[*change[:3], [*change[3], [1, "other.never", 0]]] for change in changes]
+
+        yield "change_feed", "omitted page", lambda: self.change_feed_page(lambda _: [])
+        yield "change_feed", "reversed page", lambda: self.change_feed_page(lambda changes: changes[::-1])
+        yield "change_feed", "rolled back event", lambda: self.change_feed_page(add_events)
+
     def list_forgeries(self) -> Iterator[Forgery]:
         find = self.find_event
         yield from self.list_burst_forgeries()
+        yield from self.list_feed_forgeries()
+        yield "shared_turns", "success in a rolled back turn", self.succeed_in_failed_turn
+        yield "durable", "lost step", lambda: self.lose_returned_row("appendDurably")
+        yield "durable", "second step key", lambda: self.add_row(find("appendDurably"), ".step.other")
         yield "rollback", "kept indirect write", lambda: self.keep_failed_write("throwAfterTimerIndirectly")
         yield "rollback", "kept unawaited write", lambda: self.keep_failed_write("appendAroundUnawaitedFailure")
         yield "blobs", "changed argument", lambda: self.change_blob("digest")

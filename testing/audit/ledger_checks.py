@@ -7,7 +7,7 @@ from history import Assertions, History, group_events, pair_with_earlier_maximum
 from ledger_workload import THROWING_METHODS
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
-SINGLE_TURN_WRITES = ("append", "appendAfterLoop", "appendAroundSavepoint", "sql", "socket_write")
+SINGLE_TURN_WRITES = ("append", "appendAfterLoop", "appendAroundSavepoint", "appendInSharedTurn", "sql", "socket_write")
 WRITES = (
     *SINGLE_TURN_WRITES,
     "hrana_commit",
@@ -16,10 +16,11 @@ WRITES = (
     "appendAroundCalls",
     "appendAroundCatch",
     "appendAroundUnawaitedFailure",
+    "appendDurably",
 )
 # The version that an upgrade starts from does not promise to roll these back.
 INDIRECT_FAILURES = ("throwAfterTimerIndirectly", "appendAroundUnawaitedFailure")
-FAILING_WRITES = (*THROWING_METHODS, "failing_sql", "hrana_rollback")
+FAILING_WRITES = (*THROWING_METHODS, "throwInSharedTurn", "failing_sql", "hrana_rollback")
 READS = ("read", "quorum_read", "query", "readOther", "hrana_begin")
 
 

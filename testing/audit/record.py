@@ -10,6 +10,8 @@ from typing import Any
 OK = "ok"
 NOT_APPLIED = "not_applied"
 UNKNOWN = "unknown"
+# The `node` of a call that the shipped Python client routed.
+PYTHON_CLIENT = "python-client"
 
 
 @dataclass

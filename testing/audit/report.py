@@ -9,12 +9,14 @@ from multiprocessing import get_context
 import blob_checks
 import burst_checks
 import cluster_checks
+import feed_checks
 import ledger_checks
 import lifecycle_checks
 import table_checks
+import turn_checks
 from doctoring import Forger, Forgery
 from history import Assertions, History, group_events
-from record import NOT_APPLIED, OK, UNKNOWN, Event
+from record import NOT_APPLIED, OK, PYTHON_CLIENT, UNKNOWN, Event
 
 MAX_PRINTED_VIOLATIONS = 4
 FORGERY_PROCESS_COUNT = 7
@@ -33,6 +35,9 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "transactions": (ledger_checks.check_transactions, "A turn or SQL batch is atomic and isolated"),
     "hrana": (ledger_checks.check_hrana, "An interactive transaction is atomic and isolated"),
     "rollback": (ledger_checks.check_rollback, "An exception discards the writes and calls of its turn"),
+    "shared_turns": (turn_checks.check_shared_turns, "The rollback of a turn fails every call that ran in it"),
+    "durable": (turn_checks.check_durable_methods, "A durable call finishes, and repeats a step only with its key"),
+    "change_feed": (feed_checks.check_change_feed, "The feed has every commit in order, and only final events"),
     "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
     "call_order": (ledger_checks.check_call_order, "Calls from one instance to one entity arrive once, in order"),
     "tables": (table_checks.check_tables, "Overwrites and deletions survive eviction, failover and archiving"),
@@ -63,6 +68,9 @@ def print_traffic(history: History) -> None:
         counts = Counter(event.outcome for event in events)
         print(f"{kind:<32}{counts[OK]:>9}{counts[NOT_APPLIED]:>13}{counts[UNKNOWN]:>9}")
     print(f"\nWebSocket messages received: {len(history.select_events('socket_message'))}")
+    outcomes = Counter(event.outcome for event in calls if event.node == PYTHON_CLIENT)
+    print(f"Calls through the Python client: {dict(outcomes)}")
+    print(f"Changes received: {sum(len(page.result) for page in history.select_successes('changes'))}")
     print(f"Errors: {dict(Counter(event.code for event in calls if event.code).most_common())}")
     # A restart resets a node's counters.
     maxima: dict[str, Counter[str]] = {}

@@ -11,6 +11,7 @@ from cluster_faults import CLUSTER_FAULTS, UPGRADES
 from faults import BUSIEST_ENTITY, FAULT_SECONDS, FAULTS, Victims
 from local_cluster import LocalCluster, wait_until
 from record import UNKNOWN, Event, Recorder
+from standby_faults import STANDBY_FAULTS
 
 # The previous version runs for this long before an upgrade, so that it writes segments and checkpoints.
 UPGRADE_DELAY_SECONDS = 35
@@ -18,6 +19,7 @@ REMOTE_BURST_INTERVAL_SECONDS = 10
 SCENARIOS = [
     *FAULTS,
     *CLUSTER_FAULTS,
+    *STANDBY_FAULTS,
     *BURSTS,
     "fast_calls+restart_owner_gracefully",
     "entity_overload+kill_owner_and_two_relays",
@@ -41,7 +43,7 @@ def is_healthy(cluster: LocalCluster) -> bool:
 
 
 def inject_fault(cluster: LocalCluster, name: str, victims: Victims) -> None:
-    for nodes_without_quorum in (FAULTS | CLUSTER_FAULTS | UPGRADES)[name](cluster, victims):
+    for nodes_without_quorum in (FAULTS | CLUSTER_FAULTS | STANDBY_FAULTS | UPGRADES)[name](cluster, victims):
         event = Event(
             "fault", BUSIEST_ENTITY, name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum
         )

@@ -7,13 +7,18 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pindb
+
 import admin_workload as admin
 import ledger_workload as ledger
 import lifecycle_workload as lifecycle
 from blob_workload import SECRET_VALUE, run_blob_exchanges, run_secret_reads
 from client import Client, Target
+from feed_workload import FeedConsumer
+from python_client_workload import PYTHON_CLIENT_KINDS, run_python_client_calls
 from record import OK, Event, Recorder
 from table_workload import run_table_writes
+from turn_workload import run_after_upgrade, run_durable_calls, run_shared_turns
 
 RECOVERY_TIMEOUT_SECONDS = 30
 # The longest alarm delay is 8 s, and a handler that failed during a fault is retried at doubling intervals.
@@ -28,7 +33,9 @@ def retry_until_ok(send: Callable[[], Event]) -> Event:
     return event
 
 
-def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) -> list[ledger.Worker]:
+def create_workers(
+    target: Target, recorder: Recorder, max_unarchived_mib: int, shipped_client: pindb.Client
+) -> list[ledger.Worker]:
     create_client = partial(Client, target, recorder)
     workers = [admin.run_backlog_samples(create_client(), max_unarchived_mib)]
     for node in target.urls:
@@ -53,9 +60,13 @@ def create_workers(target: Target, recorder: Recorder, max_unarchived_mib: int) 
         (admin.run_deployments, 1),
         (admin.run_tokens, 2),
         (admin.run_locations, 1),
+        (lambda client: run_python_client_calls(client, shipped_client, PYTHON_CLIENT_KINDS), 6),
     ]:
         workers += [run_worker(create_client()) for _ in range(count)]
-    return workers
+    later_workers = [run_shared_turns(create_client()) for _ in range(8)]
+    later_workers += [run_durable_calls(create_client(), has_key=index < 5) for index in range(8)]
+    later_workers += [run_python_client_calls(create_client(), shipped_client, ["appendDurably"]) for _ in range(2)]
+    return workers + [run_after_upgrade(create_client(), worker) for worker in later_workers]
 
 
 def run_workload(
@@ -76,8 +87,11 @@ def run_workload(
         while not stop.wait(next(worker)):
             pass
 
-    workers = create_workers(target, recorder, max_unarchived_mib)
-    with ThreadPoolExecutor(len(workers)) as executor:
+    shipped_client = pindb.Client(list(target.urls.values()), target.token)
+    consumer = FeedConsumer(client)
+    workers = create_workers(target, recorder, max_unarchived_mib, shipped_client)
+    workers.append(run_after_upgrade(client, consumer.follow_changes()))
+    with shipped_client, ThreadPoolExecutor(len(workers)) as executor:
         futures = [executor.submit(run_worker, worker) for worker in workers]
         try:
             inject_faults()
@@ -87,16 +101,19 @@ def run_workload(
         future.result()
     workers.clear()
     record_final_state(target, recorder)
+    consumer.drain_changes()
 
 
-def wait_for_alarms(client: Client) -> None:
-    """Uses the listing, which opens no entity. The checker reports the alarms that did not fire."""
+def wait_for_alarms(client: Client, class_name: str) -> list[str] | None:
+    """Returns the names that still have an alarm or a durable call. Uses the listing, which opens no entity."""
     deadline = time.monotonic() + ALARM_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
+    names = None
+    while names != [] and time.monotonic() < deadline:
         time.sleep(1)
-        items = lifecycle.list_entities(client, "class=Timer&limit=10000")
-        if items is not None and all(item["alarm_time_ms"] is None for item in items):
-            return
+        items = lifecycle.list_entities(client, f"class={class_name}&limit=10000")
+        if items is not None:
+            names = [item["name"] for item in items if item["alarm_time_ms"] is not None]
+    return names
 
 
 def record_availability(recorder: Recorder, event: Event) -> None:
@@ -138,7 +155,8 @@ def fork_earlier_states(target: Target, recorder: Recorder) -> None:
 
 def record_final_state(target: Target, recorder: Recorder) -> None:
     client = Client(target, recorder)
-    wait_for_alarms(client)
+    wait_for_alarms(client, "Timer")
+    recorder.add_event(Event("unfinished_calls", result=wait_for_alarms(client, "Ledger")))
     recorder.add_event(Event("settled", start=time.monotonic(), end=time.monotonic()))
     for creation in [event for event in recorder.events if event.kind == "token_create" and event.outcome == OK]:
         for node in client.nodes:
