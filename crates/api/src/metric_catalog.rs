@@ -121,6 +121,7 @@ define_catalog! {
     Gauge pindb_log_free_bytes: "What this host can still commit before the archive must catch up.";
     Gauge pindb_log_healthy_relays: "This host's responsive relays. Writes stop below 3.";
     Gauge pindb_log_queued_bytes: "Commits that wait for a batch.";
+    Counter pindb_log_sent_bytes_total: "Bytes of batches that this host sent, summed over its relays.";
     Counter pindb_log_throttled_commits_total: "Commits whose responses were delayed because of the archive backlog.";
     Counter pindb_log_refusals_total{reason}: "Refused commits, by reason: backlog, no_quorum, too_large or ended.";
     Gauge pindb_log_unarchived_bytes: "The part of this host's log that is not in the object store.";

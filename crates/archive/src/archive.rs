@@ -134,7 +134,8 @@ impl Archive {
     }
 
     /// The same archive, whose GETs, PUTs and spawned operations run at a low CPU priority.
-    pub(crate) fn to_background(&self) -> Self {
+    #[must_use]
+    pub fn to_background(&self) -> Self {
         Self { shared: self.shared.clone(), is_background: true }
     }
 

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use pindb_executor::SystemEnvironment;
 use pindb_protocol::NodeId;
 use pindb_relay::LocalDisk;
@@ -101,19 +99,23 @@ impl FaultInjector {
         Ok(())
     }
 
-    pub fn create_object_store_connector(&self) -> impl HttpConnector + use<> {
-        IsolatingConnector { is_isolated: self.is_isolated.subscribe() }
+    pub fn create_object_store_connector<C: HttpConnector>(
+        &self,
+        connector: C,
+    ) -> impl HttpConnector + use<C> {
+        IsolatingConnector { connector, is_isolated: self.is_isolated.subscribe() }
     }
 }
 
 #[derive(Debug)]
-struct IsolatingConnector {
+struct IsolatingConnector<C> {
+    connector: C,
     is_isolated: watch::Receiver<bool>,
 }
 
-impl HttpConnector for IsolatingConnector {
+impl<C: HttpConnector> HttpConnector for IsolatingConnector<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = self.connector.connect(options)?;
         Ok(HttpClient::new(IsolatingClient { client, is_isolated: self.is_isolated.clone() }))
     }
 }

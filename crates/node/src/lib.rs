@@ -13,6 +13,7 @@ mod faults;
 mod fork;
 mod identity;
 mod memory_budget;
+mod paced_uploads;
 mod predecessor;
 mod process;
 mod startup;

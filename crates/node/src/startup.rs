@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use object_store::ObjectStore;
+use object_store::client::{HttpConnector, ReqwestConnector};
 use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
     install_recorder, load_quarantine, reencrypt_secrets,
@@ -22,6 +24,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::cluster_version::follow_cluster_version;
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
+use crate::paced_uploads::PacedConnector;
 use crate::{NodeConfig, identity};
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -66,12 +69,8 @@ pub(crate) async fn start_node(
         .map(|simulation| FaultInjector::new(simulation, system_environment, relay_disk.clone()));
     let faults = faults.transpose()?;
 
-    let mut store_builder = config.object_store.create_builder()?;
-    if let Some(faults) = &faults {
-        store_builder = store_builder.with_http_connector(faults.create_object_store_connector());
-    }
-    let store = config.object_store.connect_with(store_builder.clone())?;
-    let background_store = config.object_store.connect_with(store_builder)?;
+    let store = connect_store(&config, faults.as_ref(), ReqwestConnector::default())?;
+    let background_store = connect_store(&config, faults.as_ref(), PacedConnector)?;
     let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
     let archive = Archive::with_background_store(
         store,
@@ -233,4 +232,16 @@ async fn wait_for_object_store<T, F: Future<Output = anyhow::Result<T>>>(
         }
         tokio::time::sleep(STARTUP_RETRY_INTERVAL).await;
     }
+}
+
+fn connect_store(
+    config: &NodeConfig,
+    faults: Option<&FaultInjector>,
+    connector: impl HttpConnector,
+) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    let builder = config.object_store.create_builder()?;
+    Ok(config.object_store.connect_with(match faults {
+        Some(faults) => builder.with_http_connector(faults.create_object_store_connector(connector)),
+        None => builder.with_http_connector(connector),
+    })?)
 }

@@ -82,7 +82,7 @@ fn measure_writer(records_per_second: f64, batch_interval_us: u64) {
                 WriterAction::Complete { token: append_time, .. } => {
                     delays.push(now - append_time - ROUND_TRIP)
                 }
-                WriterAction::UploadSegment { batches } => {
+                WriterAction::UploadSegment { batches, .. } => {
                     let last_batch = batches[batches.len() - 1].index;
                     writer.handle_segment_uploaded(SegmentReference { last_batch, ..Default::default() });
                 }

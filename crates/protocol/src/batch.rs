@@ -1,13 +1,32 @@
-//! Batches and their entries. A payload is a version byte, then each entry's header and data.
+//! Batches and their entries.
+//!
+//! ```text
+//! payload = version 1: u8, entries | version 2: u8, a zstd frame of the entries
+//! entries = (postcard header, data)*
+//! ```
+//!
+//! A frame refers to no earlier batch, because a recovery starts to read wherever the archive ends.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{BatchIndex, DecodeError, EntityKey, EntityMetadata, Epoch, LogRecord, PartitionId};
 
-const BATCH_FORMAT_VERSION: u8 = 1;
+const PLAIN_FORMAT_VERSION: u8 = 1;
+const COMPRESSED_FORMAT_VERSION: u8 = 2;
+const COMPRESSION_LEVEL: i32 = 1;
+/// Bounds the allocation for a damaged frame. The writer's settings keep a batch below this size.
+const MAX_CONTENT_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The unit of replication. One index of one log never has two different payloads (R3).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,43 +54,75 @@ pub struct Entry {
 }
 
 impl Batch {
-    /// Iterates the entries without copying their data. The iterator ends after its first error.
-    pub fn decode_entries(&self) -> impl Iterator<Item = Result<Entry, DecodeError>> + '_ {
-        let mut remainder = match self.payload.split_first() {
-            Some((&BATCH_FORMAT_VERSION, entries)) => Ok(entries),
-            Some((&found, _)) => {
-                Err(DecodeError::UnsupportedVersion { found, supported: BATCH_FORMAT_VERSION })
-            }
-            None => Err(DecodeError::Malformed("the batch payload is empty".into())),
-        };
-        let mut previous_key = None;
-        std::iter::from_fn(move || match std::mem::replace(&mut remainder, Ok(&[])) {
-            Ok([]) => None,
-            Ok(encoded) => Some(self.decode_entry(encoded, previous_key.take()).map(|(entry, rest)| {
-                (remainder, previous_key) = (Ok(rest), Some(entry.key.clone()));
-                entry
-            })),
-            Err(error) => Some(Err(error)),
-        })
+    /// The size of the payload without compression.
+    pub fn get_content_bytes(&self) -> usize {
+        match self.payload.split_first() {
+            Some((&COMPRESSED_FORMAT_VERSION, frame)) => 1 + read_content_bytes(frame).unwrap_or(frame.len()),
+            _ => self.payload.len(),
+        }
     }
 
-    fn decode_entry<'a>(
+    /// Iterates the entries, which share one buffer. The iterator ends after its first error.
+    pub fn decode_entries(&self) -> impl Iterator<Item = Result<Entry, DecodeError>> + '_ {
+        let (content, error) = match self.decode_content() {
+            Ok(content) => (content, None),
+            Err(error) => (Bytes::new(), Some(Err(error))),
+        };
+        let (mut offset, mut previous_key) = (0, None);
+        let entries = std::iter::from_fn(move || {
+            let start_offset = std::mem::replace(&mut offset, content.len());
+            (start_offset < content.len()).then(|| {
+                let (entry, end_offset) = self.decode_entry(&content, start_offset, previous_key.take())?;
+                (offset, previous_key) = (end_offset, Some(entry.key.clone()));
+                Ok(entry)
+            })
+        });
+        entries.chain(error)
+    }
+
+    fn decode_content(&self) -> Result<Bytes, DecodeError> {
+        match self.payload.split_first() {
+            Some((&PLAIN_FORMAT_VERSION, _)) => Ok(self.payload.slice(1..)),
+            Some((&COMPRESSED_FORMAT_VERSION, frame)) => {
+                let content_bytes = read_content_bytes(frame)
+                    .ok_or_else(|| self.report_malformed("the zstd frame has no valid content size"))?;
+                let content =
+                    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(frame, content_bytes));
+                content.map(Bytes::from).map_err(|error| self.report_malformed(error))
+            }
+            Some((&found, _)) => {
+                Err(DecodeError::UnsupportedVersion { found, supported: COMPRESSED_FORMAT_VERSION })
+            }
+            None => Err(self.report_malformed("the payload is empty")),
+        }
+    }
+
+    /// Returns the entry at `start_offset` of `content`, and the offset of the next one.
+    fn decode_entry(
         &self,
-        encoded: &'a [u8],
+        content: &Bytes,
+        start_offset: usize,
         previous_key: Option<EntityKey>,
-    ) -> Result<(Entry, &'a [u8]), DecodeError> {
-        let create_error =
-            |error: &dyn Display| DecodeError::Malformed(format!("entry of batch {}: {error}", self.index));
+    ) -> Result<(Entry, usize), DecodeError> {
         let ((class, name, partition, epoch, metadata, offset, is_last, data), rest) =
-            postcard::take_from_bytes::<(&str, &str, _, _, _, _, _, &[u8])>(encoded)
-                .map_err(|error| create_error(&error))?;
+            postcard::take_from_bytes::<(&str, &str, _, _, _, _, _, &[u8])>(&content[start_offset..])
+                .map_err(|error| self.report_malformed(error))?;
         let key = match previous_key {
             Some(key) if key.name() == name && key.class() == class => key,
-            _ => EntityKey::new(class, name).map_err(|error| create_error(&error))?,
+            _ => EntityKey::new(class, name).map_err(|error| self.report_malformed(error))?,
         };
-        let data = self.payload.slice_ref(data);
-        Ok((Entry { key, partition, epoch, metadata, offset, is_last, data }, rest))
+        let data = content.slice_ref(data);
+        Ok((Entry { key, partition, epoch, metadata, offset, is_last, data }, content.len() - rest.len()))
     }
+
+    fn report_malformed(&self, problem: impl Display) -> DecodeError {
+        DecodeError::Malformed(format!("batch {}: {problem}", self.index))
+    }
+}
+
+fn read_content_bytes(frame: &[u8]) -> Option<usize> {
+    let content_bytes = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
+    usize::try_from(content_bytes).ok().filter(|&bytes| bytes <= MAX_CONTENT_BYTES)
 }
 
 /// Encodes batches. Its buffer is reused from one batch to the next.
@@ -82,7 +133,7 @@ pub struct BatchBuilder {
 
 impl Default for BatchBuilder {
     fn default() -> Self {
-        Self { buffer: vec![BATCH_FORMAT_VERSION] }
+        Self { buffer: vec![PLAIN_FORMAT_VERSION] }
     }
 }
 
@@ -116,5 +167,19 @@ impl BatchBuilder {
         let payload = Bytes::copy_from_slice(&self.buffer);
         self.buffer.truncate(1);
         Batch { index, payload }
+    }
+
+    /// Like `finish_batch`, but compresses the entries if that makes them smaller. Only `ProtocolVersion::V2` and
+    /// later can decode the result.
+    pub fn finish_compressed_batch(&mut self, index: BatchIndex) -> Batch {
+        let entries = &self.buffer[1..];
+        if entries.len() <= MAX_CONTENT_BYTES
+            && let Ok(frame) = COMPRESSOR.with_borrow_mut(|context| context.compress(entries))
+            && frame.len() < entries.len()
+        {
+            self.buffer.truncate(1);
+            return Batch { index, payload: [&[COMPRESSED_FORMAT_VERSION], &frame[..]].concat().into() };
+        }
+        self.finish_batch(index)
     }
 }

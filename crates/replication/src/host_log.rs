@@ -11,7 +11,7 @@ use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::Environment;
 use pindb_protocol::{
     AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LogEnded, LogId, LogManifest,
-    LogRecord, LogWriter, NodeInstance, WriterAction,
+    LogRecord, LogWriter, NodeInstance, RelayMessage, WriterAction,
 };
 use pindb_transport::{NodeContext, Service};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -57,6 +57,7 @@ pub struct HostLog {
     /// Lets one stalled request at a time probe the object store.
     pub(crate) store_probe_permit: Semaphore,
     ensemble: watch::Sender<Ensemble>,
+    sent_byte_counter: metrics::Counter,
 }
 
 impl HostLog {
@@ -94,6 +95,7 @@ impl HostLog {
             ensemble: watch::Sender::new(manifest.ensemble),
             context: NodeContext { tasks: context.tasks.child(), ..context.clone() },
             node_context: context,
+            sent_byte_counter: metrics::counter!("pindb_log_sent_bytes_total"),
         });
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
@@ -185,13 +187,19 @@ impl HostLog {
 
     fn execute_action(self: &Arc<Self>, action: Action) {
         match action {
-            Action::Send { recipients, message } => send_to_relays(&self.context, &recipients, &message),
+            Action::Send { recipients, message } => {
+                send_to_relays(&self.context, &recipients, &message);
+                if let RelayMessage::Append { batches, .. } = &message {
+                    let payload_bytes: usize = batches.iter().map(|batch| batch.payload.len()).sum();
+                    self.sent_byte_counter.increment((payload_bytes * recipients.len()) as u64);
+                }
+            }
             Action::Complete { token, result } => token(result),
-            Action::UploadSegment { batches } => {
+            Action::UploadSegment { batches, is_urgent } => {
+                let archive = if is_urgent { self.archive.clone() } else { self.archive.to_background() };
                 let log = self.clone();
                 self.context.tasks.spawn(async move {
-                    let segment =
-                        monitor_request(&log, upload_segment(&log.archive, log.log_id, &batches)).await;
+                    let segment = monitor_request(&log, upload_segment(&archive, log.log_id, &batches)).await;
                     log.update_writer(|writer, _| writer.handle_segment_uploaded(segment));
                 });
             }

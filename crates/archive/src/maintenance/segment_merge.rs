@@ -10,6 +10,9 @@ use crate::format::segment::{EncodedSegment, split_segment};
 
 /// Bounds the memory of a merge.
 const MAX_MERGED_BYTES: u64 = 48 << 20;
+/// A merge saves the PUTs of the checkpoints that `checkpoint_segment_count` would cause. Unmerged segments above this
+/// mean size hold thousands of commits for each such PUT, so copying them would cost more than it saves.
+const MAX_UNMERGED_INPUT_BYTES: u64 = 2 << 20;
 /// Bounds the number of times that a byte is copied.
 const MAX_MERGE_LEVEL: u8 = 2;
 
@@ -18,9 +21,11 @@ fn select_segments(segments: &[SegmentReference], segment_count: usize) -> Optio
         return None;
     }
     segments.windows(segment_count).find(|inputs| {
+        let input_bytes: u64 = inputs.iter().map(|segment| segment.object_bytes).sum();
         inputs[0].merge_level < MAX_MERGE_LEVEL
             && inputs.iter().all(|segment| segment.merge_level == inputs[0].merge_level)
-            && inputs.iter().map(|segment| segment.object_bytes).sum::<u64>() <= MAX_MERGED_BYTES
+            && input_bytes <= MAX_MERGED_BYTES
+            && (inputs[0].merge_level > 0 || input_bytes / segment_count as u64 <= MAX_UNMERGED_INPUT_BYTES)
     })
 }
 

@@ -159,7 +159,8 @@ impl Archive {
         let content_bytes = payload.content_length() as u64;
         count_request("put", content_bytes);
         let attempt = || self.get_client().store.put_opts(path, payload.clone(), mode.clone().into());
-        if content_bytes > MAX_HEDGED_PUT_BYTES {
+        // No request waits for a background upload, and its pacing would distort `put_latency`.
+        if self.is_background || content_bytes > MAX_HEDGED_PUT_BYTES {
             return Ok(apply_timeout(content_bytes, attempt()).await?.into());
         }
         // The time that the transfer takes at 50 MB/s.

@@ -22,14 +22,17 @@ impl Archive {
     pub async fn upload_segment(&self, log_id: LogId, batches: &[Batch]) -> Result<SegmentReference> {
         assert!(batches.is_sorted_by(|left, right| left.index.next() == right.index), "batches have a gap");
         let (first_batch, last_batch) = (batches[0].index, batches[batches.len() - 1].index);
-        if batches.iter().map(|batch| batch.payload.len()).sum::<usize>() >= MIN_DELAYED_SEGMENT_BYTES
+        if batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_DELAYED_SEGMENT_BYTES
             && self.get_known_log(log_id).is_some_and(|log| log.is_local())
         {
             self.wait_for_checkpoints().await;
         }
         let (batches, time_ms) = (batches.to_vec(), self.get_wall_time_ms());
-        let encoded =
-            self.shared.tasks.run_blocking(move || EncodedSegment::from_batches(&batches, time_ms)).await?;
+        let encoded = self
+            .get_client()
+            .tasks
+            .run_blocking(move || EncodedSegment::from_batches(&batches, time_ms))
+            .await?;
         self.put_segment(log_id, encoded, SegmentReference { first_batch, last_batch, ..Default::default() })
             .await
     }

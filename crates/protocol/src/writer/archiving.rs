@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::fair_queue::ByteCounts;
 use super::{LogWriter, State, WriterAction};
 use crate::{BatchIndex, LogChange, LogRejection, RelayMessage, SegmentReference};
 
@@ -70,6 +71,7 @@ impl<T> LogWriter<T> {
         } else if self.membership.is_recording() {
             let dismissed = self.membership.handle_recorded(self.round.send_time);
             self.dismiss_relays(dismissed);
+            self.pacer.has_ensemble_changed = true;
         } else {
             let recorded = self.archiver.uploads.drain(..std::mem::take(&mut self.archiver.recording_count));
             let archived_index =
@@ -98,41 +100,45 @@ impl<T> LogWriter<T> {
 
     pub(super) fn start_uploads(&mut self, now: Duration) {
         loop {
-            self.archiver.upload_time = self.compute_upload_time(now);
-            if self.archiver.upload_time.is_none_or(|time| now < time) {
-                return;
-            }
+            let plan = self.plan_upload(now);
+            self.archiver.upload_time = plan.map(|(time, _)| time);
+            let Some((_, is_urgent)) = plan.filter(|(time, _)| *time <= now) else { return };
             let assigned_index = self.archiver.assigned_index;
             let batches =
                 self.tail.clone_batches(assigned_index, self.commit_index, self.config.segment_kib << 10);
             self.archiver.assigned_index = BatchIndex(assigned_index.0 + batches.len() as u64);
             self.archiver.uploads.push_back((self.archiver.assigned_index, None));
             self.archiver.has_refused_commit = false;
-            self.actions.push_back(WriterAction::UploadSegment { batches });
+            self.actions.push_back(WriterAction::UploadSegment { batches, is_urgent });
         }
     }
 
-    fn compute_upload_time(&self, now: Duration) -> Option<Duration> {
+    /// Returns when the next upload is due, and whether it is urgent.
+    fn plan_upload(&self, now: Duration) -> Option<(Duration, bool)> {
         let Archiver { assigned_index, ref uploads, ref waiters, has_refused_commit, .. } = self.archiver;
         if assigned_index == self.commit_index || uploads.len() >= self.config.max_concurrent_uploads {
             return None;
         }
-        let bytes = self.tail.count_bytes(assigned_index, self.commit_index).total;
+        let ByteCounts { total: bytes, fragments } = self.tail.count_bytes(assigned_index, self.commit_index);
         let is_awaited =
             waiters.iter().any(|(index, _)| assigned_index < *index && *index <= self.commit_index);
         let is_final = self.state == State::Draining && self.is_drained_to(self.commit_index);
         let interval = Duration::from_millis(self.config.segment_interval_ms)
             .min(Duration::from_secs(self.config.max_unarchived_seconds) / 4);
+        let is_space_short = bytes >= self.get_free_bytes(now) / PRESSURE_DIVISOR;
         let delay = if is_awaited || is_final || bytes >= self.config.segment_kib << 10 {
             Duration::ZERO
-        } else if bytes >= self.get_free_bytes(now) / PRESSURE_DIVISOR {
+        } else if is_space_short {
             interval.min(PRESSURE_INTERVAL)
         } else if has_refused_commit {
             interval.min(REFUSAL_INTERVAL)
         } else {
             interval
         };
-        Some(self.tail.get_creation_time(assigned_index.next())? + delay)
+        let is_bulk_load = fragments > (self.config.segment_kib << 10) / 2;
+        let has_backlog = is_bulk_load || is_space_short || has_refused_commit || !uploads.is_empty();
+        let is_urgent = has_backlog || !waiters.is_empty() || self.state == State::Draining;
+        Some((self.tail.get_creation_time(assigned_index.next())? + delay, is_urgent))
     }
 
     fn is_drained_to(&self, index: BatchIndex) -> bool {

@@ -24,7 +24,7 @@ use self::pacing::Pacer;
 use self::tail::Tail;
 use crate::{
     Batch, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId, LogManifest,
-    Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+    Mutation, NodeId, NodeInstance, ProtocolVersion, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -42,6 +42,8 @@ pub enum WriterAction<T> {
     /// Upload the batches, retrying without limit, then call `handle_segment_uploaded`. Uploads run concurrently.
     UploadSegment {
         batches: Vec<Batch>,
+        /// Whether a request waits for the segment, or the log has a backlog.
+        is_urgent: bool,
     },
     /// Apply the change, retrying until its outcome is known, then call `handle_manifest_changed`.
     ChangeManifest(LogChange),
@@ -234,6 +236,11 @@ impl<T> LogWriter<T> {
     fn dismiss_relays(&mut self, recipients: Vec<NodeId>) {
         let description = self.describe_log(&self.membership.recorded);
         self.send(recipients, RelayMessage::Dismissed { log_id: self.log_id, description });
+    }
+
+    /// Sets the version that every node understands, since any node may have to decode the log in a recovery.
+    pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
+        self.queue.is_compression_enabled = version >= ProtocolVersion::V2;
     }
 
     /// While this is set, relays that can read the log's manifest for some time recover the log.

@@ -94,3 +94,32 @@ proptest! {
         prop_assert!(data_bytes <= damaged.payload.len());
     }
 }
+
+proptest! {
+    #[test]
+    fn compressed_batches_round_trip_and_damage_cannot_enlarge_them(edits in generate_edits()) {
+        let records = [create_record("first", 1, 2000), create_record("second", 2, 0)];
+        let mut builder = BatchBuilder::default();
+        records.iter().for_each(|record| builder.push_record(record));
+        let plain_bytes = builder.clone().finish_batch(BatchIndex(1)).payload.len();
+        let batch = builder.finish_compressed_batch(BatchIndex(1));
+        prop_assert!(builder.is_empty() && batch.payload.len() < plain_bytes / 2);
+        prop_assert_eq!((assemble_records(&batch), batch.get_content_bytes()), (records.to_vec(), plain_bytes));
+
+        let damaged = Batch { payload: apply_edits(&batch.payload, &edits).into(), ..batch };
+        let data_bytes: usize = assemble_records(&damaged).iter().map(|record| record.deltas.len()).sum();
+        prop_assert!(data_bytes <= damaged.get_content_bytes() && damaged.get_content_bytes() <= 1 + (1 << 20));
+    }
+}
+
+/// Relays keep these formats on their disks, so every later version must decode them.
+#[test]
+fn stored_batch_of_each_format_version_is_decoded() {
+    for payload in [&include_bytes!("../fixtures/batch-1")[..], include_bytes!("../fixtures/batch-2")] {
+        let batch = Batch { index: BatchIndex(1), payload: payload.into() };
+        assert_eq!(
+            assemble_records(&batch),
+            [create_record("first", 1, 600), create_record("second", 2, 600)]
+        );
+    }
+}

@@ -327,7 +327,7 @@ impl Harness {
             WriterAction::Complete { token: Token::Append(index), result } => {
                 assert_eq!(self.appends[index].outcome.replace((self.now, result)), None);
             }
-            WriterAction::UploadSegment { batches } => self.schedule_on_object_store(|harness| {
+            WriterAction::UploadSegment { batches, .. } => self.schedule_on_object_store(|harness| {
                 let segment = harness.store_segment(batches);
                 harness.writer.handle_segment_uploaded(segment);
             }),

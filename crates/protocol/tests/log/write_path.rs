@@ -218,3 +218,20 @@ fn clean_close_confirms_everything_and_needs_no_recovery() {
     assert!(harness.recoveries.is_empty() && harness.relays.iter().all(|relay| relay.disk.is_empty()));
     harness.assert_closed_without_loss();
 }
+
+#[test]
+fn batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recovered() {
+    let mut harness = Harness::start(5);
+    for (version, byte_count, expected_format) in
+        [(ProtocolVersion::V1, 900, 1), (ProtocolVersion::V2, 900, 2), (ProtocolVersion::V2, 100_000, 1)]
+    {
+        harness.writer.set_cluster_version(version);
+        harness.try_append("flight", byte_count).unwrap();
+        harness.run_for(ms(50));
+        assert_eq!(harness.relays[0].disk.values().last().unwrap().payload[0], expected_format);
+    }
+    assert!(harness.get_max_latency("flight") < ms(50));
+    harness.is_writer_paused = true;
+    harness.run_for(ms(1500));
+    harness.assert_closed_without_loss();
+}

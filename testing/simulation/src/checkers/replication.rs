@@ -172,8 +172,10 @@ impl ObservedLog {
         if let Some((first_digest, _)) = self.batches.get(&batch.index) {
             return ensure(*first_digest == digest, || format!("R3: batch {} has two payloads", batch.index));
         }
-        self.batches
-            .insert(batch.index, (digest, self.get_end_offset(batch.index) + batch.payload.len() as u64));
+        self.batches.insert(
+            batch.index,
+            (digest, self.get_end_offset(batch.index) + batch.get_content_bytes() as u64),
+        );
         for entry in batch.decode_entries() {
             let entry = entry.map_err(|error| error.to_string())?;
             self.epoch_end_indexes.insert((entry.partition, entry.epoch), batch.index);
