@@ -71,7 +71,6 @@ impl<T> LogWriter<T> {
         } else if self.membership.is_recording() {
             let dismissed = self.membership.handle_recorded(self.round.send_time);
             self.dismiss_relays(dismissed);
-            self.pacer.has_ensemble_changed = true;
         } else {
             let recorded = self.archiver.uploads.drain(..std::mem::take(&mut self.archiver.recording_count));
             let archived_index =

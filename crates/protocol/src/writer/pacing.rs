@@ -9,17 +9,13 @@ use std::time::Duration;
 
 use super::LogWriterConfig;
 
-/// On a path without queueing, waiting for a batch adds at most one part in this many to a commit's latency.
+/// Waiting for a batch adds at most one part in this many to a commit's latency.
 const LATENCY_DIVISOR: u32 = 12;
-/// Queueing on the path has a greater weight, because fewer batches also shorten it.
-const QUEUEING_DIVISOR: u32 = 3;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
 const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The estimate of the round trip rises by a sample's excess divided by this, so that one stall hardly moves it.
 const ROUND_TRIP_RISE_DIVISOR: u32 = 64;
 const ROUND_TRIP_FALL_DIVISOR: u32 = 8;
-/// The base round trip can double in about 700 samples.
-const BASE_RISE_DIVISOR: u32 = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pacer {
@@ -27,10 +23,6 @@ pub(super) struct Pacer {
     max_interval: Duration,
     /// The smoothed time from sending a batch to its confirmation.
     round_trip: Duration,
-    /// The round trip without queueing: the least sample, which rises slowly so that it follows a longer path.
-    base_round_trip: Duration,
-    /// Makes the next sample the base round trip, so that the distance to new relays does not count as queueing.
-    pub has_ensemble_changed: bool,
     /// The shortest queue time among the commits since the last batch.
     min_queue_time: Option<Duration>,
     last_batch_time: Option<Duration>,
@@ -58,11 +50,6 @@ impl Pacer {
         if self.round_trip.is_zero() {
             self.round_trip = round_trip;
         }
-        if self.base_round_trip.is_zero() || std::mem::take(&mut self.has_ensemble_changed) {
-            self.base_round_trip = round_trip;
-        }
-        self.base_round_trip =
-            round_trip.min(self.base_round_trip + self.base_round_trip / BASE_RISE_DIVISOR);
         self.round_trip +=
             round_trip.saturating_sub(self.round_trip).min(self.max_interval) / ROUND_TRIP_RISE_DIVISOR;
         self.round_trip -= self.round_trip.saturating_sub(round_trip) / ROUND_TRIP_FALL_DIVISOR;
@@ -73,12 +60,8 @@ impl Pacer {
         let interval = match (is_full, is_idle) {
             (true, true) => Duration::ZERO,
             (true, false) => MIN_FULL_BATCH_INTERVAL,
-            (false, _) => {
-                let latency =
-                    self.base_round_trip.min(self.round_trip) + self.min_queue_time.unwrap_or_default();
-                let queueing_delay = self.round_trip.saturating_sub(self.base_round_trip);
-                (latency / LATENCY_DIVISOR + queueing_delay / QUEUEING_DIVISOR).min(self.max_interval)
-            }
+            (false, _) => ((self.round_trip + self.min_queue_time.unwrap_or_default()) / LATENCY_DIVISOR)
+                .min(self.max_interval),
         };
         let min_interval = if is_idle { Duration::ZERO } else { self.min_interval };
         self.last_batch_time.map_or(Duration::ZERO, |time| time + interval.max(min_interval))
@@ -110,7 +93,7 @@ mod tests {
     fn one_stall_hardly_lengthens_the_interval() {
         let mut pacer = Pacer::new(&LogWriterConfig::default());
         measure_interval_us(&mut pacer, 10, 2000);
-        assert!(measure_interval_us(&mut pacer, 400, 8) < 1200);
+        assert!(measure_interval_us(&mut pacer, 400, 8) < 950);
     }
 
     #[test]
