@@ -235,3 +235,16 @@ fn batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recov
     harness.run_for(ms(1500));
     harness.assert_closed_without_loss();
 }
+
+#[test]
+fn batch_rate_is_limited_by_the_core_count_and_an_idle_log_sends_at_once() {
+    for (core_count, expected_batch_count) in [(1, 250), (2, 500), (32, 1000)] {
+        let mut harness =
+            Harness::start_with_config(5, LogWriterConfig::default().limit_batch_rate(core_count));
+        harness.try_append("cold", 900).unwrap();
+        harness.run_for(ms(20));
+        assert_eq!(harness.get_max_latency("cold"), get_floor());
+        harness.run_load(ms(1000));
+        assert!(harness.writer.get_status().last_index.0.abs_diff(expected_batch_count) <= 2);
+    }
+}
