@@ -45,8 +45,8 @@ pub(crate) struct RecentLookups {
     /// The time of each partition's last lookup, and the number of lookups in a row.
     partitions: Mutex<BTreeMap<PartitionId, (Duration, u64)>>,
     next_manifest_time: Mutex<Duration>,
-    /// The last time at which a group was found not to exist.
-    missing_group_time: Mutex<Option<Duration>>,
+    /// The group that was last found not to exist, and when. It is locked during each read of a group's manifest.
+    missing_group: tokio::sync::Mutex<Option<(PlacementGroup, Duration)>>,
 }
 
 impl Cluster {
@@ -99,18 +99,30 @@ impl Cluster {
         Ok(self.get_route(key))
     }
 
-    /// A complete directory lacks a group only briefly, so that names with a wrong site cause few reads.
+    /// A starting node knows no group. It reads one manifest at a time, so that the calls which wait for a route
+    /// cannot delay its own requests to the object store.
     async fn is_group_missing(&self, group: PlacementGroup) -> bool {
-        let now = self.membership.get_time();
-        let missing_time = *self.recent_lookups.missing_group_time.lock();
-        if missing_time.is_some_and(|time| now < time + LOOKUP_INTERVAL) && self.is_ready() {
-            return true;
+        let membership = &self.membership;
+        let lookup = async {
+            let mut missing_group = self.recent_lookups.missing_group.lock().await;
+            // A complete directory lacks an existing group only briefly, so any recent miss answers for all groups.
+            if let Some((last_group, time)) = *missing_group
+                && membership.get_time() < time + LOOKUP_INTERVAL
+                && (last_group == group || self.is_ready())
+            {
+                return true;
+            }
+            let is_missing = matches!(read_group(self, group).await, Ok(None));
+            if is_missing {
+                *missing_group = Some((group, membership.get_time()));
+            }
+            is_missing
+        };
+        tokio::select! {
+            biased;
+            () = membership.wait_for_directory(|directory| directory.routes().get_group(group).map(drop)) => false,
+            is_missing = lookup => is_missing,
         }
-        let is_missing = matches!(read_group(self, group).await, Ok(None));
-        if is_missing {
-            *self.recent_lookups.missing_group_time.lock() = Some(self.membership.get_time());
-        }
-        is_missing
     }
 
     fn start_lookup(self: &Arc<Self>, entry: RouteEntry, hash: u64) {

@@ -48,10 +48,11 @@ pub(crate) async fn reclaim_partitions(
 ) {
     let Registration { log_ids, partitions, .. } = registration;
     let membership = &cluster.membership;
+    let is_cluster_large = cluster.count_partitions() > MAX_CLUSTER_CLAIMS;
     let (total_duration, turn_fraction) = {
         let directory = membership.read_directory();
         let unserved_count = directory.count_unserved_routes();
-        if log_ids.is_empty() || directory.is_mostly_served() || unserved_count <= MAX_CLUSTER_CLAIMS {
+        if log_ids.is_empty() || directory.is_mostly_served() || !is_cluster_large {
             return;
         }
         let hosts = directory.get_home_hosts(PlacementGroup::DEFAULT);

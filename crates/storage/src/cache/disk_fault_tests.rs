@@ -113,18 +113,40 @@ fn damaged_copies_of_archived_pages_are_fetched_again() {
     assert!(!database.is_damaged());
 }
 
-#[test]
-fn a_full_disk_refuses_new_data_and_loses_none() {
-    let storage = create_storage(1 << 20);
-    for file in list_files(&storage) {
+/// Replaces each spill file with an empty one that cannot grow beyond `capacity_bytes`.
+fn replace_files(storage: &Storage, capacity_bytes: u64) {
+    for file in list_files(storage) {
         // Writes past the end of a sealed memory file fail, as they do on a full disk.
         let small_file = File::from(memfd_create("spill", MemfdFlags::ALLOW_SEALING).unwrap());
-        small_file.set_len(256 << 10).unwrap();
+        small_file.set_len(capacity_bytes).unwrap();
         fcntl_add_seals(&small_file, SealFlags::GROW).unwrap();
         let [source, target] = [&small_file, file].map(std::os::fd::AsRawFd::as_raw_fd);
         // SAFETY: Both descriptors are open, and `target` stays open and owned by `file`.
         assert_eq!(unsafe { libc::dup2(source, target) }, target);
     }
+}
+
+#[test]
+fn a_busy_cache_stops_asking_for_drops_once_its_disk_has_space() {
+    let storage = create_storage(1 << 20);
+    let cache = &storage.0.cache;
+    // These pages belong to no table, so the cache always needs eviction.
+    cache.add_resident_pages(cache.budget_pages);
+    let (_handle, mut evictor) = super::evictor::create_evictor();
+    replace_files(&storage, 0);
+    assert_eq!(cache.spill.write_pages(&[[1; PAGE_BYTES]], &mut [None]), Err(StorageError::CacheFull));
+    assert!(storage.get_excess_bytes() > 0);
+
+    replace_files(&storage, 1 << 20);
+    (0..2).for_each(|_| evictor.run_maintenance(cache));
+    assert_eq!(storage.get_excess_bytes(), 0);
+    assert!(cache.can_spill_fetched_pages());
+}
+
+#[test]
+fn a_full_disk_refuses_new_data_and_loses_none() {
+    let storage = create_storage(1 << 20);
+    replace_files(&storage, 256 << 10);
     let mut databases = Vec::new();
     let error =
         (0..20).find_map(|_| create_database(&storage).map(|database| databases.push(database)).err());

@@ -108,11 +108,12 @@ impl Evictor {
         }
     }
 
-    fn run_maintenance(&mut self, cache: &Cache) {
+    pub fn run_maintenance(&mut self, cache: &Cache) {
         for queue in &mut self.queues {
             queue.retain(|table| table.strong_count() > 0);
         }
-        if !cache.needs_eviction() {
+        // A busy cache needs eviction whenever this thread wakes, so an interval without a failed write suffices too.
+        if !cache.spill.take_recent_failure() || !cache.needs_eviction() {
             cache.spill.clear_failure();
         }
         let usage = cache.get_usage();

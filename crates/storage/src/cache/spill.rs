@@ -63,6 +63,8 @@ pub(super) struct SpillStore {
     used_pages: AtomicI64,
     next_file_index: AtomicUsize,
     is_failing: AtomicBool,
+    /// Whether a write has failed since the last call of `take_recent_failure`.
+    has_recent_failure: AtomicBool,
     read_counter: Counter,
     write_counter: Counter,
 }
@@ -88,6 +90,7 @@ impl SpillStore {
             used_pages: AtomicI64::new(0),
             next_file_index: AtomicUsize::new(0),
             is_failing: AtomicBool::new(false),
+            has_recent_failure: AtomicBool::new(false),
             read_counter: counter!("pindb_cache_spill_read_pages_total"),
             write_counter: counter!("pindb_cache_spill_written_pages_total"),
         })
@@ -100,6 +103,10 @@ impl SpillStore {
     /// Whether a write has failed since the last call of `clear_failure`.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
+    }
+
+    pub fn take_recent_failure(&self) -> bool {
+        self.has_recent_failure.swap(false, Relaxed)
     }
 
     pub fn clear_failure(&self) {
@@ -116,6 +123,7 @@ impl SpillStore {
                 Err(error) => {
                     self.free(&addresses.iter_mut().filter_map(Option::take).collect::<Vec<_>>());
                     counter!("pindb_cache_spill_write_failures_total").increment(1);
+                    self.has_recent_failure.store(true, Relaxed);
                     if !self.is_failing.swap(true, Relaxed) {
                         tracing::warn!(%error, "cannot write pages to the spill files");
                     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pindb_cluster::{PinTarget, Role};
+use pindb_cluster::{PinTarget, Role, Route};
 use pindb_fleet_simulation::{Fleet, FleetConfig, run_in_virtual_time};
 use pindb_protocol::EntityKey;
 use tokio::time::sleep;
@@ -275,6 +275,24 @@ fn hosts_of_a_large_cluster_reclaim_their_partitions_after_a_restart() {
         let entities = fleet.list_entities();
         let moved_count = entities.iter().zip(&previous_entities).filter(|(new, old)| new != old).count();
         assert!(moved_count < entities.len() / 20, "{moved_count} of {} entities moved", entities.len());
+    });
+}
+
+#[test]
+fn calls_that_wait_for_a_restarting_cluster_share_their_reads() {
+    const CALL_COUNT: u64 = 5000;
+    run_scenario(6, 6, async |fleet| {
+        (0..6).for_each(|index| fleet.crash_node(index));
+        fleet.start_nodes(0..6).await;
+        fleet.take_usage();
+        for (site, exists) in [(fleet.get_site(1), true), ("nowhere".into(), false)] {
+            let key = EntityKey::new("Flight", &format!("site:{site}:1")).unwrap();
+            let calls = (0..CALL_COUNT).map(|_| fleet.get_cluster(0).refresh_route(&key, &Route::Unknown));
+            assert!(futures::future::join_all(calls).await.iter().all(|result| result.is_ok() == exists));
+        }
+        let request_count = fleet.take_usage()[0].store_request_count;
+        assert!(request_count < CALL_COUNT / 20, "{request_count} requests to the object store");
+        assert_within(fleet, 4, "the restart", is_converged).await;
     });
 }
 
