@@ -67,7 +67,8 @@ pub fn recovery_ends_the_log_before_its_predicted_end() {
         let version = target.write_repeatedly(3).await;
         // Only the relay that uploads the predicted tail has this write, and it loses power before the seal.
         target.cut_owner_from(&target.relays[1..]);
-        assert!(timeout(Duration::from_millis(100), target.call_owner(WRITE)).await.is_err());
+        // With a longer wait, the next relay would start the upload before the first one suspects the owner.
+        assert!(timeout(Duration::from_millis(40), target.call_owner(WRITE)).await.is_err());
         let is_predicted_tail_recorded = wait_for_tail_download(target, standby).await;
         world.cut_power(target.relays[0]);
         let takeover = target.fail_over().await;
@@ -186,7 +187,10 @@ fn deltas_arrive_for_pages_that_the_standby_has_never_fetched() {
             // These writes go to random pages, of which the standby lacks a third.
             let version = target.write_repeatedly(20).await;
             target.archive_log().await;
-            sleep_ms(2000).await;
+            wait_until("a second third is seeded", || {
+                get_prepared_bytes(world, standby) > DATABASE_BYTES / 3
+            })
+            .await;
             assert_eq!(get_prepared_bytes(world, standby), DATABASE_BYTES / 3 * 2);
             if is_seeding_completed {
                 sleep_ms(15_000).await;
