@@ -17,6 +17,6 @@ pub use scheduler::{
     is_slice_long, release_processor, set_slice_handler, yield_if_long,
 };
 pub use seeded_environment::SeededEnvironment;
-pub use task_scope::TaskScope;
+pub use task_scope::{TaskGate, TaskScope};
 pub use time_slice::lengthen_time_slice;
 pub use timer::{Timer, arm_timer};

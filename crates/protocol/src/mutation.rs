@@ -1,4 +1,5 @@
-//! Deliberate violations of the rules R1 to R12 and S1 to S3, with which the simulation shows that its checks can fail.
+//! Deliberate violations of R1 to R12, S1 to S3 and the runtime's rules, with which the simulation shows that its
+//! checks can fail.
 //!
 //! The `mutations` feature is off by default, because these lose data. Without it `is_active` is constantly false,
 //! and no mutation can be switched on. Turn it on only for that test (journal/simulation.md).
@@ -25,6 +26,12 @@ pub enum Mutation {
     S1TrustDiskCache,
     S2ApplyPredictedTail,
     S3TrustPreparedPages,
+    /// This one and the following are in the entity runtime.
+    R1ReleaseUnconfirmedOutputs,
+    R6AnswerWithoutLease,
+    X4ReportClaimedAsNotApplied,
+    ForgetStartedKeys,
+    LeakBacklogEntries,
 }
 
 #[cfg(feature = "mutations")]

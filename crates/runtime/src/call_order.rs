@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::host::Host;
@@ -152,35 +152,62 @@ struct StreamPosition {
     running_count: usize,
 }
 
+/// A `watch` channel would wake the waiting calls in a random order, which a simulation cannot replay.
+#[derive(Default)]
+struct IncomingStream {
+    position: Mutex<StreamPosition>,
+    changed: Notify,
+}
+
+impl IncomingStream {
+    async fn wait_until(&self, condition: impl Fn(&StreamPosition) -> bool) {
+        loop {
+            // The future is created before the check, so that it misses no later change.
+            let changed = self.changed.notified();
+            if condition(&self.position.lock()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn record_arrival(&self, index: u64) {
+        let mut position = self.position.lock();
+        position.arrived_index = position.arrived_index.max(index);
+        self.changed.notify_waiters();
+    }
+}
+
 /// A call that has arrived and has no result yet.
 struct RunningCall<'a> {
-    position: &'a watch::Sender<StreamPosition>,
+    stream: &'a IncomingStream,
     index: u64,
     may_be_applied: bool,
 }
 
 impl Drop for RunningCall<'_> {
     fn drop(&mut self) {
-        self.position.send_if_modified(|position| {
-            if self.may_be_applied {
-                position.applied_index = position.applied_index.max(self.index);
-            }
-            position.running_count -= 1;
-            position.running_count == 0
-        });
+        let mut position = self.stream.position.lock();
+        if self.may_be_applied {
+            position.applied_index = position.applied_index.max(self.index);
+        }
+        position.running_count -= 1;
+        if position.running_count == 0 {
+            self.stream.changed.notify_waiters();
+        }
     }
 }
 
 /// A partition's streams that were used recently or have a running call. The newer generation is first.
 #[derive(Default)]
-pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, watch::Sender<StreamPosition>>; 2]>);
+pub(crate) struct IncomingStreams(Mutex<[HashMap<u64, Arc<IncomingStream>>; 2]>);
 
 impl IncomingStreams {
-    fn get_position(&self, stream_id: u64) -> watch::Sender<StreamPosition> {
+    fn get_stream(&self, stream_id: u64) -> Arc<IncomingStream> {
         let [newer, older] = &mut *self.0.lock();
         if newer.len() == STREAMS_PER_GENERATION {
-            // Each running call holds a sender. Without its stream, the next call would wait for its result.
-            older.retain(|_, position| position.sender_count() > 1);
+            // Each running call holds a reference. Without its stream, the next call would wait for its result.
+            older.retain(|_, stream| Arc::strong_count(stream) > 1);
             older.extend(newer.drain());
         }
         newer.entry(stream_id).or_insert_with(|| older.remove(&stream_id).unwrap_or_default()).clone()
@@ -192,20 +219,16 @@ impl IncomingStreams {
         order: CallOrder,
         submission: impl Future<Output = CallResult>,
     ) -> CallResult {
-        let position = self.get_position(order.stream_id);
-        let mut receiver = position.subscribe();
-        let predecessor = receiver.wait_for(|position| position.arrived_index >= order.predecessor_index);
+        let stream = self.get_stream(order.stream_id);
+        let predecessor = stream.wait_until(|position| position.arrived_index >= order.predecessor_index);
         if tokio::time::timeout(PREDECESSOR_TIMEOUT, predecessor).await.is_err() {
             return Err(MissingPredecessor::create_error());
         }
-        position.send_if_modified(|position| {
-            position.running_count += 1;
-            false
-        });
-        let mut call = RunningCall { position: &position, index: order.index, may_be_applied: true };
+        stream.position.lock().running_count += 1;
+        let mut call = RunningCall { stream: &stream, index: order.index, may_be_applied: true };
         let mut submission = pin!(submission);
         let first_poll = futures::poll!(&mut submission);
-        position.send_modify(|position| position.arrived_index = position.arrived_index.max(order.index));
+        stream.record_arrival(order.index);
         let result = match first_poll {
             Poll::Ready(result) => result,
             Poll::Pending => submission.await,
@@ -215,8 +238,8 @@ impl IncomingStreams {
 
         // After `NotOwner` the router repeats the call at the next owner, which must not place it after a later one.
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::NotOwner) {
-            _ = receiver.wait_for(|position| position.running_count == 0).await;
-            if position.borrow().applied_index > order.index {
+            stream.wait_until(|position| position.running_count == 0).await;
+            if stream.position.lock().applied_index > order.index {
                 let message = "the entity moved after a later call from the same entity had run";
                 return Err(CallError::not_applied(ErrorCode::Unavailable, message));
             }

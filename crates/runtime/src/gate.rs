@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use pindb_protocol::{EntityMetadata, LogEnded, Sequence};
+use pindb_protocol::{EntityMetadata, LogEnded, Mutation, Sequence};
 
 use crate::ErrorCode;
 use crate::responder::{CallResult, Responder};
@@ -66,7 +66,8 @@ impl OutputGate {
     }
 
     fn is_ready(&self, entry: &Entry) -> bool {
-        entry.sequence <= self.confirmed_metadata.sequence
+        (entry.sequence <= self.confirmed_metadata.sequence
+            || Mutation::R1ReleaseUnconfirmedOutputs.is_active())
             && !matches!(entry.proof, OwnershipProof::QuorumRound(round) if round > self.confirmed_round)
     }
 }
@@ -93,7 +94,7 @@ impl Slot {
         }
         let proof = if has_committed {
             OwnershipProof::Commit
-        } else if has_lease {
+        } else if has_lease || Mutation::R6AnswerWithoutLease.is_active() {
             OwnershipProof::Lease
         } else {
             gate.requested_round += 1;

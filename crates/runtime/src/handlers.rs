@@ -59,6 +59,10 @@ impl HandlerTable {
         handlers.entry(id).or_insert_with(|| Arc::new(Handler { id, ..Handler::default() })).clone()
     }
 
+    pub fn count_requests(&self) -> u64 {
+        self.0.read().values().map(|handler| handler.request_count.load(Relaxed)).sum()
+    }
+
     pub fn remove_unused_handlers(&self) {
         let mut handlers = self.0.write();
         if handlers.len() > MAX_HANDLER_COUNT / 2 {

@@ -41,6 +41,7 @@ mod reservation;
 mod responder;
 mod running_job;
 mod runtime;
+mod seeded_hasher;
 mod slot;
 mod sql;
 mod state;

@@ -18,13 +18,20 @@ use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::host::Host;
 use crate::idle_entities::IdleEntities;
+use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
 
-#[derive(Default)]
 pub(crate) struct EntityTable {
-    pub slots: HashMap<EntityKey, Arc<Slot>>,
+    pub slots: HashMap<EntityKey, Arc<Slot>, SeededHasher>,
     /// The slots that were called since the load was last measured.
     pub called_slots: Vec<Weak<Slot>>,
+}
+
+impl EntityTable {
+    fn take_slots(&mut self) -> HashMap<EntityKey, Arc<Slot>, SeededHasher> {
+        let hasher = self.slots.hasher().clone();
+        std::mem::replace(&mut self.slots, HashMap::with_hasher(hasher))
+    }
 }
 
 pub(crate) struct Partition {
@@ -53,11 +60,12 @@ impl Partition {
     pub fn new(host: Arc<Host>, owned: OwnedPartition) -> Arc<Self> {
         let load =
             PartitionLoad { partition: owned.partition, calls_per_second: 0.0, hot_entities: Vec::new() };
+        let slots = HashMap::with_hasher(SeededHasher::new(&*host.environment));
         Arc::new(Self {
             tasks: host.tasks.child(),
             host,
             owned,
-            table: Mutex::default(),
+            table: Mutex::new(EntityTable { slots, called_slots: Vec::new() }),
             idle_entities: IdleEntities::default(),
             alarms: AlarmQueue::default(),
             incoming_streams: IncomingStreams::default(),
@@ -129,7 +137,7 @@ impl Partition {
         drop(guard);
         self.unconfirmed_commits.close();
         self.tasks.cancel();
-        let slots = std::mem::take(&mut self.table.lock().slots);
+        let slots = self.table.lock().take_slots();
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
         let idle_entities = self.idle_entities.take_all();
         self.host.scheduler.submit_closure(Group::Short, move || {

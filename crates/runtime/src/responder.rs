@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use pindb_flow_control::Flow;
+use pindb_protocol::Mutation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -149,13 +150,19 @@ impl PendingResponse {
 
     /// Returns `error` with the outcome that applies once the caller stops waiting.
     pub fn abandon(&self, error: CallError) -> CallError {
-        if self.try_abandon() { error } else { error.into_unknown() }
+        if self.try_abandon() || Mutation::X4ReportClaimedAsNotApplied.is_active() {
+            error
+        } else {
+            error.into_unknown()
+        }
     }
 }
 
 impl Drop for PendingResponse {
     fn drop(&mut self) {
         self.try_abandon();
-        self.state.backlog_entry.mark_finished();
+        if !Mutation::LeakBacklogEntries.is_active() {
+            self.state.backlog_entry.mark_finished();
+        }
     }
 }

@@ -99,7 +99,10 @@ impl Runtime {
         });
         let runtime = Arc::new(Self { host, partitions: RwLock::default() });
         runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
-        runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));
+        // Only a simulated scheduler has no worker, and a simulation must not depend on the machine's load.
+        if runtime.host.scheduler.get_worker_count() > 0 {
+            runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));
+        }
         Ok(runtime)
     }
 

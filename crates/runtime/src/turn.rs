@@ -123,7 +123,8 @@ impl<'a> ActiveTurn<'a> {
         if !self.activity.unstored_results.is_empty() && (self.has_outputs() || self.store.has_changes()) {
             self.activity.unstored_results.insert_rows(&mut self.store)?;
         }
-        let has_started_calls = self.record_started_calls()?;
+        let has_started_calls =
+            !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
         self.update_resume_marker()?;
         let new_call =

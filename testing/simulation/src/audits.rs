@@ -79,11 +79,11 @@ impl World {
         }
     }
 
-    /// One committed version of each entity, unless the retention window may have passed it.
+    /// One committed version of each page array, unless the retention window may have passed it.
     fn choose_retained_versions(&self) -> Vec<(EntityKey, Version)> {
         let max_age_ms =
             MAX_VIRTUAL_TIME.as_millis() as u64 + 2 * self.settings.max_wall_clock_offset_ms.unsigned_abs();
-        if self.settings.archive.retention_seconds * 1000 < max_age_ms {
+        if self.settings.archive.retention_seconds * 1000 < max_age_ms || self.settings.runtime.is_some() {
             return Vec::new();
         }
         let (histories, mut random) = (self.simulator.histories.lock(), self.simulator.fork_random());

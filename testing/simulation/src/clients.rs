@@ -114,6 +114,9 @@ impl World {
     }
 
     async fn send_random_call(self: Arc<Self>, key: EntityKey, traffic: Traffic, mut random: Rng) {
+        if let Some(runtime) = &self.settings.runtime {
+            return self.send_random_script(key, runtime.read_fraction, random).await;
+        }
         let max_bytes =
             if random.f64() < traffic.large_write_fraction { traffic.max_write_bytes } else { 300 };
         let operation = match random.u8(0..100) {

@@ -1,7 +1,8 @@
 //! Runs the production protocol, relay disk log, replication, archive and cluster code on one thread in virtual
 //! time, with simulated clocks, network, disks and object store. A seed determines a run completely.
 //!
-//! A small host with page-array databases stands in for SQLite and the entity runtime.
+//! A host is either the production entity runtime with SQLite, or a small substitute with page-array databases, which
+//! can write more and lets every byte of a restore be checked.
 
 mod audits;
 mod bucket_copy;
@@ -15,8 +16,10 @@ mod host;
 mod metric_recorder;
 mod network;
 mod object_store;
+mod page_array_host;
 mod process;
 mod run;
+mod runtime;
 mod settings;
 mod simulator;
 mod standby_faults;
@@ -30,7 +33,8 @@ pub use host::{CallError, Operation};
 pub use network::NetworkFaults;
 pub use object_store::StoreFaults;
 pub use process::Process;
-pub use run::{Report, run_scenario, run_seed};
+pub use run::{Report, run_runtime_seed, run_scenario, run_seed};
+pub use runtime::RuntimeSettings;
 pub use settings::Settings;
 pub use simulator::{Simulator, Step};
 pub use standby_faults::StandbyFault;

@@ -10,7 +10,7 @@ use pindb_cluster::{
     Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, create_accepted_peers,
     record_boot,
 };
-use pindb_executor::{Environment, TaskScope};
+use pindb_executor::{Environment, TaskGate, TaskScope};
 use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
 use pindb_relay::MemoryDisk;
 use pindb_replication::RelayService;
@@ -18,6 +18,8 @@ use pindb_transport::{NodeContext, PeerAddress};
 
 use crate::clock::SimulatedClock;
 use crate::host::SimulatedHost;
+use crate::page_array_host::PageArrayHost;
+use crate::runtime::RuntimeHost;
 use crate::{Settings, World};
 
 pub(crate) fn format_node_id(node_index: usize) -> NodeId {
@@ -34,7 +36,9 @@ pub struct Process {
     pub archive: Archive,
     pub(crate) clock: Arc<SimulatedClock>,
     cluster_clock: Arc<ClusterClock>,
-    pub(crate) host: Arc<SimulatedHost>,
+    pub(crate) host: Arc<dyn SimulatedHost>,
+    /// The same as `host`, if that is the entity runtime.
+    pub(crate) runtime_host: Option<Arc<RuntimeHost>>,
     services: OnceLock<(RelayService, Arc<Cluster>)>,
     /// The tasks that wait, while the process is paused.
     paused_tasks: Arc<Mutex<Option<Vec<Waker>>>>,
@@ -44,14 +48,15 @@ impl Process {
     pub(crate) fn start(world: &World, node_index: usize, disk: Arc<MemoryDisk>) -> Arc<Self> {
         let paused_tasks = Arc::<Mutex<Option<Vec<Waker>>>>::default();
         let (simulator, gate_tasks) = (world.simulator.clone(), paused_tasks.clone());
-        let tasks = TaskScope::new_single_threaded().with_gate(Arc::new(move |context| {
+        let gate: TaskGate = Arc::new(move |context| {
             if let Some(wakers) = gate_tasks.lock().as_mut() {
                 wakers.push(context.waker().clone());
             } else if simulator.record_poll(node_index) {
                 return Poll::Ready(());
             }
             Poll::Pending
-        }));
+        });
+        let tasks = TaskScope::new_single_threaded().with_gate(gate.clone());
         let settings = &world.settings;
         let clock = Arc::new(SimulatedClock::new(&world.simulator, settings));
         let cluster_clock = ClusterClock::new(clock.clone());
@@ -68,10 +73,17 @@ impl Process {
         let network = world.network.connect(instance.clone(), address, peers, &tasks);
         let context =
             NodeContext { instance, site, network, environment: cluster_clock.clone(), tasks: tasks.clone() };
+        let start_runtime = |settings| Arc::new(RuntimeHost::start(world, settings, context.clone(), gate));
+        let runtime_host = settings.runtime.as_ref().map(start_runtime);
+        let host: Arc<dyn SimulatedHost> = match runtime_host.clone() {
+            Some(host) => host,
+            None => Arc::new(PageArrayHost::new(world.simulator.clone(), settings.clone(), context.clone())),
+        };
         let process = Arc::new(Self {
             node_index,
             archive,
-            host: Arc::new(SimulatedHost::new(world.simulator.clone(), settings.clone(), context.clone())),
+            host,
+            runtime_host,
             context,
             clock,
             cluster_clock,
@@ -138,6 +150,7 @@ impl Process {
     /// Ends the process. Its unsynced writes stay in the operating system's cache.
     pub fn kill(&self) {
         self.context.tasks.cancel();
+        self.runtime_host.as_ref().inspect(|host| host.stop());
         self.set_paused(false);
     }
 

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::metric_recorder::MetricRecorder;
+use crate::runtime::inject_runtime_faults;
 use crate::{Settings, Simulator, World};
 
 pub(crate) const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
@@ -45,7 +46,17 @@ fn install_panic_hook() {
 /// Runs a cluster with random settings through random faults.
 pub fn run_seed(seed: u64) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    run_scenario(seed, Settings::generate(&mut random), async |world| {
+    run_random_faults(seed, Settings::generate(&mut random), random)
+}
+
+/// Like [`run_seed`], with the production entity runtime on every host.
+pub fn run_runtime_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    run_random_faults(seed, Settings::generate_with_runtime(&mut random), random)
+}
+
+fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
+    run_scenario(seed, settings, async |world| {
         // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
         let sustainable_traffic = Some(world.settings.compute_sustainable_traffic());
         *world.traffic.lock() = sustainable_traffic;
@@ -53,7 +64,10 @@ pub fn run_seed(seed: u64) -> Report {
             world.wait_until_available().await;
         }
         *world.traffic.lock() = Some(world.settings.traffic);
+        let runtime_faults =
+            world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
+        runtime_faults.inspect(|task| task.abort());
         *world.traffic.lock() = sustainable_traffic;
         if sustainable_traffic != Some(world.settings.traffic) {
             world.heal_until(world.wait_until_queues_drain()).await;
@@ -82,7 +96,9 @@ pub fn run_scenario(seed: u64, settings: Settings, scenario: impl AsyncFnOnce(&A
         let run = async {
             scenario(&world).await;
             world.heal_and_check().await;
-
+            if world.settings.runtime.is_some() {
+                world.verify_calls().await;
+            }
             world.verify_archive().await;
         };
         let mut violations = simulator.violation.subscribe();

@@ -6,7 +6,7 @@ use pindb_cluster::ClusterConfig;
 use pindb_protocol::{EntityKey, SiteId};
 use pindb_replication::{LogConfig, RelayConfig};
 
-use crate::Traffic;
+use crate::{RuntimeSettings, Traffic};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -32,6 +32,8 @@ pub struct Settings {
     pub relay: RelayConfig,
     pub archive: ArchiveConfig,
     pub cluster: ClusterConfig,
+    /// If set, the hosts are production entity runtimes, and measure their loads themselves.
+    pub runtime: Option<RuntimeSettings>,
 }
 
 /// The production defaults, with few partitions.
@@ -54,6 +56,7 @@ impl Default for Settings {
             relay: RelayConfig::default(),
             archive: ArchiveConfig::default(),
             cluster: ClusterConfig { group_partitions_per_host: 1, ..ClusterConfig::default() },
+            runtime: None,
         }
     }
 }
@@ -118,6 +121,7 @@ impl Settings {
                 standby_hosts: choose(random, &[0, 1, 1, 2, 8, 8]),
                 ..defaults.cluster
             },
+            runtime: None,
         };
         match random.u8(0..100) {
             // Writes that fill the relays' disks and the bound on unarchived data.
@@ -132,6 +136,21 @@ impl Settings {
             }
             _ => {}
         }
+        settings
+    }
+
+    pub fn generate_with_runtime(random: &mut Rng) -> Self {
+        let mut settings =
+            Self { runtime: Some(RuntimeSettings::generate(random)), ..Self::generate(random) };
+        settings.traffic = Traffic {
+            mean_interval_ms: choose(random, &[4, 10, 30]),
+            large_write_fraction: 0.0,
+            ..settings.traffic
+        };
+        // A host that has no cluster time yet would set an alarm that is due after the run.
+        settings.max_wall_clock_offset_ms = settings.max_wall_clock_offset_ms.min(200);
+        // With the lower rate, the busiest entities are moved apart.
+        settings.cluster.hot_entity_calls_per_second = choose(random, &[20.0, 200.0]);
         settings
     }
 

@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Process;
-use crate::checkers::{HistoryChecker, ObjectChecker, ObjectEvent, ReplicationChecker, Violation};
+use crate::checkers::{
+    CallChecker, HistoryChecker, ObjectChecker, ObjectEvent, ReplicationChecker, Violation,
+};
 use crate::trace::TRACE_POSITION;
 
 /// More polls than this without the time advancing are a busy loop.
@@ -38,6 +40,7 @@ pub struct Simulator {
     start_time: Instant,
     random: Mutex<Rng>,
     pub(crate) histories: Mutex<BTreeMap<EntityKey, HistoryChecker>>,
+    pub(crate) calls: Mutex<CallChecker>,
     pub objects: Mutex<ObjectChecker>,
     pub(crate) replication: Mutex<ReplicationChecker>,
     pub(crate) violation: watch::Sender<Option<Violation>>,
@@ -57,6 +60,7 @@ impl Simulator {
             start_time: Instant::now(),
             random: Mutex::new(Rng::with_seed(seed)),
             histories: Mutex::default(),
+            calls: Mutex::default(),
             objects: Mutex::default(),
             replication: Mutex::default(),
             violation: watch::Sender::new(None),
@@ -156,7 +160,7 @@ impl Simulator {
         self.histories.lock().entry(key.clone()).or_default().discard_versions_after(sequence);
     }
 
-    fn report_result(&self, result: Result<(), Violation>) {
+    pub(crate) fn report_result(&self, result: Result<(), Violation>) {
         result.unwrap_or_else(|violation| self.report_violation(violation));
     }
 

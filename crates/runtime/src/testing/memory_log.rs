@@ -1,12 +1,13 @@
 //! A log whose confirmations, lease and refusals a test controls.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_protocol::{AppendRefusal, CommitLog, ConfirmCallback, EntityKey, LogEnded, LogId, LogRecord};
+use tokio::sync::mpsc;
 
 #[derive(Default)]
 struct LogState {
@@ -23,19 +24,34 @@ struct LogState {
 pub struct MemoryLog {
     id: LogId,
     state: Mutex<LogState>,
-    completions: mpsc::Sender<(ConfirmCallback, Result<(), LogEnded>)>,
+    completions: mpsc::UnboundedSender<(ConfirmCallback, Result<(), LogEnded>)>,
 }
 
 impl MemoryLog {
+    /// Runs the callbacks on a thread of their own.
     pub fn start() -> Arc<Self> {
+        let (log, run_callbacks) = Self::new();
+        std::thread::spawn(|| futures::executor::block_on(run_callbacks));
+        log
+    }
+
+    /// Runs the callbacks in a task of the current tokio runtime.
+    pub fn start_simulated() -> Arc<Self> {
+        let (log, run_callbacks) = Self::new();
+        tokio::spawn(run_callbacks);
+        log
+    }
+
+    fn new() -> (Arc<Self>, impl Future<Output = ()> + Send) {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        let (completions, receiver) = mpsc::channel::<(ConfirmCallback, _)>();
-        std::thread::spawn(move || receiver.into_iter().for_each(|(callback, result)| callback(result)));
-        Arc::new(Self {
-            id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
-            state: Mutex::default(),
-            completions,
-        })
+        let (completions, mut receiver) = mpsc::unbounded_channel::<(ConfirmCallback, _)>();
+        let run_callbacks = async move {
+            while let Some((callback, result)) = receiver.recv().await {
+                callback(result);
+            }
+        };
+        let id = LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed));
+        (Arc::new(Self { id, state: Mutex::default(), completions }), run_callbacks)
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut LogState) -> T) -> T {

@@ -2,6 +2,7 @@
 
 mod memory_log;
 mod memory_source;
+mod permits;
 
 use std::sync::{Arc, Weak};
 
@@ -40,6 +41,7 @@ pub struct TestHost {
     pub environment: Arc<SystemEnvironment>,
     pub memory: Arc<MemoryBudget>,
     epoch: Epoch,
+    start_log: fn() -> Arc<MemoryLog>,
     _cache_directory: TempDir,
 }
 
@@ -61,15 +63,33 @@ impl TestHost {
     }
 
     pub fn start_with_config(application: Arc<dyn Application>, config: HostConfig) -> Self {
+        let scheduler = Scheduler::start(config.get_scheduler_config(0)).expect("cannot start the scheduler");
+        Self::start_with_scheduler(application, config, &TaskScope::new(), scheduler, MemoryLog::start)
+    }
+
+    /// Starts a host that runs entirely in tasks of the current tokio runtime. If that runtime's clock is paused, a
+    /// sleep ends only once the host has nothing left to do. No turn may block or run until it is interrupted.
+    pub fn start_simulated(application: Arc<dyn Application>, config: HostConfig) -> Self {
+        let tasks = TaskScope::new_single_threaded();
+        let scheduler = Scheduler::start_simulated(&tasks);
+        Self::start_with_scheduler(application, config, &tasks, scheduler, MemoryLog::start_simulated)
+    }
+
+    fn start_with_scheduler(
+        application: Arc<dyn Application>,
+        config: HostConfig,
+        tasks: &TaskScope,
+        scheduler: Arc<Scheduler>,
+        start_log: fn() -> Arc<MemoryLog>,
+    ) -> Self {
         let cache_directory = TempDir::new().expect("cannot create the cache directory");
         let environment = Arc::new(SystemEnvironment::default());
-        let scheduler = Scheduler::start(config.get_scheduler_config(0)).expect("cannot start the scheduler");
         let memory = MemoryBudget::new(256 << 20);
         let runtime = Runtime::start_with_environment(
             config,
             cache_directory.path(),
             environment.clone(),
-            &TaskScope::new(),
+            tasks,
             || pindb_protocol::ProtocolVersion::CURRENT,
             scheduler,
             memory.clone(),
@@ -77,7 +97,7 @@ impl TestHost {
         .expect("cannot start the runtime");
         runtime.set_application(application);
         runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
-        let (log, source) = (MemoryLog::start(), Arc::default());
+        let (log, source) = (start_log(), Arc::default());
         let mut host = Self {
             runtime,
             log,
@@ -85,6 +105,7 @@ impl TestHost {
             environment,
             memory,
             epoch: Epoch(0),
+            start_log,
             _cache_directory: cache_directory,
         };
         host.open_partition();
@@ -117,7 +138,7 @@ impl TestHost {
         self.log.seal();
         self.runtime.discard_partitions(self.log.log_id());
         self.archive_log();
-        self.log = MemoryLog::start();
+        self.log = (self.start_log)();
         self.open_partition();
     }
 

@@ -2,25 +2,25 @@ use pindb_protocol::PartitionHost;
 
 use crate::fixtures::*;
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_entity_call_leaves_only_after_its_transaction_is_confirmed() {
-    let host = start_host();
+    let host = start_simulated_host(HostConfig::default());
     host.log.set_paused(true);
     let call = spawn_request(&host, create_script(json!([["add", 1], ["addTo", "b"]])));
     wait_for_unconfirmed(&host, 1).await;
-    sleep_briefly().await;
+    run_until_idle().await;
     assert_eq!(host.log.get_unconfirmed_count(), 1);
     host.log.set_paused(false);
     call.await.unwrap().unwrap();
     assert_eq!(get_value(&host, "Counter", "b").await, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_rollback_discards_entity_calls() {
-    let host = start_host();
+    let host = start_simulated_host(HostConfig::default());
     let request = create_script(json!([["sleep", 0], ["add", 1], ["addTo", "b", "detached"], ["fail"]]));
     host.execute_json(request).await.unwrap_err();
-    sleep_briefly().await;
+    run_until_idle().await;
     assert_eq!(host.log.take_confirmed_records(), []);
     let request = create_script(json!([["sleep", 0], ["add", 1], ["fail"]]));
     assert_refused(host.execute_json(request).await, ErrorCode::ApplicationError);
@@ -45,16 +45,16 @@ async fn calls_interleave_unless_events_are_blocked() {
     assert_eq!([blocking.unwrap(), read.unwrap()], [2, 2]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_deploy_and_a_planned_move_let_started_calls_finish() {
-    let host = start_host_with(HostConfig { partition_drain_timeout_ms: 60_000, ..Default::default() });
+    let host = start_simulated_host(HostConfig { partition_drain_timeout_ms: 60_000, ..Default::default() });
     let request = create_script(json!([["add", 1], ["addTo", "b"], ["add", 1]]));
     host.log.set_paused(true);
     let old_call = spawn_request(&host, request.clone());
     wait_for_unconfirmed(&host, 1).await;
     host.runtime.set_application(create_application(create_counter_class()));
     let new_call = spawn_request(&host, create_script(json!([])));
-    sleep_briefly().await;
+    run_until_idle().await;
     host.log.set_paused(false);
     assert_eq!(old_call.await.unwrap().unwrap().body, "2");
     assert_eq!(new_call.await.unwrap().unwrap().body, "2");

@@ -157,6 +157,11 @@ pub fn start_host_with(config: HostConfig) -> TestHost {
     TestHost::start_with_config(create_application(create_counter_class()), config)
 }
 
+/// For a test with a paused clock.
+pub fn start_simulated_host(config: HostConfig) -> TestHost {
+    TestHost::start_simulated(create_application(create_counter_class()), config)
+}
+
 pub fn create_key(name: &str) -> EntityKey {
     EntityKey::new("Counter", name).unwrap()
 }
@@ -205,8 +210,8 @@ pub async fn wait_for_unconfirmed(host: &TestHost, count: usize) {
     wait_until(async || host.log.get_unconfirmed_count() == count).await;
 }
 
-/// Gives the runtime time to do something that the test then asserts it did not do.
-pub async fn sleep_briefly() {
+/// Lets a simulated host do all that it can do within 50 ms. A paused clock advances only while every task waits.
+pub async fn run_until_idle() {
     tokio::time::sleep(Duration::from_millis(50)).await;
 }
 

@@ -28,14 +28,14 @@ async fn a_retry_returns_the_first_response_also_after_a_failover() {
     assert_eq!(get_value(&host, "Counter", "a").await, 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_retry_waits_for_the_first_commit_and_shares_its_loss() {
-    let mut host = start_host();
+    let mut host = start_simulated_host(HostConfig::default());
     let request = with_key(create_call("add", json!([1])), "key");
     host.log.set_paused(true);
     let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request.clone())];
     wait_for_unconfirmed(&host, 1).await;
-    sleep_briefly().await;
+    run_until_idle().await;
     host.fail_over();
     for attempt in attempts {
         attempt.await.unwrap().unwrap_err();
@@ -69,9 +69,9 @@ async fn a_partly_applied_call_is_never_repeated() {
     assert_eq!(get_value(&host, "Script", "a").await, 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_entity_call_from_a_new_entity_is_not_repeated() {
-    let host = start_host();
+    let host = start_simulated_host(HostConfig::default());
     for _ in 0..2 {
         for mode in ["awaited", "detached"] {
             let request = create_call_request("Script", mode, "run", &json!([["addTo", "b", mode]]));
@@ -79,7 +79,7 @@ async fn an_entity_call_from_a_new_entity_is_not_repeated() {
         }
         wait_until(async || get_value(&host, "Counter", "b").await.as_i64() >= Some(2)).await;
     }
-    sleep_briefly().await;
+    run_until_idle().await;
     assert_eq!(get_value(&host, "Counter", "b").await, 2);
 }
 

@@ -32,7 +32,7 @@ async fn each_entity_gets_its_own_time_and_random_values_from_migrations() {
             format!("CREATE TABLE origin (value DEFAULT ({expression})); INSERT INTO origin DEFAULT VALUES");
         let host = TestHost::start(create_application(create_counter_class().with_migration(&sql)));
         let first = host.run_sql("Counter", "a", "SELECT * FROM origin").await.unwrap();
-        sleep_briefly().await;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         assert_ne!(
             host.run_sql("Counter", "b", "SELECT * FROM origin").await.unwrap(),
             first,

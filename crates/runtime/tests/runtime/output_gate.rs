@@ -4,9 +4,9 @@ use pindb_protocol::{AppendRefusal, LogEnded, PartitionHost};
 
 use crate::fixtures::*;
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn commits_are_pipelined_and_each_output_waits_for_what_it_observed() {
-    let host = start_host();
+    let host = start_simulated_host(HostConfig::default());
     host.log.set_paused(true);
     let first = spawn_request(&host, create_call("add", json!([1])));
     let second = spawn_request(&host, create_call("add", json!([2])));
@@ -17,7 +17,7 @@ async fn commits_are_pipelined_and_each_output_waits_for_what_it_observed() {
 
     host.log.confirm_next();
     assert_eq!(first.await.unwrap().unwrap().sequence.0, 1);
-    sleep_briefly().await;
+    run_until_idle().await;
     assert!(!second.is_finished() && !read.is_finished() && !failure.is_finished());
 
     host.log.confirm_next();
@@ -111,16 +111,16 @@ async fn a_refused_append_or_failed_method_changes_nothing() {
     assert_eq!(get_value(&host, "Counter", "a").await, 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn closing_a_partition_waits_for_its_commits() {
     for is_sealed in [false, true] {
-        let host = start_host_with(HostConfig { partition_drain_timeout_ms: 1, ..Default::default() });
+        let host = start_simulated_host(HostConfig { partition_drain_timeout_ms: 1, ..Default::default() });
         host.log.set_paused(true);
         let write = spawn_request(&host, create_call("add", json!([1])));
         wait_for_unconfirmed(&host, 1).await;
         let closing = tokio::spawn(host.runtime.close_partition(TEST_PARTITION));
         assert_refused(call_counter(&host, "add", json!([1])).await, ErrorCode::NotOwner);
-        sleep_briefly().await;
+        run_until_idle().await;
         assert!(!closing.is_finished());
         if is_sealed {
             host.log.seal()

@@ -24,12 +24,12 @@ async fn begin_update(host: &TestHost) {
     assert!(run_steps(host, false, steps).await.unwrap().is_in_transaction);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_open_transaction_holds_back_other_requests() {
-    let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 60_000, ..Default::default() });
+    let host = start_simulated_host(HostConfig { transaction_idle_timeout_ms: 60_000, ..Default::default() });
     begin_update(&host).await;
     let call = spawn_request(&host, create_call("add", json!([1])));
-    sleep_briefly().await;
+    run_until_idle().await;
     assert!(!call.is_finished());
     let steps = vec![create_step("SELECT value FROM counter", None), create_step("COMMIT", None)];
     let response = run_steps(&host, true, steps).await.unwrap();

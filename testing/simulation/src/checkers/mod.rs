@@ -1,9 +1,11 @@
 //! Checks of what clients and the object store observe. They know nothing about the faults.
 
+mod calls;
 mod history;
 mod objects;
 mod replication;
 
+pub use calls::{AttemptOutcome, CallChecker, LedgerEntry};
 pub use history::{CallStart, HistoryChecker, Version};
 pub use objects::{ObjectChecker, ObjectEvent};
 pub use replication::{ReplicationChecker, RequiredBatches};

@@ -9,6 +9,7 @@ mod known_bugs;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod relay_faults;
+mod runtime;
 mod seeds;
 mod stalled_claims;
 mod standby_support;

@@ -1,11 +1,12 @@
 //! Breaks each rule, and expects a scenario or a random seed to report a violation.
 
 use pindb_protocol::Mutation;
-use pindb_simulation::run_seed;
+use pindb_simulation::{run_runtime_seed, run_seed};
 
 use crate::failovers::*;
 use crate::known_bugs::*;
 use crate::relay_faults::*;
+use crate::runtime::*;
 use crate::standbys::*;
 
 /// Each mutation, a scenario that catches it, and the promise or rule that the violation names. Where there
@@ -44,6 +45,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
         bug_12_many_logs_share_small_relay_disks_during_an_object_store_outage,
         "P5",
     ),
+    (Mutation::R6AnswerWithoutLease, superseded_runtime_answers_no_read, "P2"),
     (Mutation::S1TrustDiskCache, standby_with_a_corrupt_disk_restores_from_the_archive, "P4"),
     (Mutation::S2ApplyPredictedTail, recovery_ends_the_log_before_its_predicted_end, "P4"),
     (
@@ -68,6 +70,25 @@ fn each_broken_rule_is_caught_by_a_scenario() {
         }
     }
     assert_eq!(missed, []);
+}
+
+/// Mutations of the entity runtime, each with the rule that a violation must name.
+const RUNTIME_CASES: [(Mutation, &str); 4] = [
+    (Mutation::R1ReleaseUnconfirmedOutputs, "R1"),
+    (Mutation::X4ReportClaimedAsNotApplied, "X4"),
+    (Mutation::ForgetStartedKeys, "idempotency"),
+    (Mutation::LeakBacklogEntries, "leak"),
+];
+
+#[test]
+fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
+    for (mutation, expected) in RUNTIME_CASES {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..100).filter_map(|seed| Some((seed, run_runtime_seed(seed).violation?)));
+        let violation = violations.find(|(_, violation)| violation.contains(&format!("{expected}: ")));
+        println!("{mutation:?}: {violation:?}");
+        assert!(violation.is_some(), "no seed catches {mutation:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,55 @@
+//! Scenarios and random seeds with the production entity runtime on every host.
+
+use std::collections::BTreeSet;
+
+use pindb_simulation::{Operation, RuntimeSettings, Settings, run_runtime_seed};
+
+use crate::support::*;
+
+#[test]
+pub fn superseded_runtime_answers_no_read() {
+    let runtime =
+        RuntimeSettings { host: Default::default(), request_memory_bytes: 256 << 20, read_fraction: 1.0 };
+    check_scenario(Settings { runtime: Some(runtime), ..Settings::default() }, async |world, target| {
+        *world.traffic.lock() = None;
+        sleep_ms(3000).await;
+        target.supersede_paused_owner().await;
+        world.isolate_nodes(&[target.owner.node_index]);
+        target.owner.set_paused(false);
+        target.assert_owner_answers_none(&[LEASE_READ, Operation::QuorumRead]).await;
+    });
+}
+
+#[test]
+fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
+    let mut counter_names = BTreeSet::new();
+    for seed in 0..40 {
+        let report = run_runtime_seed(seed);
+        assert_eq!(
+            report.violation, None,
+            "replay with `pindb-simulation --runtime --seed {seed} --trace info`"
+        );
+        counter_names.extend(report.counters.into_keys());
+    }
+    let mechanisms =
+        ["entity_calls", "alarm_runs", "cancelled_calls", "queue_time_refusals", "releases", "closed_logs"];
+    let error_codes = [
+        "overloaded",
+        "deadline_exceeded",
+        "call_interrupted",
+        "no_quorum",
+        "no_owner",
+        "not_owner",
+        "unavailable",
+    ];
+    for name in mechanisms.into_iter().chain(error_codes) {
+        assert!(counter_names.contains(name), "no seed has {name}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let reports: Vec<_> = (100..106).map(run_runtime_seed).collect();
+    assert_eq!(reports, (100..106).map(run_runtime_seed).collect::<Vec<_>>());
+    assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
+}
