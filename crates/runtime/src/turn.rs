@@ -191,8 +191,13 @@ impl<'a> ActiveTurn<'a> {
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
         let has_unfinished_work = (answer.has_queued_work && answer.result.is_err())
             || self.activity.operations.range(later_ids).next().is_some();
-        call.has_other_effect = Some(had_effect || has_unfinished_work);
-        if has_unfinished_work {
+        // A success that leaves work or its result in the instance's memory must not become `not_applied` if its
+        // response is lost at the output gate (X4).
+        let may_keep_result = call.fingerprint.is_some() && self.new_call_id != Some(answer.call_id);
+        let has_effect_in_memory =
+            answer.result.is_ok() && !call.is_read_only && (answer.has_queued_work || may_keep_result);
+        call.has_other_effect = Some(had_effect || has_unfinished_work || has_effect_in_memory);
+        if has_unfinished_work || has_effect_in_memory {
             claim_call(Some(call))?;
         }
         let PendingCall { kind, fingerprint, .. } = **call;
@@ -208,7 +213,7 @@ impl<'a> ActiveTurn<'a> {
                 Ok(body) if has_effect || self.store.stored.exists() => {
                     fingerprint.insert_row(&mut self.store, Progress::Succeeded(body))?;
                 }
-                Ok(body) if answer.has_queued_work || self.new_call_id != Some(answer.call_id) => {
+                Ok(body) if has_effect_in_memory => {
                     self.activity.unstored_results.insert(fingerprint, body.clone());
                 }
                 Err(error) if has_effect => {

@@ -101,3 +101,16 @@ async fn keys_expire_by_age_and_sooner_on_a_busy_entity() {
         assert_eq!(add(1).await, 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_the_instance_keeps_for_retries_makes_a_lost_response_unknown() {
+    let host = start_simulated_host(HostConfig::default());
+    let request = with_key(create_script(json!([["sleep", 0]])), "key");
+    host.log.set_paused(true);
+    host.log.set_lease_expired(true);
+    let result = host.execute_json(with_timeout(request.clone(), 100)).await;
+    assert_error(result, ErrorCode::DeadlineExceeded, Outcome::Unknown);
+    host.log.set_paused(false);
+    assert_eq!(host.execute_json(create_script(json!([["add", 1]]))).await.unwrap(), 1);
+    assert_eq!(host.execute_json(request).await.unwrap(), 0);
+}
