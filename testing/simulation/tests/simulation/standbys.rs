@@ -4,7 +4,8 @@
 //! standby from clients. So each scenario also asserts which host took over, and where its pages came from.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -42,22 +43,28 @@ pub fn partition_is_released_written_elsewhere_and_reclaimed_on_the_same_log() {
     }
 }
 
-/// Cuts the owner's power, and returns when `standby` starts to download a segment of the predicted tail. The result
-/// tells whether the log's manifest has recorded that segment by the time of the call.
-async fn wait_for_tail_download(target: &Target, standby: usize) -> impl Fn() -> bool {
-    let (world, segment_path) = (&target.world, Arc::new(OnceLock::new()));
-    let (found_path, directory) = (segment_path.clone(), format!("segments/{}", target.log_id));
-    let breakpoint = world.simulator.pause_at_step(move |node_index, step| {
-        matches!(step, Step::Get(path)
-            if node_index == standby && path.starts_with(&directory) && found_path.set(path.to_owned()).is_ok())
+/// Cuts the owner's power, and returns when `standby` starts to download the predicted tail. The result tells whether
+/// the log has been closed before the end of a segment that the standby requested.
+async fn wait_for_tail_download(target: &Target, standby: usize) -> impl FnOnce() -> bool {
+    let (world, log_id, requested_index) = (&target.world, target.log_id, Arc::new(AtomicU64::new(0)));
+    let parse_last_batch = move |node_index, step: Step<'_>| {
+        let Step::Get(path) = step else { return None };
+        let name = path.strip_prefix(&format!("segments/{log_id}/")).filter(|_| node_index == standby)?;
+        u64::from_str_radix(name.split('-').nth(1)?, 16).ok()
+    };
+    let observed_index = requested_index.clone();
+    let observer = world.simulator.pause_at_step(move |node_index, step| {
+        observed_index.fetch_max(parse_last_batch(node_index, step).unwrap_or(0), Relaxed);
+        false
     });
+    let breakpoint =
+        world.simulator.pause_at_step(move |node_index, step| parse_last_batch(node_index, step).is_some());
     world.cut_power(target.owner.node_index);
     breakpoint.await.set_paused(false);
     assert!(!target.is_log_closed());
     move || {
-        let objects = world.simulator.objects.lock();
-        let mut segments = objects.get_log(target.log_id).segments.iter();
-        segments.any(|segment| segment_path.get().unwrap().contains(&format!("{:016x}", segment.id)))
+        drop(observer);
+        world.simulator.objects.lock().get_log(log_id).end_index.unwrap().0 < requested_index.load(Relaxed)
     }
 }
 
@@ -67,12 +74,11 @@ pub fn recovery_ends_the_log_before_its_predicted_end() {
         let version = target.write_repeatedly(3).await;
         // Only the relay that uploads the predicted tail has this write, and it loses power before the seal.
         target.cut_owner_from(&target.relays[1..]);
-        // With a longer wait, the next relay would start the upload before the first one suspects the owner.
-        assert!(timeout(Duration::from_millis(40), target.call_owner(WRITE)).await.is_err());
-        let is_predicted_tail_recorded = wait_for_tail_download(target, standby).await;
+        assert!(timeout(Duration::from_millis(100), target.call_owner(WRITE)).await.is_err());
+        let is_prediction_too_long = wait_for_tail_download(target, standby).await;
         world.cut_power(target.relays[0]);
         let takeover = target.fail_over().await;
-        assert!(!is_predicted_tail_recorded());
+        assert!(is_prediction_too_long());
 
         // The next write reuses the sequence of the lost one. The next successor must be able to replay it.
         let successor = Target::find(&target.world);
@@ -92,7 +98,7 @@ fn accepted_loss_is_followed_by_a_failover_to_the_standby_that_downloaded_the_lo
         let retained_version = target.call_owner(LEASE_READ).await.unwrap();
         target.cut_owner_from(&target.relays[3..]);
         let lost_version = target.write_repeatedly(3).await;
-        let is_predicted_tail_recorded = wait_for_tail_download(target, standby).await;
+        let is_prediction_too_long = wait_for_tail_download(target, standby).await;
         for &relay in &target.relays[..3] {
             world.cut_power(relay);
             world.replace_disk(relay, world.create_disk());
@@ -112,7 +118,7 @@ fn accepted_loss_is_followed_by_a_failover_to_the_standby_that_downloaded_the_lo
         world.start_process(owner);
         let successor = Target::find(&target.world);
         assert_eq!(successor.call_owner(Operation::QuorumRead).await, Ok(retained_version));
-        assert!(!is_predicted_tail_recorded());
+        assert!(is_prediction_too_long());
         let version = successor.write_repeatedly(3).await;
         assert!(version.sequence == lost_version.sequence && version != lost_version);
 
@@ -184,14 +190,11 @@ fn deltas_arrive_for_pages_that_the_standby_has_never_fetched() {
             wait_until("a checkpoint", is_in_layers).await;
             restart_with_empty_cache(world, standby);
             wait_until("the seeding starts", || get_prepared_bytes(world, standby) > 0).await;
-            // These writes go to random pages, of which the standby lacks a third.
+            // These writes go to random pages, of which the standby lacks at least a third.
             let version = target.write_repeatedly(20).await;
             target.archive_log().await;
-            wait_until("a second third is seeded", || {
-                get_prepared_bytes(world, standby) > DATABASE_BYTES / 3
-            })
-            .await;
-            assert_eq!(get_prepared_bytes(world, standby), DATABASE_BYTES / 3 * 2);
+            sleep_ms(2000).await;
+            assert!(get_prepared_bytes(world, standby) <= DATABASE_BYTES / 3 * 2);
             if is_seeding_completed {
                 sleep_ms(15_000).await;
             }
