@@ -201,6 +201,9 @@ impl PartitionStandby {
             }
             match result {
                 Ok(()) | Err(ArchiveError::Unavailable(_) | ArchiveError::NotFound(_)) => result?,
+                // The closed log can be pruned beyond the checkpoint of a stale standby's manifest. The layers of the
+                // claimed manifest then fill the gap, and the pages are checked against that manifest (S3).
+                Err(ArchiveError::Corrupt(_)) if mode == CatchUpMode::Takeover => {}
                 Err(error) => {
                     tracing::warn!(entity = %entity.key, %error, "dropping an entity's prepared pages");
                     self.prepared_entities.lock().remove(&entity.key);

@@ -250,8 +250,7 @@ fn stale_standby_takes_over_after_the_objects_that_it_knows_are_replaced() {
         assert!(target.get_manifest().compaction_count > known_manifest.compaction_count);
         let version = target.write_repeatedly(1).await;
         assert!(get_prepared_bytes(world, standby) < 200 << 10);
-        let takeover = target.fail_over().await;
-        assert_eq!((takeover.successor, takeover.version), (standby, version));
+        assert_eq!(target.fail_over().await, Takeover::from_prepared_pages(standby, version));
     });
 }
 
