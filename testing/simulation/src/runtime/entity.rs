@@ -24,6 +24,7 @@ pub(super) fn create_application(observer: &Arc<HostObserver>) -> Arc<dyn Applic
         name: "Entity".into(),
         methods: [METHOD.into(), OVERLOADED_METHOD.into()].into(),
         migrations: vec!["CREATE TABLE ledger (sequence INTEGER PRIMARY KEY, digest INTEGER)".into()],
+        ..ClassDefinition::default()
     };
     let observer = observer.clone();
     Arc::new(NativeApplication::default().with_entity_factory(definition, move |_| {
