@@ -24,6 +24,7 @@ paths:
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
         content:
@@ -57,6 +58,7 @@ paths:
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
         content:
@@ -80,6 +82,7 @@ paths:
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
         content:
@@ -962,6 +965,11 @@ components:
       in: header
       schema: { type: string, enum: [lease, quorum], default: lease }
       description: How a request that writes nothing is confirmed.
+    Timing:
+      name: Pindb-Timing
+      in: header
+      schema: { type: boolean, default: false }
+      description: If true, the response has a Server-Timing header with the metrics queue, restore, code, gate and total.
     SenderTime:
       name: Pindb-Time-Ms
       in: header

@@ -1,5 +1,6 @@
 //! Delivers a request to its entity's owner, on this node or another, across moves and failovers.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
 use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
-use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime, TimingReport};
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -22,6 +23,8 @@ mod forwarding_credits;
 const MESSAGE_VERSION: u8 = 1;
 /// The version of a reply that is a refusal followed by a number of credits. It needs [`ProtocolVersion::V2`].
 const GRANT_VERSION: u8 = 2;
+/// The version of a reply that is a result followed by its timings. It needs [`ProtocolVersion::V2`].
+const TIMED_RESULT_VERSION: u8 = 3;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -254,6 +257,10 @@ impl CallRouter {
         if reply.len() > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(reply.len(), 0) {
             return Err(CallError::unknown(ErrorCode::Unavailable, CallError::out_of_memory().message));
         }
+        if let Ok((result, timings)) = decode_versioned(TIMED_RESULT_VERSION, &reply) {
+            TimingReport::Forwarded(timings).publish();
+            return result;
+        }
         let result: CallResult = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| {
             CallError::unknown(ErrorCode::Internal, format!("invalid reply from node {owner}: {error}"))
         })?;
@@ -277,13 +284,16 @@ impl CallRouter {
         self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout).await
     }
 
-    /// A reply may pass through a relay to any node, so it has a grant only once every node can decode one.
+    /// A reply may pass through a relay to any node, so it has a new version only once every node can decode that.
+    fn is_cluster_upgraded(&self) -> bool {
+        self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2
+    }
+
     fn encode_refusal(&self, forwarder: NodeId, handler_id: u64, error: CallError) -> Bytes {
-        let can_grant = self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2;
         match self
             .runtime
             .as_ref()
-            .filter(|_| can_grant)
+            .filter(|_| self.is_cluster_upgraded())
             .and_then(|runtime| runtime.get_concurrency_limit(handler_id))
         {
             Some(limit) => {
@@ -294,6 +304,7 @@ impl CallRouter {
     }
 
     async fn answer_forwarded_request(&self, sender: NodeInstance, payload: Bytes) -> Bytes {
+        let mut report = None;
         let result = match decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload) {
             Err(error) => Err(CallError::not_applied(
                 ErrorCode::Internal,
@@ -303,7 +314,9 @@ impl CallRouter {
                 request.client_id = sender.boot_id.0;
                 let (handler_id, deadline) =
                     (request.get_handler_id(), self.compute_deadline(request.timeout_ms));
-                match self.execute_locally(request).await {
+                let result;
+                (result, report) = TimingReport::collect_from(pin!(self.execute_locally(request))).await;
+                match result {
                     Err(error) if error.code == ErrorCode::Overloaded => {
                         drop(payload);
                         self.delay_refusal(deadline).await;
@@ -319,7 +332,12 @@ impl CallRouter {
                 }
             }
         };
-        let reply = encode_versioned(MESSAGE_VERSION, &result);
+        let reply = match report.filter(|_| self.is_cluster_upgraded()) {
+            Some(report) => {
+                encode_versioned(TIMED_RESULT_VERSION, &(result, report.compute_timings(Instant::now())))
+            }
+            None => encode_versioned(MESSAGE_VERSION, &result),
+        };
         if reply.len() <= MAX_MESSAGE_BYTES {
             return reply;
         }

@@ -22,6 +22,8 @@ pub struct HttpConfig {
     pub idle_timeout_ms: u64,
     /// The deadline of a request without a `Pindb-Timeout-Ms` header.
     pub default_timeout_ms: u64,
+    /// A call or SQL batch that takes this long is logged, with the time of each phase.
+    pub slow_request_ms: u64,
     /// The origins whose web pages may send requests, such as `["https://www.example.com"]`. `["*"]` allows all.
     pub cors_origins: Vec<AllowedOrigin>,
 }
@@ -34,6 +36,7 @@ impl Default for HttpConfig {
             read_timeout_ms: 20_000,
             idle_timeout_ms: 300_000,
             default_timeout_ms: 30_000,
+            slow_request_ms: 1_000,
             cors_origins: Vec::new(),
         }
     }

@@ -32,7 +32,8 @@ use self::connection::{Connection, MeteredStream};
 use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
-use crate::routes::{ClientId, LoggedError, call_method, split_call_path};
+use crate::request_log::{Traceparent, log_request};
+use crate::routes::{ClientId, call_method, split_call_path};
 
 mod connection;
 mod http2;
@@ -226,6 +227,7 @@ impl HttpServer {
     async fn serve_request(&self, request: Request<impl ClientBody>, connection: &Connection) -> Response {
         connection.request_count.fetch_add(1, Ordering::Relaxed);
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
+        let traceparent = Traceparent::from_headers(request.headers());
         let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
         // Calls bypass the router, which would copy their path segments.
         let is_direct_call = request.method() == Method::POST
@@ -245,9 +247,7 @@ impl HttpServer {
             )
             .await
         };
-        if let Some(error) = response.extensions_mut().remove::<LoggedError>() {
-            error.write_log(&request_id, uri.path());
-        }
+        log_request(&mut response, &request_id, traceparent.as_ref(), uri.path());
         response.headers_mut().insert(REQUEST_ID, request_id);
         response
     }

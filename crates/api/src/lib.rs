@@ -15,6 +15,7 @@ mod node_queries;
 mod owner_proxy;
 mod process_metrics;
 mod quarantine;
+mod request_log;
 mod routes;
 mod secrets;
 mod shared_manifest;

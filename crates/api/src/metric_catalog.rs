@@ -87,7 +87,6 @@ define_catalog! {
     Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation.";
     Counter pindb_host_alarm_retries_total: "Runs of alarm handlers that follow a failed one.";
     Counter pindb_host_alarms_total: "Runs of alarm handlers.";
-    Counter pindb_host_resumed_durable_calls_total: "Runs of durable methods that follow an interrupted one.";
     Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or on its disk.";
     Counter pindb_host_commit_bytes_total: "The size of all commits' page deltas.";
     Counter pindb_host_commits_total: "Commits that were appended to this host's log.";
@@ -100,6 +99,7 @@ define_catalog! {
     Counter pindb_host_replayed_requests_total: "Retries that were answered from their idempotency key.";
     Counter pindb_host_restore_failures_total: "Failed attempts to load an entity from the archive.";
     Counter pindb_host_restores_total: "Entities that this host loaded from the archive.";
+    Counter pindb_host_resumed_durable_calls_total: "Runs of durable methods that follow an interrupted one.";
     Gauge pindb_host_web_sockets: "Open WebSockets of this host's entities.";
 
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";

@@ -217,6 +217,9 @@ impl EntityState {
         }
         self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.is_restoring = false;
+        for responder in self.deferred_jobs.iter().filter_map(Job::get_responder) {
+            responder.get_clock().end_restore();
+        }
         slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())
     }

@@ -199,7 +199,7 @@ impl EntityState {
         let mut store =
             Store::open(slot, stored, &instance.class, cpu_time, is_only_work.then_some(deadline))?;
         store.queue_time =
-            responder.as_ref().map_or(Duration::ZERO, |responder| responder.arrival_time.elapsed());
+            responder.as_ref().map_or(Duration::ZERO, |responder| responder.get_clock().get_queue_time());
         if let Some(fingerprint) = fingerprint
             && !is_resumed
             && let Some(result) = fingerprint.find_result(&mut store).map_err(|error| store.abort(error))?
@@ -351,7 +351,7 @@ impl EntityState {
             let stored = self.get_stored();
             migrations::migrate_if_possible(slot, stored, &class)?;
             let mut store = Store::open(slot, stored, &class, Duration::MAX, Some(responder.deadline))?;
-            store.queue_time = responder.arrival_time.elapsed();
+            store.queue_time = responder.get_clock().get_queue_time();
             let response = run_request(&mut store, &responder).map_err(|error| store.abort(error))?;
             has_committed = store.has_committed;
             Ok(response)

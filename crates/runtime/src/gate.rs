@@ -75,6 +75,9 @@ impl OutputGate {
 impl Slot {
     /// Queues the output of a transaction that has ended at `sequence`.
     pub fn send_output(self: &Arc<Self>, sequence: Sequence, has_committed: bool, mut output: Output) {
+        if let Output::Response(responder, _) = &output {
+            responder.get_clock().enter_gate();
+        }
         let log = &self.partition.owned.log;
         let policy = match &output {
             // These refusals reveal no data, and must not wait for the quorum whose absence they report.

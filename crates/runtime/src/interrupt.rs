@@ -106,6 +106,11 @@ pub(crate) fn take_blocked_duration() -> Duration {
     BLOCKED_DURATION.take()
 }
 
+/// What [`take_blocked_duration`] would return.
+pub(crate) fn get_blocked_duration() -> Duration {
+    BLOCKED_DURATION.get()
+}
+
 /// Lets other work run while a turn waits for a page or copies many.
 pub(crate) struct PageFaultObserver;
 

@@ -9,6 +9,7 @@ mod alarms;
 mod application;
 mod arguments;
 mod call_order;
+mod call_timings;
 mod config;
 mod durable;
 mod emitted_events;
@@ -57,6 +58,7 @@ pub use administration::{
 };
 pub use application::{Application, ClassDefinition};
 pub use call_order::CallOrder;
+pub use call_timings::{CallTimings, TimingReport};
 pub use config::HostConfig;
 pub use entity::*;
 pub use error::{CallError, EntityError, ErrorCode, Outcome};

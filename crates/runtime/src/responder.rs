@@ -13,6 +13,7 @@ use pindb_protocol::Mutation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::call_timings::PhaseClock;
 use crate::gate::ReadPolicy;
 use crate::handlers::BacklogEntry;
 use crate::submission::RequestMemory;
@@ -27,6 +28,7 @@ pub(crate) type CallResult = Result<Response, CallError>;
 struct RequestState {
     effect: AtomicU8,
     backlog_entry: BacklogEntry,
+    clock: PhaseClock,
 }
 
 impl RequestState {
@@ -45,6 +47,7 @@ pub(crate) struct FirstTurnGuard(Arc<RequestState>);
 impl Drop for FirstTurnGuard {
     fn drop(&mut self) {
         self.0.backlog_entry.mark_finished();
+        self.0.clock.end_first_turn();
     }
 }
 
@@ -54,7 +57,6 @@ pub(crate) struct Responder {
     state: Arc<RequestState>,
     pub memory: RequestMemory,
     pub flow: Flow,
-    pub arrival_time: Instant,
     pub deadline: Instant,
     pub read_policy: ReadPolicy,
 }
@@ -83,10 +85,13 @@ impl Responder {
         read_policy: ReadPolicy,
     ) -> (Self, PendingResponse) {
         let (sender, receiver) = oneshot::channel();
-        let state = Arc::new(RequestState { effect: AtomicU8::new(NO_EFFECT), backlog_entry });
+        let state = Arc::new(RequestState {
+            effect: AtomicU8::new(NO_EFFECT),
+            backlog_entry,
+            clock: PhaseClock::new(lifetime.start),
+        });
         let pending = PendingResponse { receiver, state: state.clone() };
-        let Range { start: arrival_time, end: deadline } = lifetime;
-        (Self { sender: Some(sender), state, memory, flow, arrival_time, deadline, read_policy }, pending)
+        (Self { sender: Some(sender), state, memory, flow, deadline: lifetime.end, read_policy }, pending)
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -97,8 +102,13 @@ impl Responder {
         AbandonmentFlag(self.state.clone())
     }
 
+    pub fn get_clock(&self) -> &PhaseClock {
+        &self.state.clock
+    }
+
     pub fn begin_first_turn(&self) -> FirstTurnGuard {
         self.state.backlog_entry.mark_started();
+        self.state.clock.begin_first_turn();
         FirstTurnGuard(self.state.clone())
     }
 
@@ -131,6 +141,10 @@ impl PendingResponse {
     pub fn get_throttle_delay(&self, delay_ms: u32, deadline: Instant) -> Option<Duration> {
         (delay_ms > 0 && self.state.effect.load(Ordering::Acquire) == CLAIMED)
             .then(|| Duration::from_millis(delay_ms.into()).min((deadline - Instant::now()) / 2))
+    }
+
+    pub fn publish_timings(&self) {
+        self.state.clock.create_report().publish();
     }
 
     pub fn get_backlog_entry(&self) -> &BacklogEntry {

@@ -96,6 +96,9 @@ impl EntityState {
     }
 
     fn defer_job(&mut self, mut job: Job, is_resumed: bool) {
+        if let Some(responder) = job.get_responder().filter(|_| self.is_restoring) {
+            responder.get_clock().begin_restore();
+        }
         // An entity that blocks its events must not hold up the partition's other alarms.
         if let Job::Alarm(permit) = &mut job
             && !self.is_restoring

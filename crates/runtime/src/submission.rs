@@ -105,6 +105,7 @@ impl Slot {
         let result =
             self.wait_for_response(&mut response, submission.late_policy, arrival_time, deadline).await;
         drop(drain_token);
+        response.publish_timings();
         if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Relaxed), deadline) {
             tokio::time::sleep(delay).await;
         }

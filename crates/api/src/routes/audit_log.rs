@@ -9,9 +9,9 @@ use axum::middleware::Next;
 use axum::response::Response;
 use pindb_runtime::Outcome;
 
-use super::LoggedError;
 use super::extractors::Caller;
 use crate::node::Node;
+use crate::request_log::LoggedError;
 
 /// Anyone can have the token of a public web page, so its refused requests must not fill the disk.
 const REFUSAL_INTERVAL_MS: u64 = 50;

@@ -1,7 +1,9 @@
 //! The operations on one entity that are a single request to its owner, and its location.
 
 use std::io::Write;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -13,7 +15,7 @@ use axum::{Json, RequestExt, Router};
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallError, ErrorCode, Operation};
+use pindb_runtime::{CallError, ErrorCode, Operation, TimingReport};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -24,6 +26,7 @@ use super::request_body::RequestBody;
 use crate::Scope;
 use crate::draining_body::ClientBody;
 use crate::node::Node;
+use crate::request_log::{RequestTimings, is_failure};
 
 static REQUEST_DURATION: LazyLock<metrics::Histogram> =
     LazyLock::new(|| metrics::histogram!("pindb_request_duration_seconds"));
@@ -164,11 +167,15 @@ pub(super) async fn execute_operation(
     node: &Node,
     target: &EntityTarget,
     operation: Operation,
-) -> ApiResult<pindb_runtime::Response> {
+) -> (ApiResult<pindb_runtime::Response>, RequestTimings) {
     let start_time = Instant::now();
-    let result = node.router.route_request(target.create_request(operation), target.forwarding).await;
-    REQUEST_DURATION.record(start_time.elapsed());
-    result.map_err(|error| attach_owner(node, &target.key, error))
+    let routing = pin!(node.router.route_request(target.create_request(operation), target.forwarding));
+    let (result, report) = TimingReport::collect_from(routing).await;
+    let end_time = Instant::now();
+    let owner_timings = report.map(|report| report.compute_timings(end_time));
+    let timings = RequestTimings { total_duration: end_time - start_time, owner_timings };
+    REQUEST_DURATION.record(timings.total_duration);
+    (result.map_err(|error| attach_owner(node, &target.key, error)), timings)
 }
 
 /// Names the owner in a `not_owner` error.
@@ -184,10 +191,19 @@ async fn respond_with_operation(
     operation: Operation,
     field: &str,
 ) -> ApiResult<Response> {
-    let mut response = match execute_operation(node, target, operation).await {
+    let (result, timings) = execute_operation(node, target, operation).await;
+    let mut response = match result {
         Ok(response) => encode_response(field, response),
         Err(error) => error.into_response(),
     };
+    if target.is_timing_requested {
+        response.headers_mut().insert("server-timing", timings.format_header());
+    }
+    if is_failure(response.status())
+        || timings.total_duration >= Duration::from_millis(node.http_config.slow_request_ms)
+    {
+        response.extensions_mut().insert(timings);
+    }
     if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
         && let Ok(url) = HeaderValue::from_str(&url)
     {

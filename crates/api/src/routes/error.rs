@@ -1,19 +1,16 @@
-//! The JSON form of errors, and their log lines.
+//! The JSON form of errors.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use parking_lot::Mutex;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-/// An outage fails thousands of requests a second, which must not fill the disk with log lines.
-const MIN_WARNING_INTERVAL: Duration = Duration::from_millis(50);
+use crate::request_log::LoggedError;
 
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
@@ -86,27 +83,5 @@ impl IntoResponse for ApiError {
         }
         response.extensions_mut().insert(LoggedError(self.error));
         response
-    }
-}
-
-/// Attached to a response, so that the server can log the error with the request's id.
-#[derive(Clone)]
-pub(crate) struct LoggedError(pub CallError);
-
-impl LoggedError {
-    pub fn write_log(&self, request_id: &HeaderValue, path: &str) {
-        static LAST_WARNING_TIME: Mutex<Option<Instant>> = Mutex::new(None);
-        let (code, outcome, error) =
-            (self.0.code.as_str(), self.0.outcome.as_str(), self.0.get_description());
-        let request_id = request_id.to_str().unwrap_or_default();
-        if self.0.code.get_http_status() < 500 {
-            return tracing::debug!(request_id, path, code, outcome, error, "refused a request");
-        }
-        let mut last_warning_time = LAST_WARNING_TIME.lock();
-        if last_warning_time.is_none_or(|time| time.elapsed() >= MIN_WARNING_INTERVAL) {
-            *last_warning_time = Some(Instant::now());
-            drop(last_warning_time);
-            tracing::warn!(request_id, path, code, outcome, error, "a request failed");
-        }
     }
 }

@@ -112,6 +112,7 @@ pub(crate) struct EntityTarget {
     pub idempotency_key: Option<String>,
     pub is_read_only: bool,
     pub client_id: ClientId,
+    pub is_timing_requested: bool,
     is_quorum_read: bool,
     sender_time_ms: Option<u64>,
 }
@@ -131,6 +132,7 @@ impl EntityTarget {
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
             is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?,
             client_id: ClientId::default(),
+            is_timing_requested: parse_choice(headers, "pindb-timing", [("false", false), ("true", true)])?,
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
         })

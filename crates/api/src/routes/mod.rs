@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 pub use self::activity::ClusterActivity;
 pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
-pub(crate) use self::error::LoggedError;
 use self::error::{ApiError, ApiResult};
 use self::extractors::Caller;
 pub(crate) use self::extractors::ClientId;

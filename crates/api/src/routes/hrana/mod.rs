@@ -22,11 +22,12 @@ use self::pipeline::Pipeline;
 use self::requests::{CursorBody, PipelineBody, StreamRequest};
 use self::responses::StepResult;
 use super::entities::execute_operation;
-use super::error::{ApiResult, LoggedError};
+use super::error::ApiResult;
 use super::extractors::EntityTarget;
 use super::request_body::JsonBody;
 use crate::Scope;
 use crate::node::Node;
+use crate::request_log::LoggedError;
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     let report_version_support = async |_: EntityTarget| StatusCode::OK;
@@ -91,7 +92,7 @@ async fn run_steps(
         read_only: !target.permissions.has_scope(Scope::Sql),
         steps: std::mem::take(&mut pipeline.steps),
     };
-    let response = execute_operation(node, target, Operation::SqlStream(request.into())).await?;
+    let response = execute_operation(node, target, Operation::SqlStream(request.into())).await.0?;
     Ok((pipeline.apply_response(SqlStreamResponse::decode(&response)?), response.sequence))
 }
 

@@ -1,0 +1,151 @@
+//! The log lines of failed and slow requests, and the `Server-Timing` header.
+
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::Response;
+use parking_lot::Mutex;
+use pindb_runtime::{CallError, CallTimings};
+
+/// An outage fails thousands of requests a second, which must not fill the disk with log lines.
+const MAX_LINES_PER_SECOND: u32 = 20;
+/// A longer error keeps this much of its start, and of its end, where the stack is.
+const ERROR_PART_BYTES: usize = 2048;
+const TRACEPARENT_BYTES: usize = 55;
+
+/// Attached to a response, so that the server can log the error with the request's id.
+#[derive(Clone)]
+pub(crate) struct LoggedError(pub CallError);
+
+/// Attached to the response of a failed or slow request to an entity.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestTimings {
+    pub total_duration: Duration,
+    /// Those of the last attempt that an owner has answered.
+    pub owner_timings: Option<CallTimings>,
+}
+
+impl RequestTimings {
+    fn get_total_ms(&self) -> f64 {
+        self.total_duration.as_micros() as f64 / 1000.0
+    }
+
+    /// Returns the time in the queue, the restore, the code and the output gate.
+    fn list_phases_ms(&self) -> Option<[f64; 4]> {
+        let CallTimings { queue_us, restore_us, code_us, gate_us } = self.owner_timings?;
+        Some([queue_us, restore_us, code_us, gate_us].map(|duration_us| f64::from(duration_us) / 1000.0))
+    }
+
+    pub fn format_header(&self) -> HeaderValue {
+        let phases =
+            ["queue", "restore", "code", "gate"].into_iter().zip(self.list_phases_ms().into_iter().flatten());
+        let metrics: Vec<_> = (phases.chain([("total", self.get_total_ms())]))
+            .map(|(name, duration_ms)| format!("{name};dur={duration_ms}"))
+            .collect();
+        HeaderValue::try_from(metrics.join(", ")).expect("the text is ASCII")
+    }
+}
+
+/// A copy of the W3C Trace Context header, which needs no allocation and keeps no read buffer alive.
+pub(crate) struct Traceparent([u8; TRACEPARENT_BYTES]);
+
+impl Traceparent {
+    pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
+        headers.get("traceparent")?.as_bytes().first_chunk().copied().map(Self)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum LineKind {
+    ServerError,
+    ApplicationError,
+    SlowRequest,
+}
+
+struct RateWindow {
+    start_time: Option<Instant>,
+    line_count: u32,
+    omitted_count: u64,
+}
+
+/// Returns the number of lines omitted since the previous one, or `None` if this one is omitted too. Each kind has its
+/// own limit, so that an application's exceptions cannot hide an outage.
+fn admit_line(kind: LineKind) -> Option<u64> {
+    static WINDOWS: [Mutex<RateWindow>; 3] =
+        [const { Mutex::new(RateWindow { start_time: None, line_count: 0, omitted_count: 0 }) }; 3];
+    let (mut window, now) = (WINDOWS[kind as usize].lock(), Instant::now());
+    if window.start_time.is_none_or(|time| now - time >= Duration::from_secs(1)) {
+        (window.start_time, window.line_count) = (Some(now), 0);
+    }
+    if window.line_count == MAX_LINES_PER_SECOND {
+        window.omitted_count += 1;
+        return None;
+    }
+    window.line_count += 1;
+    Some(std::mem::take(&mut window.omitted_count))
+}
+
+fn truncate_description(text: &str) -> String {
+    if text.len() <= 2 * ERROR_PART_BYTES {
+        return text.to_owned();
+    }
+    let [head_end, tail_start] =
+        [ERROR_PART_BYTES, text.len() - ERROR_PART_BYTES].map(|index| text.floor_char_boundary(index));
+    format!("{}…{}", &text[..head_end], &text[tail_start..])
+}
+
+/// Logs the request if `response` has a [`LoggedError`] or [`RequestTimings`], and removes them.
+pub(crate) fn log_request(
+    response: &mut Response,
+    request_id: &HeaderValue,
+    traceparent: Option<&Traceparent>,
+    path: &str,
+) {
+    let error = response.extensions_mut().remove().map(|LoggedError(error)| error);
+    let timings = response.extensions_mut().remove::<RequestTimings>();
+    if error.is_none() && timings.is_none() {
+        return;
+    }
+    let request_id = request_id.to_str().unwrap_or_default();
+    let (code, outcome) = error.as_ref().map(|error| (error.code.as_str(), error.outcome.as_str())).unzip();
+    let error = error.as_ref().map(CallError::get_description);
+    let kind = match response.status() {
+        status if status.is_server_error() => LineKind::ServerError,
+        status if is_failure(status) => LineKind::ApplicationError,
+        _ if timings.is_some() => LineKind::SlowRequest,
+        _ => return tracing::debug!(request_id, path, code, outcome, error, "refused a request"),
+    };
+    let Some(omitted_count) = admit_line(kind) else { return };
+    let phases_ms = timings.and_then(|timings| timings.list_phases_ms());
+    let [queue_ms, restore_ms, code_ms, gate_ms] =
+        phases_ms.map_or([None; 4], |phases_ms| phases_ms.map(Some));
+    macro_rules! write_line {
+        ($level:ident, $message:literal) => {
+            tracing::$level!(
+                request_id,
+                traceparent = traceparent.and_then(|traceparent| str::from_utf8(&traceparent.0).ok()),
+                path,
+                code,
+                outcome,
+                total_ms = timings.map(|timings| timings.get_total_ms()),
+                queue_ms,
+                restore_ms,
+                code_ms,
+                gate_ms,
+                omitted_count = Some(omitted_count).filter(|count| *count > 0),
+                error = error.map(truncate_description),
+                $message
+            )
+        };
+    }
+    match kind {
+        LineKind::ServerError => write_line!(warn, "a request failed"),
+        LineKind::ApplicationError => write_line!(info, "a request failed"),
+        LineKind::SlowRequest => write_line!(info, "a request was slow"),
+    }
+}
+
+/// Whether a response with `status` is logged however fast it was. Other errors are refusals.
+pub(crate) fn is_failure(status: StatusCode) -> bool {
+    status.is_server_error() || status == StatusCode::UNPROCESSABLE_ENTITY
+}
