@@ -31,6 +31,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
+| | [call-timings](call-timings.md) | Timing every call without an allocation |
 | | [change-feed](change-feed.md) | Where events are stored, and what a cursor holds |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |

@@ -29,3 +29,12 @@ nothing to do.
 - A step's exception is stored. Otherwise a resumed run could take the success branch after the first run had begun to compensate.
 - A call that a rollback cancels (X3) is resumed. Failing it would let an unrelated call's exception end a paid booking.
 - The tables are created on first use, so other entities do not grow.
+
+## Results
+
+A method with three steps that each wait and then write made 4 commits, against 3 as an ordinary call with a key. The entity grew from
+20,480 to 28,672 bytes. The CPU time of ordinary calls was not measured.
+
+`pindb chaos --seed 7 --duration-seconds 40` checked 395 bookings. Faults made 11 of them repeat their payment request, each with its
+first key, and every charged booking had its seat. The scenarios `deploys`, `moves` and `rolling-restart` checked about 275 each and repeated no
+payment, because an 800 ms payment ends within the drain. A test of the runtime therefore covers a deploy that cuts a step short.

@@ -85,6 +85,14 @@ for (const name of ["local", "forwarded"]) {
   });
 }
 
+test("a call without the header gets no timings", async () => {
+  const response = await fetch(`${cluster.listLiveNodes()[0].url}/v1/entities/Timed/plain/call/writeValue`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${cluster.getToken()}` },
+  });
+  assert.deepEqual([response.status, response.headers.get("server-timing")], [200, null]);
+});
+
 test("the rate of log lines is bounded", async () => {
   const [node] = cluster.listLiveNodes();
   await waitUntil("a line counts omitted ones", async () => {
