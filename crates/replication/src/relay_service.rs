@@ -137,7 +137,7 @@ struct DiskListener(Arc<Relay>);
 impl DiskLogListener for DiskListener {
     fn handle_synced(&self, batches: &[StoredBatch]) {
         self.0.update_core(|core, _| {
-            core.set_free_bytes(self.0.disk_log.get_credit_bytes());
+            self.0.update_disk_space(core);
             core.handle_synced(batches.len());
         });
     }
@@ -158,6 +158,12 @@ impl Relay {
         self.wakeup.schedule_at(timeout);
         self.actions.execute_actions(|action| self.execute_action(action));
         output
+    }
+
+    /// Both values fall when other data fills the disk, and the reserve for an earlier capacity would leave no credit.
+    fn update_disk_space(&self, core: &mut RelayCore) {
+        core.set_free_bytes(self.disk_log.get_credit_bytes());
+        core.set_capacity_bytes(self.disk_log.get_capacity_bytes());
     }
 
     fn execute_action(self: &Arc<Self>, action: RelayAction) {
@@ -301,8 +307,7 @@ impl Relay {
         }
         self.update_core(|core, now| {
             if message.is_control() {
-                core.set_free_bytes(self.disk_log.get_credit_bytes());
-                core.set_capacity_bytes(self.disk_log.get_capacity_bytes());
+                self.update_disk_space(core);
             }
             core.handle_message(now, sender, message);
         });

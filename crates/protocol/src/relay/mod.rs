@@ -19,6 +19,12 @@ use crate::{
 pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
 /// One in this many heartbeats is also answered with the relay's capacity.
 const CAPACITY_REPORT_ROUNDS: u64 = 20;
+/// The capacity divided by this is never offered as credit. It takes the batches that writers admitted on earlier
+/// credit, and the tails of logs that this relay joins.
+const RESERVE_DIVISOR: u64 = 8;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
+/// This much capacity has no reserve. A disk log reuses only files that are full, and a small one has few files.
+const UNRESERVED_CAPACITY_BYTES: u64 = 4 << 20;
 
 /// What a relay found on its disk at start-up. All of it, and the current boot id, must have been synced since.
 /// A corrupt disk counts as empty.
@@ -310,7 +316,10 @@ impl RelayCore {
 
     /// The logs' credits add up to the free space, so many logs cannot fill the disk together (R12).
     fn get_progress(&self, log: &RelayLog) -> RelayProgress {
-        let share_bytes = self.free_bytes.saturating_sub(self.unsynced_bytes) / self.active_log_count.max(1);
+        let reservable_bytes = self.capacity_bytes.unwrap_or(0).saturating_sub(UNRESERVED_CAPACITY_BYTES);
+        let reserve_bytes = MAX_RESERVE_BYTES.min(reservable_bytes / RESERVE_DIVISOR);
+        let share_bytes = self.free_bytes.saturating_sub(self.unsynced_bytes + reserve_bytes)
+            / self.active_log_count.max(1);
         let durable_index = if Mutation::R2AcknowledgeBeforeSync.is_active() {
             log.received_index
         } else {

@@ -94,3 +94,16 @@ fn credits_of_many_logs_add_up_to_the_free_space() {
     let progress = RelayProgress { durable_index: BatchIndex(1), credit_bytes: (1 << 20) / 50 };
     assert_eq!(drain_responses(&mut relay), vec![RelayResponse::Appended(progress); 50]);
 }
+
+#[test]
+fn the_reserve_gives_no_credit_but_still_takes_batches() {
+    let mut relay = start_relay(DiskContents::default());
+    relay.set_capacity_bytes(12 << 20);
+    for (index, free_bytes, credit_bytes) in [(1, 3 << 20, 2 << 20), (2, 1 << 19, 0)] {
+        relay.set_free_bytes(free_bytes);
+        send_append(&mut relay, LOG_ID, index, 0);
+        relay.handle_synced(1);
+        let progress = RelayProgress { durable_index: BatchIndex(index), credit_bytes };
+        assert_eq!(drain_responses(&mut relay), [RelayResponse::Appended(progress)]);
+    }
+}
