@@ -8,6 +8,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Area | Entry | Subject |
 |---|---|---|
 | Replication | [log-batching](log-batching.md) | When the log forms a batch |
+| | [batch-compression](batch-compression.md) | lz4, zstd and context from earlier batches |
 | | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
@@ -28,6 +29,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
 | | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
+| | [archive-interference](archive-interference.md) | Uploads and merges beside calls on a 2-core host |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |

@@ -70,3 +70,33 @@ no reading of `/proc`, and it runs unchanged in the simulation. Forwarded calls 
 | A twelfth: 0.86 ms | Chosen. At 20,000 commits/s in virtual time it sends under 1,250 batches a second. |
 
 The estimate first started at zero and rose slowly, so a new log sent too many batches. It now starts at its first sample.
+
+## A limit per core
+
+The rule above did not notice a 2-core owner that spent over half a core on its virtual network. Six 2-core hosts 10 ms apart, 3,000 small flights
+at peak, two alternating runs of 15 s with little steal time:
+
+| Least interval | Hot p50, ms | Hot p99, ms | Owner's machine, cores | CPU per hold, all servers, µs |
+|---|---|---|---|---|
+| 250 µs, so a twelfth of the latency | 15.0, 15.9 | 25.1, 22.8 | 1.28, 1.24 | 552, 559 |
+| **2 ms** | 14.8, 14.9 | 20.2, 21.6 | 1.06, 1.03 | 505, 530 |
+| 4 ms | 16.8, 20.5 | 21.6, 48.6 | 0.88, 0.86 | 433, 409 |
+
+The last two rows put a batch at 0.7 ms of the machine's CPU time, nearly all of it outside the process. A host now sends at most 250
+batches a second per core. A fixed 2 ms would spend a large host's whole latency budget on CPU time that it does not lack. Only two cores were measured.
+
+### Tried and removed: a greater weight for queueing
+
+`e6165e6` took the least recent round trip as the distance, and added a third of the excess to the interval; `dc0b55f` removed that. On the
+same machines, which were slower by then, batches fell from about 630 to 490 a second. The machine's CPU time did not (1.42 and 1.41
+cores against 1.39 and 1.37), and the hot p99 was 39 and 45 ms against 33 and 37. The rule also took a more distant ensemble for queueing, which a fault test caught.
+
+### Not built: sending to three relays first
+
+Sending to the other two in larger batches, or letting them acknowledge less often, would save up to two fifths of the packets. But
+the failure of one of the three then delays commits until a fallback notices. Fault tests require that two slow or dead relays add no
+latency at all, and we kept their limits.
+
+At 208 holds/s each hold is a batch of its own, so this is the largest remaining lever there. Nine nodes on an 8-core virtual machine
+used 4,500 to 5,300 µs per hold. In one run, event loops took 0.39 cores, relay flushers 0.25, the simulated delay 0.23, lease threads 0.07
+and watchdogs 0.01. We had expected idle timers to dominate, but the threads that run only timers have under a tenth of the total.

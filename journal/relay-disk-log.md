@@ -27,6 +27,24 @@ starts with one file of 1 MiB, and each new file is an eighth of the total, up t
 in 256 KiB pieces, and skips the rest when the flusher is about to run out of space. In a steady state no file is
 created: trimmed files are recycled.
 
+## io_uring
+
+A C program outside pindb received 2 KB over loopback about every millisecond, wrote and synced 4 KiB, and replied. Ranges of three
+alternating runs of 1,000 messages on an idle 8-core virtual machine.
+
+| Method | Mean round trip, µs | CPU per message, µs |
+|---|---|---|
+| **epoll, and a flusher thread** | 683–933 | 290–417 |
+| epoll, and the sync on the same thread | 586–652 | 222–256 |
+| io_uring: linked write, fdatasync and send | 721–1,011 | 391–553 |
+| io_uring: linked write with `O_DIRECT` and `O_DSYNC`, and send | 744–871 | 192–244 |
+| No disk, epoll | 176–226 | 67–98 |
+| No disk, io_uring | 179–224 | 79–97 |
+
+For sockets and buffered files io_uring gains nothing. With direct I/O it saves about a third of the CPU time and no latency. Plain system
+calls on one thread save nearly as much, and about 200 µs of latency, so the cost is the hand-off between threads. We did not adopt
+io_uring. A flusher that reads the appends' sockets itself is the better next step, and is not built.
+
 ## Telling a torn write from corruption
 
 Only one frame is ever unsynced. So a valid frame header *after* a damaged frame proves that the damaged one had been

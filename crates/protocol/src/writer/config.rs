@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The ten packets of a batch take a virtual machine about 0.5 ms of CPU time, so this rate takes an eighth of it.
+/// A batch's packets cost a virtual machine about 0.7 ms of CPU time, so this rate takes about a sixth of each core.
 const MAX_BATCHES_PER_CORE_SECOND: u64 = 250;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
