@@ -52,6 +52,42 @@ in 130,000 seeds, so a run of that size does not rule out others as rare.
 The first corrections of the simulator were too lenient, as a review by another model showed: they removed the overload
 during faults too, and excused every error of a read beside a write. Both were narrowed (078df8b).
 
+## Standbys
+
+A successor that finds its prepared pages wrong restores the entity from the archive (S3), so a client sees almost no mistake of a
+standby. Scenarios that only ran the checkers would pass with a standby that does nothing. Each one therefore asserts who took over,
+whether the prepared pages were used, and that the standby never started its file again. For that, the simulation records a few of the
+product's metrics.
+
+Two first drafts were wrong. One took the first segment that a standby downloaded for the whole predicted tail, which can have
+several. The other assumed the size of a seeding step. Their assertions on the reached state failed as soon as the timing changed.
+
+5,000 seeds with standby faults had no violation. Their warnings showed one fault that costs only time: a stale standby dropped its
+prepared pages during the takeover, because it paired its old partition manifest with a log that had since been pruned.
+
+The scenario of a resend across a deletion holds a read. A *write* that is resent after its entity's deletion is applied again, since
+a deletion forgets the idempotency keys.
+
+## The entity runtime
+
+The runtime could have had a simulator of its own, on the in-memory log of its tests. That log would have needed models of leases, seals
+and moves. Instead the runtime replaces the page-array host in the existing simulation, and meets all its faults. A seed takes about 0.5 s
+of one core.
+
+A turn takes no virtual time, so no queue would ever form. A script therefore states its CPU time, and the host's next slice starts
+that much later.
+
+Three things kept a seed from replaying. Reading the code found the CPU meter and the random hasher of the entity table. Running each
+seed twice found the third, in 5 of 60 seeds: tokio's `watch` channel wakes its receivers in a random order, and ordered calls waited on one.
+
+The first 500 or so seeds found one product bug, against X4. A call with a key succeeded on an entity that did not exist, so its
+instance kept the result in memory. The response then passed its deadline at the output gate, and was reported as `not_applied`. The
+retry returned the old result after later writes. The same code reported `not_applied` for a success that had queued work in memory.
+Both are now `unknown`.
+
+Seed 0 catches four of the runtime's five mutations. Reads without a lease passed 100 seeds, because an entity of a superseded owner
+nearly always had an unconfirmed write, which holds its reads at the gate. Some seeds now have 95% reads, and a scenario covers the case.
+
 ## Models
 
 Recoveries and messages have no state in the log model. Whatever a relay has replied stays available for ever, and a

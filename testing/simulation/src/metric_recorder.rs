@@ -7,10 +7,11 @@ use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Reco
 use crate::run::CURRENT_SIMULATOR;
 
 /// Each metric with the name of its counter in the run.
-const RECORDED_METRICS: [(&str, &str); 3] = [
+const RECORDED_METRICS: [(&str, &str); 4] = [
     ("pindb_standby_prepared_restores_total", "prepared_restores"),
     ("pindb_standby_failures_total", "standby_failures"),
     ("pindb_archive_disk_cache_failures_total", "disk_cache_failures"),
+    ("pindb_host_resumed_durable_calls_total", "resumed_durable_calls"),
 ];
 
 pub(crate) struct MetricRecorder;

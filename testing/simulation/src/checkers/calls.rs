@@ -1,4 +1,4 @@
-//! Checks the output gate, `not_applied` (X4), idempotency keys and alarms.
+//! Checks the output gate, `not_applied` (X4), idempotency keys, alarms and durable calls.
 //!
 //! Each entity appends to a ledger, whose version depends on all its entries. Every entry names the call that wrote
 //! it, and every output names the *observation* that it was made from: the version at that point of a turn.
@@ -43,6 +43,8 @@ struct CallRecord {
     may_be_applied: bool,
     acknowledged_write_count: usize,
     output_step_indexes: Vec<usize>,
+    /// The writes that must all commit once one has. It is 0 unless the call is durable, and after its code has failed.
+    durable_write_count: Option<usize>,
 }
 
 impl CallRecord {
@@ -58,6 +60,8 @@ pub struct CallChecker {
     observations: Vec<Observation>,
     /// The observations from this index on belong to the latest turn.
     turn_start_index: usize,
+    /// Whether the latest turn has written an entry that has neither committed nor been rolled back.
+    has_open_entry: bool,
     durable_sequences: BTreeMap<EntityKey, Sequence>,
 }
 
@@ -85,7 +89,7 @@ impl CallChecker {
     }
 
     pub fn begin_turn(&mut self) {
-        self.turn_start_index = self.observations.len();
+        (self.turn_start_index, self.has_open_entry) = (self.observations.len(), false);
     }
 
     /// Checks that code of the call may run now.
@@ -97,6 +101,20 @@ impl CallChecker {
 
     pub fn record_entry(&mut self, version: Version, entry: LedgerEntry) {
         self.entries.insert(version, entry);
+        self.has_open_entry = true;
+    }
+
+    /// Records that a durable call must be resumed until it has committed `write_count` writes. The lowest count holds.
+    pub fn limit_durable_writes(&mut self, call_id: u64, write_count: usize) {
+        let count = &mut self.calls.get_mut(&call_id).expect("the call has begun").durable_write_count;
+        *count = Some(write_count.min(count.unwrap_or(write_count)));
+    }
+
+    /// Records a commit with `sequence`, or with `None` its refusal. The runtime also commits between turns.
+    pub fn record_append(&mut self, sequence: Option<Sequence>) {
+        if self.has_open_entry {
+            self.end_transaction(sequence);
+        }
     }
 
     /// `sequence` is the entity's latest commit on its host. Returns the observation's index.
@@ -150,8 +168,12 @@ impl CallChecker {
         })
     }
 
-    /// Compares the outcomes of all calls with `versions`, the final contents of all ledgers.
-    pub fn check_ledgers<'a>(&self, versions: impl Iterator<Item = &'a Version>) -> Result<(), Violation> {
+    /// Compares the outcomes of all calls with `versions`, the contents of all ledgers. Returns a durable call that
+    /// has yet to be resumed, if there is one.
+    pub fn check_ledgers<'a>(
+        &self,
+        versions: impl Iterator<Item = &'a Version>,
+    ) -> Result<Option<u64>, Violation> {
         let mut written_steps = BTreeMap::<u64, Vec<usize>>::new();
         for version in versions {
             let LedgerEntry::Write { call_id, step_index, .. } = self.entries[version] else { continue };
@@ -161,7 +183,7 @@ impl CallChecker {
             })?;
             step_indexes.push(step_index);
         }
-        self.calls.iter().try_for_each(|(call_id, call)| {
+        self.calls.iter().try_fold(None, |unfinished_call_id, (call_id, call)| {
             let write_count = written_steps.get(call_id).map_or(0, Vec::len);
             ensure(write_count == 0 || !call.is_not_applied(), || {
                 format!("X4: call {call_id} is not_applied, and has committed")
@@ -170,7 +192,9 @@ impl CallChecker {
                 format!(
                     "P1: call {call_id} has succeeded, and only {write_count} of its writes have committed"
                 )
-            })
+            })?;
+            let is_unfinished = (1..call.durable_write_count.unwrap_or(0)).contains(&write_count);
+            Ok(unfinished_call_id.or(is_unfinished.then_some(*call_id)))
         })
     }
 }

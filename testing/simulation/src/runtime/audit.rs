@@ -18,12 +18,9 @@ impl World {
         *self.traffic.lock() = None;
         self.heal_until(async {
             self.simulator.report_result(self.wait_until_idle().await);
-            self.simulator.report_result(self.wait_until_alarms_have_run().await);
+            self.simulator.report_result(self.check_ledgers().await);
         })
         .await;
-        let histories = self.simulator.histories.lock();
-        let versions = histories.values().flat_map(|history| history.get_chain());
-        self.simulator.report_result(self.simulator.calls.lock().check_ledgers(versions));
     }
 
     async fn wait_until_idle(&self) -> Result<(), Violation> {
@@ -47,24 +44,31 @@ impl World {
         Ok(())
     }
 
-    /// Each confirmed write reveals all earlier entries of its ledger.
-    async fn wait_until_alarms_have_run(&self) -> Result<(), Violation> {
+    /// Waits until every alarm has run and every durable call has ended.
+    async fn check_ledgers(&self) -> Result<(), Violation> {
         let deadline = Instant::now() + AVAILABILITY_TIMEOUT;
         loop {
+            // Each confirmed write reveals all earlier entries of its ledger.
             self.wait_until_available().await;
-            let mut pending_keys = Vec::new();
-            for (key, history) in &*self.simulator.histories.lock() {
-                pending_keys.extend(
-                    self.simulator.calls.lock().check_alarms(history.get_chain())?.map(|_| key.clone()),
-                );
-            }
-            match pending_keys.first() {
+            match self.find_unfinished_work()? {
                 None => return Ok(()),
-                Some(key) if Instant::now() > deadline => {
-                    return Err(format!("alarm: that of {key} does not run"));
+                Some(work) if Instant::now() > deadline => {
+                    return Err(format!("liveness: {work} does not run"));
                 }
                 Some(_) => sleep(10 * POLL_INTERVAL).await,
             }
         }
+    }
+
+    fn find_unfinished_work(&self) -> Result<Option<String>, Violation> {
+        let (histories, calls) = (self.simulator.histories.lock(), self.simulator.calls.lock());
+        let call_id = calls.check_ledgers(histories.values().flat_map(|history| history.get_chain()))?;
+        let mut work = call_id.map(|call_id| format!("the durable call {call_id}"));
+        for (key, history) in &*histories {
+            if calls.check_alarms(history.get_chain())?.is_some() {
+                work = Some(format!("the alarm of {key}"));
+            }
+        }
+        Ok(work)
     }
 }

@@ -10,7 +10,7 @@ use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, Response, Router};
 use tokio::time::{sleep, timeout};
 
-use super::entity::{METHOD, OVERLOADED_METHOD};
+use super::entity::{DURABLE_METHOD, METHOD, OVERLOADED_METHOD};
 use super::host::decode_script;
 use super::script::{Script, ScriptStep};
 use crate::checkers::CallStart;
@@ -82,9 +82,12 @@ impl World {
         let (simulator, mut script) = (&self.simulator, Script::generate(&mut random, self.keys.len(), 0));
         if random.f64() < read_fraction {
             script.steps.clear();
+        } else if random.u8(..10) == 0 {
+            script = Script::generate_durable(&mut random);
         }
-        let (method, arguments) = (METHOD.into(), script.encode_arguments());
-        let operation = match script.steps.is_empty() && random.bool() {
+        let method = if script.is_durable { DURABLE_METHOD } else { METHOD };
+        let (method, arguments) = (method.into(), script.encode_arguments());
+        let operation = match script.steps.is_empty() && !script.is_durable && random.bool() {
             true => Operation::ReadOnlyCall { method, arguments, order: None },
             false => Operation::Call { method, arguments },
         };

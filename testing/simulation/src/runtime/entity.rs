@@ -8,23 +8,24 @@ use futures::FutureExt;
 use pindb_runtime::rusqlite::OptionalExtension;
 use pindb_runtime::{
     Application, CallId, ClassDefinition, Entity, EntityError, Event, NativeApplication, OperationId,
-    OperationOutput, TaskOutput, Turn,
+    OperationOutput, StepState, TaskOutput, Turn,
 };
 
 use super::observer::HostObserver;
 use super::script::{Script, ScriptStep};
 use crate::checkers::{CallStart, LedgerEntry, Version};
 
-/// Both run a script. Flow control treats each method separately.
+/// Each runs a script. Flow control treats each method separately.
 pub(super) const METHOD: &str = "run";
+pub(super) const DURABLE_METHOD: &str = "runDurably";
 pub(super) const OVERLOADED_METHOD: &str = "runInOverload";
 
 pub(super) fn create_application(observer: &Arc<HostObserver>) -> Arc<dyn Application> {
     let definition = ClassDefinition {
         name: "Entity".into(),
-        methods: [METHOD.into(), OVERLOADED_METHOD.into()].into(),
+        methods: [METHOD.into(), DURABLE_METHOD.into(), OVERLOADED_METHOD.into()].into(),
         migrations: vec!["CREATE TABLE ledger (sequence INTEGER PRIMARY KEY, digest INTEGER)".into()],
-        ..ClassDefinition::default()
+        durable_methods: [DURABLE_METHOD.into()].into(),
     };
     let observer = observer.clone();
     Arc::new(NativeApplication::default().with_entity_factory(definition, move |_| {
@@ -77,6 +78,11 @@ impl LedgerEntity {
         call.next_step_index += 1;
         match call.script.steps[step_index].clone() {
             ScriptStep::Write { alarm_delay_ms } => {
+                if call.script.is_durable {
+                    let name = step_index.to_string();
+                    let StepState::Pending { .. } = turn.begin_step(call.id, &name)? else { return Ok(None) };
+                    turn.finish_step(call.id, &name, "null")?;
+                }
                 let alarm_time_ms = alarm_delay_ms.map(|delay_ms| turn.get_wall_time_ms() + delay_ms);
                 if alarm_time_ms.is_some() {
                     turn.set_alarm_time_ms(alarm_time_ms);
@@ -119,6 +125,9 @@ impl LedgerEntity {
     fn continue_call(&mut self, mut call: RunningCall, turn: &mut dyn Turn) -> Result<(), EntityError> {
         let simulator = &self.observer.simulator;
         simulator.report_result(simulator.calls.lock().check_execution(call.script.call_id));
+        if call.script.is_durable {
+            simulator.calls.lock().limit_durable_writes(call.script.call_id, call.script.count_writes());
+        }
         while call.next_step_index < call.script.steps.len() {
             let is_reset = matches!(call.script.steps[call.next_step_index], ScriptStep::Reset);
             match self.run_step(&mut call, turn) {
@@ -128,7 +137,10 @@ impl LedgerEntity {
                     return Ok(());
                 }
                 Err(error) if is_reset => return Err(error),
-                Err(error) => return self.fail_call(call.id, error, turn),
+                Err(error) => {
+                    simulator.calls.lock().limit_durable_writes(call.script.call_id, 0);
+                    return self.fail_call(call.id, error, turn);
+                }
             }
         }
         let observation_index = self.observe_ledger(turn)?;

@@ -120,7 +120,7 @@ impl CommitLog for ObservedLog {
             on_confirmed(result);
         };
         let result = self.log.try_append(record, queue_time, Box::new(observe_confirmation));
-        self.observer.simulator.calls.lock().end_transaction(result.is_ok().then_some(sequence));
+        self.observer.simulator.calls.lock().record_append(result.is_ok().then_some(sequence));
         self.observer.appended_sequences.lock().extend(result.is_ok().then_some((key, sequence)));
         result
     }

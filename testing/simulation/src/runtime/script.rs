@@ -44,13 +44,15 @@ pub(super) struct Script {
     /// The same in every attempt of one call.
     pub call_id: u64,
     pub steps: Vec<ScriptStep>,
+    /// Whether each write is a step of a durable call.
+    pub is_durable: bool,
     /// In a call from an entity, the observation that the sender made it from.
     pub sender_observation_index: Option<usize>,
 }
 
 impl Script {
     pub fn new(random: &mut Rng, steps: Vec<ScriptStep>) -> Self {
-        Self { call_id: random.u64(..), steps, sender_observation_index: None }
+        Self { call_id: random.u64(..), steps, is_durable: false, sender_observation_index: None }
     }
 
     /// A script without steps is a read.
@@ -77,6 +79,14 @@ impl Script {
         };
         let steps = (0..step_count).map(generate_step).collect();
         Self::new(random, steps)
+    }
+
+    /// A resumed call repeats its tasks, entity calls and resets, so the script has none.
+    pub fn generate_durable(random: &mut Rng) -> Self {
+        let mut steps =
+            Vec::from_iter((0..3).flat_map(|_| Self::generate(random, 1, MAX_NESTING_DEPTH).steps));
+        steps.retain(|step| !matches!(step, ScriptStep::Task { .. } | ScriptStep::Reset));
+        Self { is_durable: true, ..Self::new(random, steps) }
     }
 
     pub fn count_writes(&self) -> usize {

@@ -95,21 +95,21 @@ fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
 #[ignore = "takes several minutes"]
 fn each_rule_has_a_mutation_that_random_seeds_catch() {
     const SEED_COUNT: u64 = 1000;
-    let count_failures = |mutation| {
+    let find_failing_seed = |mutation| {
         Mutation::set_active(Some(mutation));
-        (0..SEED_COUNT).filter(|&seed| run_seed(seed).violation.is_some()).count()
+        let run = if mutation == Mutation::R6AnswerWithoutLease { run_runtime_seed } else { run_seed };
+        (0..SEED_COUNT).find(|&seed| run(seed).violation.is_some())
     };
     let mut caught_rules = std::collections::BTreeSet::new();
     for cases in CASES.chunks(8) {
         let threads: Vec<_> = cases
             .iter()
-            .map(|&(mutation, ..)| (mutation, std::thread::spawn(move || count_failures(mutation))))
+            .map(|&(mutation, ..)| (mutation, std::thread::spawn(move || find_failing_seed(mutation))))
             .collect();
         for (mutation, thread) in threads {
-            let (name, failure_count) = (format!("{mutation:?}"), thread.join().unwrap());
-            println!("{name}: {failure_count} of {SEED_COUNT} seeds fail");
-            caught_rules
-                .extend((failure_count > 0).then(|| name.trim_end_matches(char::is_alphabetic).to_owned()));
+            let (name, seed) = (format!("{mutation:?}"), thread.join().unwrap());
+            println!("{name}: the first failing seed below {SEED_COUNT} is {seed:?}");
+            caught_rules.extend(seed.map(|_| name.trim_end_matches(char::is_alphabetic).to_owned()));
         }
     }
     assert_eq!(caught_rules.len(), 15, "only the rules {caught_rules:?} are caught");

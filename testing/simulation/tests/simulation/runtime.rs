@@ -31,8 +31,15 @@ fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
         );
         counter_names.extend(report.counters.into_keys());
     }
-    let mechanisms =
-        ["entity_calls", "alarm_runs", "cancelled_calls", "queue_time_refusals", "releases", "closed_logs"];
+    let mechanisms = [
+        "entity_calls",
+        "alarm_runs",
+        "resumed_durable_calls",
+        "cancelled_calls",
+        "queue_time_refusals",
+        "releases",
+        "closed_logs",
+    ];
     let error_codes = [
         "overloaded",
         "deadline_exceeded",
