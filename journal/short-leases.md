@@ -43,3 +43,10 @@ The tail used to be uploaded at most once in 10 s, and the first member reused a
 stall therefore had the upload, and possibly a failed put and a read, after the seal. The first member now reads the manifest at each
 suspicion, and uploads only what its earlier segments lack. A gap earns an allowance from 247 ms on, about as before; a third of the new
 timeout would have been 183 ms.
+
+## Measurement
+
+One run on nine 2-core machines, at peak with 30,000 flights of full size, in which the owner died silently. The tail's upload took
+173 ms and ended 133 ms before the seal. The recovery took 45 ms and copied nothing, and the last of 32 partitions had an owner 234 ms
+later. The longest gap between acknowledged hot holds was 860 ms. The slowest hot hold took 1.30 s and the slowest cold one 1.83 s, so
+the target of 1 s was missed after the claims. No relay counted more than three suspicions in the whole run, the real one included.
