@@ -10,7 +10,6 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | Replication | [log-batching](log-batching.md) | When the log forms a batch |
 | | [batch-compression](batch-compression.md) | lz4, zstd and context from earlier batches |
 | | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
-| | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
 | | [relay-disk-log](relay-disk-log.md) | How a relay writes, and tells a torn write from corruption |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
@@ -25,6 +24,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
+| | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
@@ -33,38 +33,38 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [archive-interference](archive-interference.md) | Uploads and merges beside calls on a 2-core host |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
-| | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
-| | [call-timings](call-timings.md) | Timing every call without an allocation |
+| | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | | [change-feed](change-feed.md) | Where events are stored, and what a cursor holds |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
+| | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
-| | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
-| | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
+| | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
+| Overload | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
+| | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
+| | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
+| | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
-| | [javascript-transactions](javascript-transactions.md) | What an exception in an async method rolls back |
+| | [javascript-transactions](javascript-transactions.md) | Why a turn is one transaction, and the earlier rule |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
 | | [workerd-compatibility](workerd-compatibility.md) | Comparing the API with workerd by reflection, locale data, and how exceptions travel |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
-| | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
 | | [script-clients](script-clients.md) | HTTP/2 in the TypeScript and Python clients |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
+| | [call-timings](call-timings.md) | Timing every call without an allocation |
 | | [token-checks](token-checks.md) | The cost of checking a token, and restrictions during an upgrade |
 | | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
-| | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
-| | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
-| | [admission](admission.md) | Telling a burst from an overload, and what refusals cost |
 | | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |

@@ -1,5 +1,7 @@
 # Restoring a full host after a failover
 
+This entry predates [short leases](short-leases.md) and [standbys](standbys.md). Its reads from the object store now serve partitions without a usable standby.
+
 ## Problem
 
 Each of a dead host's 30,000 entities should acknowledge a write within 2 s. The first complete version took 4.6 to

@@ -1,5 +1,7 @@
 # Details of seals, failure detection and ensemble change
 
+The lease has since been [separated from the failure timeout](short-leases.md).
+
 The rules leave several choices open. Figures are in virtual time, with sites 10 ms apart and 40 ms per object store
 request.
 

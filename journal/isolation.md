@@ -1,5 +1,7 @@
 # Keeping one entity from delaying the others
 
+[Event loops](event-loop.md) and [flow control](flow-control.md) have replaced this entry's thread pool and overload limits.
+
 Figures are cold holds in ms, from single runs of `scripts/measure-host` on an otherwise idle 32-core virtual machine,
 with 2,000 to 3,000 flights and a floor of about 11.7 ms. "One core" confines the owner alone, at 1,000 hot holds/s.
 

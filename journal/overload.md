@@ -1,5 +1,7 @@
 # Hosts that lack CPU
 
+[One batching rule](log-batching.md#one-rule-instead-of-four) and [routing by partition](client-routing.md) have replaced this entry's batch interval and client timeouts.
+
 ## Problem
 
 One-core hosts collapsed at 580 holds/s, the fleet needed a hand-set batch interval of 25 ms, and a starved machine caused a

@@ -1,5 +1,7 @@
 # The p99 at peak
 
+[Event loops](event-loop.md) have replaced the polling threads of this entry.
+
 ## Problem
 
 With the full size mix, the hot flight's p99 was 7 ms above the floor, worse than the baseline's 4.4. Changing one setting

@@ -1,5 +1,7 @@
 # The loss of a site, and the choice of successors
 
+[Standbys](standbys.md) are now the first choice. This entry's choice of successors applies to partitions without a usable standby.
+
 ## Problem
 
 A site's loss took 22 s at 880 hosts and 16 s at 88, against a target of 5 s. With three 2-core hosts per site, one host's failure
