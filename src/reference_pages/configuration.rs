@@ -39,6 +39,12 @@ fn get_doc_comment(field: &Field) -> String {
     lines.collect::<String>().trim().to_owned()
 }
 
+/// Whether `field` has `#[serde(skip)]`, so that it is no configuration key.
+fn is_skipped(field: &Field) -> bool {
+    let mut lists = field.attrs.iter().filter_map(|attribute| attribute.meta.require_list().ok());
+    lists.any(|list| list.path.is_ident("serde") && list.tokens.to_string() == "skip")
+}
+
 /// Formats the keys of the section at `path`, and then the sections within it.
 fn format_section(sources: &[String], path: &[&str], type_name: &str, defaults: &toml::Table) -> String {
     let (mut rows, mut subsections) = (Vec::new(), String::new());
@@ -51,6 +57,7 @@ fn format_section(sources: &[String], path: &[&str], type_name: &str, defaults: 
             }
             // The only optional section is `simulation`, which `pindb dev` writes.
             _ if path.is_empty() => {}
+            _ if is_skipped(&field) => {}
             (default, _) => {
                 let meaning = get_doc_comment(&field);
                 assert!(!meaning.is_empty(), "{type_name}::{key} needs a doc comment");
