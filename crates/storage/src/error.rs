@@ -16,6 +16,9 @@ pub enum StorageError {
     /// The database must be dropped once its commits are archived, and restored again.
     #[error("a cached page was lost on the local disk: {0}")]
     CacheDamaged(String),
+    /// A deletion, import or restore ended a snapshot. A new snapshot shows the new database.
+    #[error("the database was replaced while its snapshot was being read")]
+    DatabaseReplaced,
     #[error("the database is damaged: {0}")]
     Corrupt(String),
     #[error("the database, or a temporary file for it, would exceed the size limit of {limit_bytes} bytes")]

@@ -140,9 +140,10 @@ impl Replacement {
             self.prepared;
         let copied_end = self.new_file_start + copied_page_count;
         if is_complete {
-            let error =
-                StorageError::InvalidState("the database was replaced while its snapshot was being read");
-            database.list_snapshots().iter().for_each(|snapshot| snapshot.fail(error.clone()));
+            database
+                .list_snapshots()
+                .iter()
+                .for_each(|snapshot| snapshot.fail(StorageError::DatabaseReplaced));
         }
 
         let (page_count, checksum) = if is_complete && self.new_file_start == 0 {

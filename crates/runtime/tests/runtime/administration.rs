@@ -55,6 +55,18 @@ async fn an_export_is_a_snapshot_and_its_import_is_a_fork() {
 }
 
 #[tokio::test]
+async fn an_export_that_an_import_interrupts_fails_with_a_transient_error() {
+    let host = start_host();
+    host.run_sql("Counter", "a", CREATE_LARGE_TABLE).await.unwrap();
+    let chunks = export_file(&host, "a").await;
+    let export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
+    import_file(&host, "a", chunks, ImportOptions::default()).await.unwrap();
+    let error = export.chunks.try_collect::<Vec<_>>().await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(!export_file(&host, "a").await.is_empty());
+}
+
+#[tokio::test]
 async fn an_export_can_be_a_quorum_read() {
     let host = start_host();
     call_counter(&host, "add", json!([1])).await.unwrap();

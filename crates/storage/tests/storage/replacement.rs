@@ -60,7 +60,7 @@ fn a_replacement_fails_an_export_of_the_old_database() {
     let entity = TestEntity::with_items(&storage, 10);
     let mut snapshot = entity.open().create_snapshot().unwrap();
     assert!(replace_database(&entity, &TestEntity::with_items(&storage, 10), 1));
-    assert!(matches!(snapshot.read_chunk(), Err(StorageError::InvalidState(_))));
+    assert!(matches!(snapshot.read_chunk(), Err(StorageError::DatabaseReplaced)));
 }
 
 #[test]
