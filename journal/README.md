@@ -64,6 +64,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
+| | [release-0.2.0](release-0.2.0.md) | That version's targets, call matrix and comparison with peers |
+| | [separate-machines](separate-machines.md) | Every run of 0.3.0 against 0.2.0 on nine 2-core hosts |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
 | | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |

@@ -67,7 +67,7 @@ saturation. That is nine nodes, 10 ms apart, but **not** the full size mix. Rang
 ## An inconclusive probe of the hot flight's p99 on a full host
 
 The work above was tuned on 1,000 to 2,000 small flights. With the full size mix, the hot flight's p99 turned out worse
-than the baseline's (see docs/performance.md). One run each of `pindb bench peak --local --duration 12 --warmup 3` at
+than the baseline's (see [release-0.2.0](release-0.2.0.md)). One run each of `pindb bench peak --local --duration 12 --warmup 3` at
 c4085fc, on a noisy machine:
 
 | Variant | Floor p99 | Hot, cold p99 above it |
