@@ -1,0 +1,129 @@
+# Version 0.3.0 against 0.2.0 on separate machines
+
+## Problem
+
+Version 0.2.0 met most of [its targets](release-0.2.0.md) in runs of a few seconds, on 32 idle cores, with a client that only the benchmark had.
+Users have none of these. The targets are now judged on nine 2-core hosts, with the shipped client, the full size mix and 60 s per run.
+[Performance](../docs/performance.md#method) has the method and the medians. This entry has every run of `be4de6e` (0.3.0) and `70c0a7b` (0.2.0).
+
+## Findings
+
+- **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.04 cores to the hypervisor. The
+  owners of the fault cases ran the same load for 20 s before the fault, and none came near its p99. In the first crash run the owner was 1.56 cores busy, and
+  lost another 0.3, for the first 18 s of load. Its slow calls spent 975 of 1,015 ms in the entity's queue. As soon as the steal time fell, so did the latency.
+  Work that is left from writing the flights may contribute; no run with `--settle` was made to separate the two.
+- **Saturation regressed.** A cold hold costs 266 µs over all nodes, against 172. A rehearsal shows most of this before batches were compressed. It was not
+  profiled. On 0.3.0 the example also emits a change event of about 45 bytes with each hold.
+- **A failover is now bound by CPU time.** The first flight is written in about a second. In the first death and crash runs, the successors were 1.2 to 1.8 cores busy
+  in the next three seconds, and lost up to 0.3 more. The standbys had all their partitions ready before the fault.
+- In the first death run the slowest call was a read of the hot flight (4.4 s), not a hold (2.4 s). Its new owner refused 211 requests with 429 while it worked off the backlog.
+- Most failed calls of 0.2.0 in the fault cases are `generator_backlog`: so many hot holds were waiting that the generator dropped further ones. In its first pause and
+  crash runs, the flight was already overloaded before the fault.
+
+## Deviations from the method
+
+- Time ran out before three rounds of most cases. Unfinished runs were stopped; no finished run is left out.
+- The long pair ran 0.2.0 first, with the generator of a commit shortly before `be4de6e`. Its bytes are from one minute, not thirty. The TCP bytes are those
+  of the owner's five busiest peer connections, from `ss`, since 0.2.0 has no counter for them.
+- The minimal server ran for 30 s, since its hot flight has only 100,000 seats. Three earlier attempts of 60 s ran out of seats.
+
+## Runs
+
+Rows are in the order of the runs, and times are in ms. *Steal* is in cores over the measured minute: on the owner, on the worst other host, and on the generator.
+*Normal latency* is the time from the fault to the first second in which each 250 ms has a hot and a cold p99 below 100 ms. The slowest call after a fault
+is that of any stream, scheduled from 0.5 s before it. No run had a violation or an unverified entity.
+
+### Peak: `peak`
+
+| Build | Idle floor | Hot p50 | Hot p99 | Cold p99 | Slowest call | CPU per hold, µs | Owner's cores | Batch bytes per hold | Uploaded bytes per hold | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 14.7 | 18.4 | 37.5 | 32.7 | 69 | 461 | 0.70 | 1,590 | 466 | 0 | 0.01, 0.13, 0.49 |
+| 0.2.0 | 15.3 | 17.8 | 87.8 | 45.8 | 200 | 388 | 0.70 |  | 5,128 | 0 | 0.04, 0.07, 0.20 |
+
+### Long peak: `--warmup 600 peak`
+
+| Build | Idle floor | Hot p50 | Hot p99 | Cold p99 | Slowest call | CPU per hold, µs | Owner's cores | Batch bytes per hold | TCP bytes to relays per hold | Uploaded bytes per hold | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 21.8 | 22.5 | 155.1 | 45.2 | 325 | 419 | 0.87 |  | 5,692 | 1,457 | 0 | 0.05, 0.20, 0.03 |
+
+### Overload: `overload`
+
+| Build | Hot holds/s | Cold p50 | Cold p99 | CPU per hold, µs | Peak MiB | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 6,168 | 26.1 | 67.8 | 283 | 904 | 1,427,977 | 0.15, 0.06, 0.14 |
+| 0.2.0 | 5,968 | 25.0 | 58.8 | 267 | 926 | 1,439,616 | 0.15, 0.69, 0.05 |
+
+### Death: `--fault death external-failover`
+
+| Build | Hot p99 before the fault | Slowest call after it | First written | All written | Normal latency | Survivors' p99 | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 1,786 | 4,391 | 860 | 7,832 | 7,750 | 79 | 0 | 0.09, 0.19, 0.27 |
+| 0.2.0 | 303 | 12,411 | 4,065 | 13,083 | 13,500 | 64 | 0 | 0.04, 0.20, 0.35 |
+
+### Pause: `--fault pause external-failover`
+
+| Build | Hot p99 before the fault | Slowest call after it | First written | All written | Normal latency | Survivors' p99 | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 180 | 2,173 | 854 | 6,001 | 5,500 | 68 | 0 | 0.10, 0.14, 0.12 |
+| 0.2.0 | 27,656 | calls failed | 4,764 | 11,477 | 14,000 | 66 | 23,335 | 0.12, 0.15, 0.31 |
+
+### Crash: `--fault crash external-failover`
+
+| Build | Hot p99 before the fault | Slowest call after it | First written | All written | Normal latency | Survivors' p99 | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 2,998 | 2,638 | 681 | 7,270 | 7,250 | 64 | 0 | 0.06, 0.24, 0.06 |
+| 0.2.0 | 31,982 | calls failed | 6,779 | 18,924 | 20,250 | 77 | 37,246 | 0.09, 0.44, 0.03 |
+
+### Short pause: `--fault short-pause peak`
+
+| Build | Hot p99 before the fault | Slowest call after it | Failovers | Failed calls | Steal |
+|---|---|---|---|---|---|
+| 0.3.0 | 279 | 544 | 0 | 0 | 0.13, 0.12, 0.10 |
+| 0.2.0 | 733 | 1,632 | 0 | 0 | 0.13, 0.26, 0.00 |
+
+### Rolling restart: `--fault rolling-restart peak`
+
+| Build | Hot p99 before the fault | Slowest call after it | Median move | Median exit | Slowest exit | Failed calls | Steal |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 582 | 724 | 410 | 2,980 | 4,380 | 0 | 0.05, 0.08, 0.12 |
+| 0.2.0 | 453 | 1,161 | 301 | 2,280 | 8,750 | 0 | 0.05, 0.32, 0.05 |
+
+### Full restart: `--fault restart-all peak`
+
+| Build | Hot p99 before the fault | Slowest call after it | Normal latency | Failed calls | Steal |
+|---|---|---|---|---|---|
+| 0.3.0 | 1,180 | 12,902 | 18,750 | 0 | 0.15, 0.22, 0.00 |
+| 0.2.0 | 205 | calls failed | never | 66,495 | 0.20, 0.06, 0.02 |
+
+### Saturation: `cold-saturation`
+
+| Build | Holds/s | Cold p50 | Cold p99 | CPU per hold, µs | Failed calls | Steal |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 13,094 | 160.5 | 230.1 | 278 | 0 | 0.19, 0.34, 0.22 |
+| 0.2.0 | 19,945 | 101.6 | 170.9 | 172 | 0 | 0.11, 0.07, 0.24 |
+| 0.3.0 | 14,721 | 142.7 | 222.8 | 254 | 0 | 0.09, 0.16, 0.16 |
+
+### A minimal server without page deltas, idempotency keys or archiving
+
+It ran on the machines of the peak case, with one thread, batches of 2 ms, 1,000 small cold flights and its own client.
+
+| Hot p50 | Hot p99 | Cold p99 | Owner's cores | Steal on the owner and the generator |
+|---|---|---|---|---|
+| 14.4 | 21.1 | 21.7 | 0.39 | 0.05, 0.24 |
+| 14.0 | 20.9 | 20.7 | 0.38 | 0.03, 0.23 |
+| 14.1 | 20.0 | 20.0 | 0.38 | 0.02, 0.23 |
+
+### Rehearsals
+
+One run each on the same machines, with 2,000 flights of 50 KB for 24 s. The draft is a commit shortly before `be4de6e`, without compressed batches.
+
+| Case | Figure | Draft | 0.2.0 |
+|---|---|---|---|
+| Death | Slowest hot hold; all written | 1,225; 1,387 | 2,080; 2,065 |
+| Pause | The same | 1,085; 1,288 | 2,566; 2,646 |
+| Crash | The same | 1,431; 1,263 | 2,112; 2,097 |
+| Short pause | Slowest hot hold | 469 | 1,302 |
+| Rolling restart | The same | 690 | 1,030 |
+| Full restart | The same | 6,259 | 5,513 |
+| Overload | Holds/s; cold p99 | 7,669; 93 | 6,961; 62 |
+| Saturation | Holds/s; CPU per hold in µs | 18,238; 200 | 22,280; 149 |
