@@ -67,3 +67,4 @@ regression is not excluded. We suspected the quota on reading, but the owner's h
 |---|---|---|
 | The pool of isolates stopped growing at half of the heap budget. | Suspended allocating alarms held every isolate, and cold p99 was 496 ms. | A small pool may grow up to 90%. |
 | An entity waited in the queue of its first job's handler. | Calls timed out behind their entity's alarm, which waited for other entities' endless ones. | It waits in the queue of its first request. |
+| That rule looked only at the inbox. | A request that was deferred behind its entity's alarm still timed out, in 6 of 30 runs of the test with 600 endless alarms. | Deferred requests count too: 0 of 64 runs. |

@@ -39,6 +39,8 @@ struct Inbox {
     is_slice_due: bool,
     /// The flow of the latest job that had one. Completions and resumed jobs continue it.
     flow: Flow,
+    /// The flow of the first request that has left `jobs` and is deferred, as of the end of the latest slice.
+    deferred_request_flow: Option<Flow>,
     short_slice_count: u8,
     /// Whether the latest slice ended with the database in the cache, or with many jobs waiting for it.
     has_run: bool,
@@ -98,9 +100,8 @@ impl Slot {
         let mut inbox = self.inbox.lock();
         while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
         // The slot may be queued behind the long turns of an abandoned request's handler, or of its class's alarms.
-        let has_new_handler = inbox.jobs.len() < BUSY_JOB_COUNT
-            && inbox.jobs.iter().all(|job| job.get_responder().is_none())
-            && job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id);
+        let has_new_handler = job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id)
+            && inbox.jobs.iter().all(|job| job.get_responder().is_none());
         inbox.jobs.push_back(job);
         // A busy entity's backlog would grow for as long as thousands of activations take.
         let has_become_busy = !inbox.has_run && inbox.jobs.len() == BUSY_JOB_COUNT;
@@ -187,13 +188,8 @@ impl Task for Slot {
     fn get_flow(&self) -> Flow {
         let inbox = &mut *self.inbox.lock();
         // A request does not wait because the alarms of other entities run long.
-        let job = inbox
-            .jobs
-            .iter()
-            .take(BUSY_JOB_COUNT)
-            .find(|job| job.get_responder().is_some())
-            .or(inbox.jobs.front());
-        inbox.flow = job.and_then(|job| job.get_flow(self)).unwrap_or(inbox.flow);
+        let job = inbox.jobs.iter().find(|job| job.get_responder().is_some()).or(inbox.jobs.front());
+        inbox.flow = inbox.deferred_request_flow.or_else(|| job?.get_flow(self)).unwrap_or(inbox.flow);
         if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
             return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
         }
@@ -222,6 +218,8 @@ impl Task for Slot {
         }
         let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
+        let deferred_request = state.deferred_jobs.iter().find(|job| job.get_responder().is_some());
+        let deferred_request_flow = deferred_request.and_then(|job| job.get_flow(&self));
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
             let instance = state.instance.take_if(|instance| {
                 instance.activity.is_idle() && !self.get_host().instances.should_admit(&self)
@@ -233,6 +231,7 @@ impl Task for Slot {
         drop(state);
         let has_work = {
             let mut inbox = self.inbox.lock();
+            inbox.deferred_request_flow = deferred_request_flow;
             if inbox.jobs.is_empty() && !has_resumable_job {
                 (inbox.jobs, inbox.is_scheduled) = (VecDeque::new(), false);
             }
