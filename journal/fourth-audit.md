@@ -30,6 +30,8 @@ Nine nodes at three sites. Up to five local clusters ran at once, with their dat
 | Upgrade from 70c0a7b after a crash, with 289 KB unarchived on the busiest entity's host | the same | 25,120 | 5 | | 0 |
 | Rolling upgrade from 70c0a7b | the same | 35,074 | 5 | | 0 |
 | 11 virtual machines, two-core nodes, default settings | the same | 1,191,904 | 14 | 22 | 1, finding 8 |
+| Standby faults, brief faults and restarts, with 1 s segments and more busy entities | the same | 437,349 | 24 | | 0 |
+| The first row's failing cluster again, with its seed | 13ab9a8, debug | 275,224 | 14 | 3 | 1, finding 9 |
 
 The machines had 4 power losses (of a node, a site, the object store, and all of them), 7 kills (of one node to all) and 3 pauses.
 Two disks were emptied after three of these faults, and two were replaced by old copies after one. They had no network partition, and the export
@@ -46,6 +48,17 @@ A deletion, import or restore ends the snapshots of the old database. An export 
 then failed with 500 `internal`, which no client retries. No fault is needed, only that race. Since 13ab9a8 the error is `unavailable`.
 The race occurred twice in 1.6 million calls, so a clean run says little about the fix. The evidence is the test
 `an_export_that_an_import_interrupts_fails_with_a_transient_error`, which forces the replacement.
+
+## Finding 9: a durable call outlasted the audit's wait
+
+One entity still had an unfinished durable call at the end of the audit's wait of 45 s. Rollbacks of the shared turn had cancelled that
+call's last step. Each cancellation doubles the delay, so the attempts are due 0, 1, 3, 7, 15, 31, 63 and 127 s after the first failure.
+The load ended after 69 s, and the wait after 124 s. The call's last row precedes that of the next request, which was sent after 127.6 s.
+So the call finished once and without a request, at a time that fits the documented backoff. The attempts are not logged, so their
+times are inferred.
+
+The check is unchanged, and can report this again. Its wait should cover the longest documented delay, 256 s. The finding also shows that
+other calls' exceptions count against a durable call's 20 resumptions, and can delay it by minutes.
 
 ## Controls and errors of the audit
 
