@@ -9,13 +9,17 @@ Users have none of these. The targets are now judged on nine 2-core hosts, with 
 ## Findings
 
 - **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.10 cores to the hypervisor. The
-  owners of the fault cases ran the same load for 20 s before the fault, and none came near its p99. In the first crash run the owner was 1.56 cores busy, and
+  owners of the fault cases ran the same load for 20 s before the fault, and their p99 was usually several times higher. In the first crash run the owner was 1.56 cores busy, and
   lost another 0.3, for the first 18 s of load. Its slow calls spent 975 of 1,015 ms in the entity's queue. As soon as the steal time fell, so did the latency.
-  Work that is left from writing the flights may contribute; no run with `--settle` was made to separate the two.
+  Work that is left from writing the flights may contribute, as the peak runs with over 5 KB uploaded per hold suggest;
+  no run with `--settle` was made to separate the two.
 - **Saturation regressed.** A cold hold costs 259 µs over all nodes, against 176. A rehearsal shows most of this before batches were compressed. It was not
   profiled. One lead: the owner sent 25,800 batches in a minute, of 35 commits each, where 0.2.0 sent 5,300 of 231. On 0.3.0 the example also emits a change event of about 45 bytes with each hold.
 - **A failover now appears to be bound by CPU time.** The first flight is written in about a second. In the first death and crash runs, the successors were 1.2 to 1.8 cores busy
   in the next three seconds, and lost up to 0.3 more. Slow cold calls spent about 1.3 s in their restore and 0.4 to 1 s in the queue.
+- **Overload has a worse mode.** In the second run of 0.3.0, 1.1 million hot holds ended as `timeout` and 0.3 million as `client_overloaded`, against 263 and 1.4 million
+  in the first. The owner refused 650,000 requests instead of 24,000, and counted 313,000 as `bad_request`, which no caller saw. The cold p99 tripled. A guess, not tested: the client
+  sends queued calls just before their deadline and cancels them, so it never receives the 429 that would slow it down.
 - In the first death run the slowest call was a read of the hot flight (4.4 s), not a hold (2.4 s). Its new owner refused 211 requests with 429 while it worked off the backlog.
 - Most failed calls of 0.2.0 in the fault cases are `generator_backlog`: so many hot holds were waiting that the generator dropped further ones. In its first pause and
   crash runs, the flight was already overloaded before the fault.
@@ -145,3 +149,28 @@ One run each on the same machines, with 2,000 flights of 50 KB for 24 s. The dra
 | Full restart | The same | 6,259 | 5,513 |
 | Overload | Holds/s; cold p99 | 7,669; 93 | 6,961; 62 |
 | Saturation | Holds/s; CPU per hold in µs | 18,238; 200 | 22,280; 149 |
+
+## Runs on one 32-core machine
+
+[Performance](../docs/performance.md#on-one-machine) has the method. A time limit of 80 s per case killed the second `peak` of `be4de6e`, and a limit
+per run skipped its `relay-death` twice. No run had a violation, and no call failed outside `overload`. In that case the new generator backs off and the old
+one does not, so these runs do not show whether the client or the server halves the goodput. Latencies are floor / hot hold / cold hold / cold read.
+
+| Case | Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Wait for the hypervisor, s | 70c0a7b | 93 | 157 | 91 |
+| | be4de6e | 91 | 232 | 83 |
+| peak p99; µs | 70c0a7b | 22.21/27.09/26.61/6.62; 1712 | 26.56/36.22/33.60/8.75; 1559 | 14.81/18.94/18.75/2.32; 1786 |
+| | be4de6e | 17.58/27.49/22.78/5.21; 1050 | killed | 22.18/40.48/31.39/8.32; 1155 |
+| peak p50 | 70c0a7b | 11.92/13.17/13.09/0.65 | 13.70/16.18/15.78/1.07 | 11.10/11.65/11.72/0.47 |
+| | be4de6e | 11.18/13.18/12.70/0.78 | killed | 12.96/17.26/15.89/1.48 |
+| saturation, holds/s; µs | 70c0a7b | 14867; 162 | 21956; 107 | 14919; 171 |
+| | be4de6e | 14739; 142 | 12554; 173 | 16911; 123 |
+| 208/s, µs; PUTs per 1,000 | 70c0a7b | 4106; 1.25 | 2980; 1.28 | 4424; 1.30 |
+| | be4de6e | 3270; 1.11 | 3764; 0.96 | 3074; 0.96 |
+| endless-loop p99; µs | 70c0a7b | 14.93/16.66/16.54/2.22; 2068 | 15.22/17.61/17.58/2.70; 1959 | 16.41/18.35/18.02/3.49; 1964 |
+| | be4de6e | 11.65/13.99/13.07/1.51; 1049 | 11.69/14.13/13.28/1.57; 1048 | 17.14/23.18/20.40/4.29; 1179 |
+| overload p99; goodput | 70c0a7b | 14.13/inf/16.88/3.58; 22842 | 17.36/inf/21.10/5.33; 14257 | 13.96/inf/18.16/3.61; 24062 |
+| | be4de6e | 12.62/inf/15.32/1.98; 10993 | 15.27/inf/18.51/3.62; 8678 | 13.52/inf/16.67/2.98; 10809 |
+| relay-death p99; gap | 70c0a7b | 11.56/12.28/12.78/1.77; 4.09 | 26.85/33.70/30.96/8.08; 26.55 | 20.64/27.30/26.78/5.78; 17.41 |
+| | be4de6e | skipped | skipped | 14.26/17.61/15.94/2.50; 5.50 |
