@@ -8,12 +8,12 @@ Users have none of these. The targets are now judged on nine 2-core hosts, with 
 
 ## Findings
 
-- **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.10 cores to the hypervisor. The
+- **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.13 cores to the hypervisor. The
   owners of the fault cases ran the same load for 20 s before the fault, and their p99 was usually several times higher. In the first crash run the owner was 1.56 cores busy, and
   lost another 0.3, for the first 18 s of load. Its slow calls spent 975 of 1,015 ms in the entity's queue. As soon as the steal time fell, so did the latency.
   Work that is left from writing the flights may contribute, as the peak runs with over 5 KB uploaded per hold suggest;
   no run with `--settle` was made to separate the two.
-- **Saturation regressed.** A cold hold costs 259 µs over all nodes, against 176. A rehearsal shows most of this before batches were compressed. It was not
+- **Saturation regressed.** A cold hold costs 259 µs over all nodes, against 180. A rehearsal shows most of this before batches were compressed. It was not
   profiled. One lead: the owner sent 25,800 batches in a minute, of 35 commits each, where 0.2.0 sent 5,300 of 231. On 0.3.0 the example also emits a change event of about 45 bytes with each hold.
 - **A failover now appears to be bound by CPU time.** The first flight is written in about a second. In the first death and crash runs, the successors were 1.2 to 1.8 cores busy
   in the next three seconds, and lost up to 0.3 more. Slow cold calls spent about 1.3 s in their restore and 0.4 to 1 s in the queue.
@@ -45,6 +45,8 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 15.3 | 17.8 | 87.8 | 45.8 | 200 | 388 | 0.70 |  | 5,128 | 0 | 0.04, 0.07, 0.20 |
 | 0.3.0 | 11.8 | 21.6 | 69.4 | 48.7 | 120 | 476 | 0.73 | 1,556 | 5,357 | 0 | 0.10, 0.23, 0.16 |
 | 0.2.0 | 17.2 | 22.0 | 267.8 | 57.2 | 379 | 419 | 0.79 |  | 5,708 | 0 | 0.10, 0.16, 0.15 |
+| 0.3.0 | 14.2 | 28.7 | 249.9 | 69.9 | 325 | 464 | 0.80 | 1,523 | 4,624 | 0 | 0.13, 0.06, 0.26 |
+| 0.2.0 | 17.7 | 17.8 | 49.7 | 31.5 | 221 | 433 | 0.74 |  | 861 | 0 | 0.01, 0.26, 0.15 |
 
 ### Long peak: `--warmup 600 peak`
 
@@ -61,6 +63,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 5,968 | 25.0 | 58.8 | 267 | 926 | 1,439,616 | 0.15, 0.69, 0.05 |
 | 0.3.0 | 4,486 | 70.0 | 207.5 | 462 | 896 | 1,527,528 | 0.17, 0.47, 0.30 |
 | 0.2.0 | 2,310 | 27.7 | 53.5 | 544 | 921 | 1,659,802 | 0.26, 0.42, 0.44 |
+| 0.3.0 | 3,359 | 67.1 | 211.7 | 631 | 896 | 1,599,643 | 0.15, 0.65, 0.01 |
 
 ### Death: `--fault death external-failover`
 
@@ -70,6 +73,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 303 | 12,411 | 4,065 | 13,083 | 13,500 | 64 | 0 | 0.04, 0.20, 0.35 |
 | 0.3.0 | 113 | 1,431 | 815 | 4,653 | 4,500 | 57 | 0 | 0.04, 0.26, 0.23 |
 | 0.2.0 | 133 | 10,559 | 3,615 | 11,633 | 13,750 | 71 | 0 | 0.00, 0.48, 0.09 |
+| 0.3.0 | 303 | 1,970 | 835 | 6,083 | 6,000 | 57 | 0 | 0.06, 0.16, 0.15 |
 
 ### Pause: `--fault pause external-failover`
 
@@ -79,6 +83,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 27,656 | calls failed | 4,764 | 11,477 | 14,000 | 66 | 23,335 | 0.12, 0.15, 0.31 |
 | 0.3.0 | 187 | 4,907 | 860 | 10,674 | 10,500 | 69 | 0 | 0.09, 0.22, 0.68 |
 | 0.2.0 | 819 | 8,880 | 3,619 | 10,125 | 10,000 | 56 | 0 | 0.09, 0.15, 0.21 |
+| 0.3.0 | 88 | 4,020 | 819 | 9,216 | 9,000 | 62 | 0 | 0.05, 0.19, 0.02 |
 
 ### Crash: `--fault crash external-failover`
 
@@ -87,6 +92,8 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.3.0 | 2,998 | 2,638 | 681 | 7,270 | 7,250 | 64 | 0 | 0.06, 0.24, 0.06 |
 | 0.2.0 | 31,982 | calls failed | 6,779 | 18,924 | 20,250 | 77 | 37,246 | 0.09, 0.44, 0.03 |
 | 0.3.0 | 610 | 4,239 | 804 | 11,149 | 10,500 | 68 | 0 | 0.08, 0.16, 0.01 |
+| 0.2.0 | 549 | 27,116 | 5,886 | 28,279 | 28,000 | 128 | 0 | 0.10, 0.19, 0.12 |
+| 0.3.0 | 165 | 2,435 | 723 | 6,500 | 6,250 | 61 | 0 | 0.02, 0.23, 0.79 |
 
 ### Short pause: `--fault short-pause peak`
 
@@ -96,6 +103,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 733 | 1,632 | 0 | 0 | 0.13, 0.26, 0.00 |
 | 0.3.0 | 307 | 652 | 0 | 0 | 0.16, 0.18, 0.01 |
 | 0.2.0 | 1,049 | 2,458 | 0 | 0 | 0.21, 0.05, 0.00 |
+| 0.3.0 | 255 | 579 | 0 | 0 | 0.19, 0.18, 0.14 |
 
 ### Rolling restart: `--fault rolling-restart peak`
 
@@ -105,6 +113,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 453 | 1,161 | 301 | 2,280 | 8,750 | 0 | 0.05, 0.32, 0.05 |
 | 0.3.0 | 295 | 1,081 | 336 | 2,710 | 3,940 | 0 | 0.07, 0.22, 0.09 |
 | 0.2.0 | 7,274 | 9,372 | 1,139 | 3,120 | 12,410 | 0 | 0.10, 0.17, 0.02 |
+| 0.3.0 | 38 | 748 | 416 | 2,440 | 4,550 | 0 | 0.00, 0.21, 0.83 |
 
 ### Full restart: `--fault restart-all peak`
 
@@ -114,6 +123,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.2.0 | 205 | calls failed | never | 66,495 | 0.20, 0.06, 0.02 |
 | 0.3.0 | 170 | 26,165 | 25,500 | 0 | 0.19, 0.10, 0.04 |
 | 0.2.0 | 741 | 11,411 | 14,500 | 0 | 0.17, 0.29, 0.02 |
+| 0.3.0 | 258 | 15,090 | 15,000 | 0 | 0.08, 0.21, 0.01 |
 
 ### Saturation: `cold-saturation`
 
@@ -124,6 +134,7 @@ is that of any stream, scheduled from 0.5 s before it. No run had a violation or
 | 0.3.0 | 14,721 | 142.7 | 222.8 | 254 | 0 | 0.09, 0.16, 0.16 |
 | 0.2.0 | 18,604 | 108.0 | 177.3 | 181 | 0 | 0.16, 0.20, 0.16 |
 | 0.3.0 | 14,502 | 145.9 | 222.6 | 259 | 0 | 0.04, 0.34, 0.10 |
+| 0.2.0 | 19,098 | 105.5 | 170.9 | 180 | 0 | 0.13, 0.27, 0.16 |
 
 ### A minimal server without page deltas, idempotency keys or archiving
 
