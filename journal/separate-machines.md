@@ -8,7 +8,7 @@ Users have none of these. The targets are now judged on nine 2-core hosts, with 
 
 ## Findings
 
-- **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.13 cores to the hypervisor. The
+- **The hot flight's p99 depends on the owner's machine more than on the build.** The peak case's owner lost 0.01 to 0.13 cores to the hypervisor, and each build's best run had the least steal time. The
   owners of the fault cases ran the same load for 20 s before the fault, and their p99 was usually several times higher. In the first crash run the owner was 1.56 cores busy, and
   lost another 0.3, for the first 18 s of load. Its slow calls spent 975 of 1,015 ms in the entity's queue. As soon as the steal time fell, so did the latency.
   Work that is left from writing the flights may contribute, as the peak runs with over 5 KB uploaded per hold suggest;
@@ -19,7 +19,7 @@ Users have none of these. The targets are now judged on nine 2-core hosts, with 
   in the next three seconds, and lost up to 0.3 more. Slow cold calls spent about 1.3 s in their restore and 0.4 to 1 s in the queue.
 - **Overload has a worse mode.** In the second run of 0.3.0, 1.1 million hot holds ended as `timeout` and 0.3 million as `client_overloaded`, against 263 and 1.4 million
   in the first. The owner refused 650,000 requests instead of 24,000, and counted 313,000 as `bad_request`, which no caller saw. The cold p99 tripled. A guess, not tested: the client
-  sends queued calls just before their deadline and cancels them, so it never receives the 429 that would slow it down.
+  sends queued calls just before their deadline and cancels them, so it never receives the 429 that would slow it down. The third run was like the second, and 113 of its calls ended as `connection_failed`.
 - In the first death run the slowest call was a read of the hot flight (4.4 s), not a hold (2.4 s). Its new owner refused 211 requests with 429 while it worked off the backlog.
 - Most failed calls of 0.2.0 in the fault cases are `generator_backlog`: so many hot holds were waiting that the generator dropped further ones. In its first pause and
   crash runs, the flight was already overloaded before the fault.
