@@ -60,6 +60,7 @@ define_catalog! {
     Counter pindb_archive_jobs_total{kind}: "Finished archive maintenance jobs.";
     Histogram pindb_archive_restore_phase_seconds{phase}: "The duration of a phase of a partition's restore.";
     Counter pindb_archive_restored_entities_total: "Entities that were read from the archive.";
+    Counter pindb_archive_uploaded_bytes_total{kind}: "Uploaded bytes of segments, merges, checkpoints and compactions.";
 
     Gauge pindb_cache_memory_bytes: "Database pages in memory, bounded by host.cache_mib.";
     Counter pindb_cache_page_fetches_total: "Page faults that waited for the archive.";
@@ -87,7 +88,7 @@ define_catalog! {
     Gauge pindb_host_active_requests: "Requests that wait, run or await confirmation.";
     Counter pindb_host_alarm_retries_total: "Runs of alarm handlers that follow a failed one.";
     Counter pindb_host_alarms_total: "Runs of alarm handlers.";
-    Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or on its disk.";
+    Gauge pindb_host_cached_entities: "Entities whose state is in this host's memory or in its spill files.";
     Counter pindb_host_commit_bytes_total: "The size of all commits' page deltas.";
     Counter pindb_host_commits_total: "Commits that were appended to this host's log.";
     Counter pindb_host_created_instances_total: "In-memory instances of entities that were created.";
@@ -150,7 +151,7 @@ define_catalog! {
 
     Counter pindb_sqlite_connections_opened_total: "SQLite connections that were opened.";
 
-    Counter pindb_standby_downloaded_bytes_total: "Bytes that this host read from the archive as a standby.";
+    Counter pindb_standby_downloaded_bytes_total: "Bytes that this host read from the archive as a standby, or to fill its disk cache.";
     Counter pindb_standby_failures_total: "Failed attempts of this host to catch up as a standby. Each is retried.";
     Gauge pindb_standby_followed_partitions: "Partitions of other hosts of which this host keeps a copy.";
     Gauge pindb_standby_lag_seconds: "The longest time for which a standby of this host's partitions has been behind the archive.";

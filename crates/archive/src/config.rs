@@ -9,7 +9,8 @@ pub struct ArchiveConfig {
     pub retention_seconds: u64,
     /// The mean time between garbage collections of one partition. 0 turns them off.
     pub garbage_collection_interval_seconds: u64,
-    /// A partition is checkpointed when a restore would replay about this many uncompressed log bytes.
+    /// A partition is checkpointed when a restore would replay about this many uncompressed log bytes, or four times
+    /// as many while it has a ready standby.
     pub checkpoint_replay_kib: u64,
     /// A partition is checkpointed when a restore would read about this many segments.
     pub checkpoint_segment_count: u64,
@@ -19,7 +20,8 @@ pub struct ArchiveConfig {
     pub merge_segment_count: usize,
     /// The memory for compressed data that restores share. It is freed when they end.
     pub read_cache_mib: u64,
-    /// Local disk for the partitions of which this host is the standby. The cache also leaves 3 GiB of the disk free.
+    /// Local disk for the archived data of the partitions that this host owns or is the standby of. 0 selects half of the
+    /// disk. The cache also leaves 3 GiB of the disk free.
     pub disk_cache_mib: u64,
     /// The rate at which this host downloads those partitions, unless a move or a failover waits for them.
     /// It falls to an eighth as the host's cores become busy.
@@ -36,7 +38,7 @@ impl Default for ArchiveConfig {
             checkpoint_age_seconds: 1800,
             merge_segment_count: 6,
             read_cache_mib: 256,
-            disk_cache_mib: 32 << 10,
+            disk_cache_mib: 0,
             standby_download_mib_per_second: 32,
         }
     }

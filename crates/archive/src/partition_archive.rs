@@ -64,6 +64,10 @@ impl Archive {
         let index = index.unwrap_or_else(|| ReaderState::new(manifest.partition));
         let reader = PartitionReader::open_from(index, self, manifest, LogSource::Known(known_logs)).await?;
         let partition = PartitionArchive::new(reader, standby);
+        if standby.is_some() {
+            // The previous owner has deferred maintenance, which must not start while first calls need the CPU.
+            partition.record_ready_standby();
+        }
         self.record_phase("open", manifest.partition, start_time);
         if let Ownership::Owned { log_id, .. } = manifest.ownership
             && let Some(log) = self.get_known_log(log_id)
@@ -142,6 +146,11 @@ impl PartitionArchive {
         self.reader.state.read().entities.len()
     }
 
+    /// Makes checkpoints and compactions rarer for a while, because the successor would not have to read their input.
+    pub fn record_ready_standby(&self) {
+        self.reader.record_ready_standby();
+    }
+
     /// Ends the background work. Restores that are running or start later still finish.
     pub fn stop(&self) {
         self.maintenance.cancel();
@@ -157,6 +166,18 @@ impl Drop for PartitionArchive {
 impl PartitionSource for PartitionArchive {
     fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
         self.reader.state.read().entities.get(key).map(|entity| entity.metadata)
+    }
+
+    fn visit_key_range(
+        &self,
+        start: std::ops::Bound<&EntityKey>,
+        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
+    ) {
+        self.reader.visit_key_range(start, visitor);
+    }
+
+    fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool {
+        self.reader.is_entity_on_disk(key, max_content_bytes)
     }
 
     fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {

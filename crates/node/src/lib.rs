@@ -9,6 +9,7 @@ mod config;
 mod config_loader;
 mod crash_handler;
 mod data_directory;
+mod disk_budget;
 mod faults;
 mod fork;
 mod identity;

@@ -13,6 +13,9 @@ const LOCAL_NODE_MIB: u64 = 1536;
 
 /// Lowers the limits in `config` to fit the node's budget, and returns the share of requests and unsent output.
 pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc<MemoryBudget>> {
+    if config.simulation.is_some() {
+        config.host.cache_mib = config.host.get_cache_mib();
+    }
     if config.node.memory_mib == 0 {
         // The rest is for the kernel, whose page cache holds the spill files and the relay's log.
         config.node.memory_mib =
@@ -37,6 +40,9 @@ fn read_memory_limit_mib() -> Option<u64> {
 /// Returns the MiB for requests and unsent output.
 fn divide_budget(config: &mut NodeConfig) -> u64 {
     let memory_mib = config.node.memory_mib;
+    if config.host.cache_mib == 0 {
+        config.host.cache_mib = config.host.get_cache_mib().max(memory_mib / 4);
+    }
     let (cache_mib, log_mib) = (&mut config.host.cache_mib, &mut config.log.max_unarchived_mib);
     let (requested_mib, max_mib) = (*cache_mib + *log_mib, memory_mib / 4 * 3);
     if requested_mib > max_mib {
@@ -64,7 +70,7 @@ mod tests {
 
     #[test]
     fn the_shares_fit_the_budget() {
-        for (memory_mib, expected) in [(2048, [256, 256, 768, 256, 384]), (512, [192, 192, 64, 32, 32])] {
+        for (memory_mib, expected) in [(2048, [512, 256, 640, 256, 320]), (512, [192, 192, 64, 32, 32])] {
             let mut config = NodeConfig::default();
             config.node.memory_mib = memory_mib;
             let message_mib = divide_budget(&mut config);

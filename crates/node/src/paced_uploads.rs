@@ -18,6 +18,8 @@ use tokio::time::MissedTickBehavior;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(2);
 /// A host's write rate grows with its cores. This is 24 MB/s for each.
 const CHUNK_BYTES_PER_CORE: usize = 48 << 10;
+/// A layer is larger than a segment, and no move waits for it, so it is sent at a quarter of that rate.
+const LAYER_CHUNK_INTERVAL: Duration = Duration::from_millis(8);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -57,7 +59,10 @@ impl HttpService for PacedClient {
         let (mut parts, body) = request.into_parts();
         // S3 refuses the chunked transfer encoding that a stream of unknown length would get.
         parts.headers.insert(reqwest::header::CONTENT_LENGTH, content_bytes.into());
-        let body = reqwest::Body::wrap_stream(pace_slices(body.into_data_stream(), self.chunk_bytes));
+        let interval =
+            if parts.uri.path().contains("/layers/") { LAYER_CHUNK_INTERVAL } else { CHUNK_INTERVAL };
+        let body =
+            reqwest::Body::wrap_stream(pace_slices(body.into_data_stream(), self.chunk_bytes, interval));
         let request = self.upload_client.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let response = http::Response::from(request.body(body).send().await.map_err(convert_error)?);
         Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
@@ -69,12 +74,13 @@ fn convert_error(error: reqwest::Error) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, error.without_url())
 }
 
-/// Yields the bytes of `slices`, at most `chunk_bytes` of them per `CHUNK_INTERVAL`.
+/// Yields the bytes of `slices`, at most `chunk_bytes` of them per `interval`.
 fn pace_slices<E>(
     slices: impl Stream<Item = Result<Bytes, E>> + Unpin,
     chunk_bytes: usize,
+    interval: Duration,
 ) -> impl Stream<Item = Result<Bytes, E>> {
-    let mut interval = tokio::time::interval(CHUNK_INTERVAL);
+    let mut interval = tokio::time::interval(interval);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let state = (slices, interval, Bytes::new(), 0);
     stream::try_unfold(state, move |(mut slices, mut interval, mut remainder, mut credit_bytes)| async move {
@@ -102,8 +108,10 @@ mod tests {
     async fn slices_of_any_size_are_sent_whole_at_one_chunk_per_interval() {
         let slices = [3, 0, 25, 10, 2].map(|length: u8| Bytes::from_iter(0..length));
         let start_time = tokio::time::Instant::now();
-        let chunks: Vec<_> =
-            pace_slices(stream::iter(slices.clone().map(Ok::<_, ()>)), 10).try_collect().await.unwrap();
+        let chunks: Vec<_> = pace_slices(stream::iter(slices.clone().map(Ok::<_, ()>)), 10, CHUNK_INTERVAL)
+            .try_collect()
+            .await
+            .unwrap();
         assert_eq!(chunks.concat(), slices.concat());
         assert_eq!(start_time.elapsed(), 3 * CHUNK_INTERVAL);
     }

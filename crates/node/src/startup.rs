@@ -36,6 +36,7 @@ pub(crate) async fn start_node(
     native_application: Option<Arc<dyn Application>>,
 ) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
     let memory = crate::memory_budget::apply_memory_budget(&mut config)?;
+    crate::disk_budget::apply_disk_budget(&mut config);
     crate::allocator::start_purge_thread(&config)?;
     let mut event_loops = scheduler.list_event_loops();
     // The first loop serves replication. If there are others, a flood of calls cannot delay it.

@@ -1,5 +1,6 @@
 //! The interfaces between partition ownership, the archive and the entity runtime.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +62,16 @@ pub trait PartitionSource: Send + Sync + 'static {
 
     /// Visits every archived entity, deleted ones included, from memory.
     fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
+
+    /// Like `visit_entities`, in key order from `start` on, for as long as `visitor` returns true.
+    fn visit_key_range(
+        &self,
+        start: Bound<&EntityKey>,
+        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
+    );
+
+    /// Whether a restore of the entity would read only the local disk, and decompress at most `max_content_bytes`.
+    fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool;
 
     /// Restores the latest archived sequence. An entity that was never written has no pages.
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;

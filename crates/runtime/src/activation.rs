@@ -165,10 +165,6 @@ impl EntityState {
             self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
             return;
         }
-        self.stored = slot.partition.idle_entities.take_entity(&slot.key, metadata);
-        if self.stored.is_some() {
-            return;
-        }
         // After a failure here, the restore below reports the error.
         let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
         if restored.is_none_or(|result| self.install_restored(slot, result).is_err()) {

@@ -94,11 +94,16 @@ impl AlarmQueue {
 
 /// Loads the archived alarms and dispatches each when it is due. It must precede the partition's first request.
 pub(crate) fn start_alarms(partition: &Arc<Partition>) {
+    let mut alarms = Vec::new();
     partition.owned.source.visit_entities(&mut |key, metadata| {
-        if metadata.alarm_time_ms.is_some() && partition.owned.partition.contains(key) {
-            partition.alarms.schedule(key, metadata.alarm_time_ms);
+        if let Some(time_ms) = metadata.alarm_time_ms.filter(|_| partition.owned.partition.contains(key)) {
+            alarms.push((time_ms, key.clone()));
         }
     });
+    // Building both indexes at once takes a fraction of the time of single insertions, which first calls wait for.
+    let create_alarm = |due_time_ms| Alarm { due_time_ms, dispatch_count: 0, attempt_count: 0 };
+    let by_key = alarms.iter().map(|(time_ms, key)| (key.clone(), create_alarm(*time_ms))).collect();
+    *partition.alarms.index.lock() = AlarmIndex { by_key, by_time: alarms.into_iter().collect() };
     partition.tasks.spawn(dispatch_alarms(partition.clone()));
 }
 

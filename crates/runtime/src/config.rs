@@ -6,10 +6,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HostConfig {
-    /// Memory for database pages. The rest is spilled to the local disk.
+    /// Memory for database pages. The rest is on the local disk. 0 selects a quarter of `node.memory_mib`, and at
+    /// least 256, which is what a local cluster's nodes get.
     pub cache_mib: u64,
-    /// Local disk for database pages. Beyond it, archived databases are dropped.
+    /// Local disk for database pages. Beyond it, archived databases are dropped. 0 selects three quarters of the disk,
+    /// up to 32 GiB or 16 times `node.memory_mib`, whichever is more.
     pub spill_mib: u64,
+    /// The share of `cache_mib` beyond which small, idle databases are dropped. Only tests change it.
+    #[serde(skip)]
+    pub small_database_percent: u64,
     /// The largest database of one entity.
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
@@ -64,6 +69,16 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
+    /// `cache_mib`, or its minimum default if no node has replaced a 0.
+    pub fn get_cache_mib(&self) -> u64 {
+        if self.cache_mib == 0 { 256 } else { self.cache_mib }
+    }
+
+    /// `spill_mib`, or the default for a disk of unknown size if no node has replaced a 0.
+    pub fn get_spill_mib(&self) -> u64 {
+        if self.spill_mib == 0 { 32 << 10 } else { self.spill_mib }
+    }
+
     /// With more than one of `loop_count` event loops, the first serves no calls and needs only part of a core.
     pub fn get_scheduler_config(&self, loop_count: usize) -> SchedulerConfig {
         let call_loop_count = loop_count - usize::from(loop_count > 1);
@@ -78,8 +93,9 @@ impl HostConfig {
 impl Default for HostConfig {
     fn default() -> Self {
         Self {
-            cache_mib: 256,
-            spill_mib: 32 << 10,
+            cache_mib: 0,
+            spill_mib: 0,
+            small_database_percent: 67,
             max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,

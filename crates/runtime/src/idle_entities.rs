@@ -1,65 +1,174 @@
-//! Archived entities whose pages are all in the spill files. They need no slot, and so little memory.
+//! Drops the databases and slots of idle entities whose latest commit the archive has.
+//!
+//! Such an entity costs only its entry in the archive's index. Victims are chosen by the CLOCK algorithm over all slots
+//! of the host, so the work follows the rate of activations, and not the number of entities (journal/density.md).
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use pindb_protocol::{EntityKey, EntityMetadata};
-use pindb_storage::IdleDatabase;
+use pindb_protocol::PAGE_BYTES;
 
-use crate::store::StoredEntity;
+use crate::Runtime;
+use crate::administration::spawn_page_cleanup;
+use crate::slot::Slot;
+use crate::state::EntityState;
 
-struct IdleEntity {
-    database: IdleDatabase,
-    migration_digest: Option<u64>,
+/// A host that creates entities fills hundreds of megabytes of the cache in a second.
+const PASS_INTERVAL: Duration = Duration::from_millis(250);
+/// Without pressure, a pass visits this many slots, to find deleted entities and changed sizes.
+const MIN_VISITS_PER_PASS: usize = 128;
+/// Bounds a pass that can drop nothing, as during an outage of the object store.
+const MAX_VISITS_PER_PASS: usize = 32_768;
+/// A database up to this size is restored from the disk cache within its call's turn. A larger one is cheaper to read
+/// page by page from the spill files.
+const MAX_SMALL_DATABASE_BYTES: u64 = 128 << 10;
+/// The most that the restore of a dropped small database may decompress, other entities in its blocks included.
+const MAX_RESTORE_CONTENT_BYTES: u64 = 384 << 10;
+
+struct ClockEntry {
+    slot: Weak<Slot>,
+    /// The entry's part of `EvictionClock::small_database_bytes`.
+    counted_bytes: u64,
 }
 
-/// Indexed by the hash of the key. An entry is used only if it has the archived size and checksum, so one that is
-/// stale or belongs to another key costs a restore.
 #[derive(Default)]
-pub(crate) struct IdleEntities(Mutex<HashMap<u64, Box<IdleEntity>>>);
+struct EvictionClock {
+    entries: VecDeque<ClockEntry>,
+    /// The size of the small databases at their latest visits, except those that the disk cache cannot restore.
+    small_database_bytes: u64,
+}
 
-impl IdleEntities {
-    /// `stored` must be archived. It is returned if its database has no compact form at present.
-    pub fn try_insert(&self, key: &EntityKey, stored: StoredEntity) -> Option<StoredEntity> {
-        match stored.database.try_into_idle() {
-            Ok(database) => {
-                let entity = Box::new(IdleEntity { database, migration_digest: stored.migration_digest });
-                self.0.lock().insert(key.partition_hash(), entity);
-                None
-            }
-            Err(database) => Some(StoredEntity { database, ..stored }),
+/// Why a slot is visited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum VisitReason {
+    /// The slot is new. The call that created it does not count as a recent use.
+    Admission,
+    Inspection,
+    /// Small databases exceed their share of the memory.
+    MemoryPressure,
+    /// The spill files are nearly full, so databases of any size are dropped.
+    SpillPressure,
+}
+
+pub(crate) async fn drop_idle_entities(runtime: Weak<Runtime>) {
+    let mut clock = EvictionClock::default();
+    loop {
+        tokio::time::sleep(PASS_INTERVAL).await;
+        let Some(runtime) = runtime.upgrade() else { return };
+        let tasks = runtime.host.tasks.clone();
+        let run_pass = move || {
+            clock.run_pass(&runtime);
+            clock
+        };
+        clock = tasks.run_blocking(run_pass).await;
+    }
+}
+
+impl EvictionClock {
+    fn run_pass(&mut self, runtime: &Runtime) {
+        let (host, known_count) = (&runtime.host, self.entries.len());
+        for partition in runtime.list_open_partitions() {
+            let new_slots = std::mem::take(&mut partition.table.lock().new_slots);
+            new_slots.into_iter().for_each(|slot| self.visit_and_append(slot, VisitReason::Admission));
+        }
+        let limit_bytes = (host.config.get_cache_mib() << 20) / 100 * host.config.small_database_percent;
+        for visit_count in 0..known_count.min(MAX_VISITS_PER_PASS) {
+            let reason = if host.storage.get_excess_bytes() > 0 {
+                VisitReason::SpillPressure
+            } else if self.small_database_bytes > limit_bytes {
+                VisitReason::MemoryPressure
+            } else if visit_count < MIN_VISITS_PER_PASS {
+                VisitReason::Inspection
+            } else {
+                break;
+            };
+            let entry = self.entries.pop_front().expect("a pass visits each entry at most once");
+            self.small_database_bytes -= entry.counted_bytes;
+            self.visit_and_append(entry.slot, reason);
         }
     }
 
-    pub fn take_entity(&self, key: &EntityKey, archived: EntityMetadata) -> Option<StoredEntity> {
-        let IdleEntity { database, migration_digest } = *self.0.lock().remove(&key.partition_hash())?;
-        let database = database.resume(archived.page_count, archived.checksum)?;
-        Some(StoredEntity { migration_digest, ..StoredEntity::new(database, archived) })
-    }
-
-    pub fn contains_entity(&self, key: &EntityKey) -> bool {
-        self.0.lock().contains_key(&key.partition_hash())
-    }
-
-    pub fn remove_entity(&self, key: &EntityKey) {
-        self.0.lock().remove(&key.partition_hash());
-    }
-
-    /// Drops entities, in no particular order, for as long as `has_excess` returns true.
-    pub fn drop_entities(&self, has_excess: impl Fn() -> bool) {
-        if has_excess() {
-            let hashes: Vec<_> = self.0.lock().keys().copied().collect();
-            for hash in hashes.iter().take_while(|_| has_excess()) {
-                self.0.lock().remove(hash);
-            }
+    fn visit_and_append(&mut self, slot: Weak<Slot>, reason: VisitReason) {
+        if let Some(counted_bytes) = slot.upgrade().and_then(|slot| visit_slot(&slot, reason)) {
+            self.small_database_bytes += counted_bytes;
+            self.entries.push_back(ClockEntry { slot, counted_bytes });
         }
     }
+}
 
-    pub fn take_all(&self) -> Self {
-        Self(Mutex::new(std::mem::take(&mut self.0.lock())))
+/// The size of a small database of `page_count` pages, or 0 for a larger one.
+fn count_small_bytes(page_count: u32) -> u64 {
+    let size_bytes = u64::from(page_count) * PAGE_BYTES as u64;
+    if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 }
+}
+
+/// Returns the slot's part of `EvictionClock::small_database_bytes`, or `None` if it has left its partition's table.
+fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
+    let partition = &slot.partition;
+    if partition.is_closed() {
+        return None;
+    }
+    let Some(mut state) = slot.state.try_lock() else {
+        return Some(count_small_bytes(slot.gate.lock().get_confirmed_metadata().page_count));
+    };
+    let counted_bytes = state.drop_database_if_unused(slot, reason);
+    if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
+        // New references come only from the table, so with these two gone no job can reach the slot.
+        let mut table = partition.table.lock();
+        if Arc::strong_count(slot) == 2 {
+            table.slots.remove(&slot.key);
+            return None;
+        }
+    }
+    Some(counted_bytes)
+}
+
+impl EntityState {
+    /// Returns what remains of the entity's part of `EvictionClock::small_database_bytes`.
+    fn drop_database_if_unused(&mut self, slot: &Arc<Slot>, reason: VisitReason) -> u64 {
+        let Some(stored) = &self.stored else { return 0 };
+        if !stored.exists() && stored.metadata.page_count > 0 && self.is_idle() {
+            spawn_page_cleanup(slot);
+        }
+        let mut counted_bytes = count_small_bytes(stored.metadata.page_count);
+        let is_victim = match reason {
+            _ if self.instance.is_none() && !stored.exists() => true,
+            // An entity that fills the cache by itself can write again only after it has been dropped.
+            VisitReason::SpillPressure => {
+                !self.is_recently_used
+                    || stored.database.get_cached_bytes() > (slot.get_host().config.get_spill_mib() << 20) / 4
+            }
+            VisitReason::MemoryPressure
+                if counted_bytes > 0
+                    && !self.is_recently_used
+                    && self.instance.is_none()
+                    && self.can_drop_database(slot) =>
+            {
+                counted_bytes = 0;
+                slot.partition.owned.source.is_entity_on_disk(&slot.key, MAX_RESTORE_CONTENT_BYTES)
+            }
+            _ => false,
+        };
+        self.is_recently_used &= reason == VisitReason::Inspection;
+        if is_victim && self.try_drop_database(slot) { 0 } else { counted_bytes }
     }
 
-    pub fn get_count(&self) -> usize {
-        self.0.lock().len()
+    /// Whether there is a database that no work needs and whose latest commit the archive has.
+    fn can_drop_database(&self, slot: &Slot) -> bool {
+        let Some(stored) = &self.stored else { return false };
+        let archived_sequence =
+            slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
+        archived_sequence == stored.metadata.sequence && !stored.database.has_snapshots() && self.is_idle()
+    }
+
+    /// Drops the database and the instance, if that is possible.
+    pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
+        let Some(stored) = self.stored.as_ref().filter(|_| self.can_drop_database(slot)) else {
+            return false;
+        };
+        slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
+        (self.instance, self.stored) = (None, None);
+        true
     }
 }

@@ -17,7 +17,6 @@ use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::host::Host;
-use crate::idle_entities::IdleEntities;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
 
@@ -25,6 +24,8 @@ pub(crate) struct EntityTable {
     pub slots: HashMap<EntityKey, Arc<Slot>, SeededHasher>,
     /// The slots that were called since the load was last measured.
     pub called_slots: Vec<Weak<Slot>>,
+    /// The slots that `drop_idle_entities` does not know yet.
+    pub new_slots: Vec<Weak<Slot>>,
 }
 
 impl EntityTable {
@@ -38,7 +39,6 @@ pub(crate) struct Partition {
     pub host: Arc<Host>,
     pub owned: OwnedPartition,
     pub table: Mutex<EntityTable>,
-    pub idle_entities: IdleEntities,
     pub alarms: AlarmQueue,
     pub incoming_streams: IncomingStreams,
     pub outgoing_streams: OutgoingStreams,
@@ -65,8 +65,7 @@ impl Partition {
             tasks: host.tasks.child(),
             host,
             owned,
-            table: Mutex::new(EntityTable { slots, called_slots: Vec::new() }),
-            idle_entities: IdleEntities::default(),
+            table: Mutex::new(EntityTable { slots, called_slots: Vec::new(), new_slots: Vec::new() }),
             alarms: AlarmQueue::default(),
             incoming_streams: IncomingStreams::default(),
             outgoing_streams: OutgoingStreams::default(),
@@ -101,6 +100,7 @@ impl Partition {
         }
         let slot = Slot::new(key.clone(), self.clone());
         table.slots.insert(key.clone(), slot.clone());
+        table.new_slots.push(Arc::downgrade(&slot));
         Ok(slot)
     }
 
@@ -139,9 +139,7 @@ impl Partition {
         self.tasks.cancel();
         let slots = self.table.lock().take_slots();
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
-        let idle_entities = self.idle_entities.take_all();
         self.host.scheduler.submit_closure(Group::Short, move || {
-            drop(idle_entities);
             for slot in slots.values() {
                 if is_discarded {
                     slot.gate.lock().fail();

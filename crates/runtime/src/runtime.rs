@@ -28,7 +28,7 @@ use crate::slot::Slot;
 use crate::submission::{LatePolicy, Submission};
 use crate::{
     Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
-    WebSocketOutput, activation, alarms, maintenance, web_socket,
+    WebSocketOutput, activation, alarms, idle_entities, maintenance, web_socket,
 };
 
 /// Runs the entities of the partitions that a node owns.
@@ -72,8 +72,8 @@ impl Runtime {
         let clock = environment.clone();
         let storage_config = StorageConfig {
             directory: cache_directory.into(),
-            cache_bytes: config.cache_mib << 20,
-            spill_bytes: config.spill_mib << 20,
+            cache_bytes: config.get_cache_mib() << 20,
+            spill_bytes: config.get_spill_mib() << 20,
             max_database_bytes: config.max_database_mib << 20,
             wall_clock: Arc::new(move || clock.get_wall_time_ms()),
             ..Default::default()
@@ -99,6 +99,7 @@ impl Runtime {
         });
         let runtime = Arc::new(Self { host, partitions: RwLock::default() });
         runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
+        runtime.host.tasks.spawn(idle_entities::drop_idle_entities(Arc::downgrade(&runtime)));
         // Only a simulated scheduler has no worker, and a simulation must not depend on the machine's load.
         if runtime.host.scheduler.get_worker_count() > 0 {
             runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));

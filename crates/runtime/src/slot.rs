@@ -119,8 +119,7 @@ impl Slot {
 
     /// Whether an entity that has not run must come from the archive.
     fn is_only_archived(&self) -> bool {
-        !self.partition.idle_entities.contains_entity(&self.key)
-            && self.partition.owned.source.get_metadata(&self.key).is_some()
+        self.partition.owned.source.get_metadata(&self.key).is_some()
     }
 
     /// Whether the entity has been waiting for its database at any point since `time`. That is not queue delay: refusing

@@ -21,10 +21,6 @@ use crate::snapshot::PreservedPages;
 use crate::sqlite::ChangeCounters;
 use crate::transaction::StagedCommit;
 
-mod idle;
-
-pub use self::idle::IdleDatabase;
-
 /// The number of object store requests that `page_in` keeps in flight for an idle database.
 const MIN_PAGE_IN_CONCURRENCY: usize = 4;
 /// A session's page faults are serial, so a busy database is slow until it is complete. Each fault therefore adds

@@ -22,7 +22,7 @@ mod transaction;
 
 pub use cache::BlockingObserver;
 pub use config::{StorageConfig, WallClock};
-pub use database::{Database, IdleDatabase};
+pub use database::Database;
 pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;

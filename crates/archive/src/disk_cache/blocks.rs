@@ -52,26 +52,8 @@ pub(crate) fn convert_disk_error(error: io::Error) -> ArchiveError {
 impl Archive {
     /// Returns the block's frame if the disk cache has it intact.
     pub(crate) fn read_block_from_disk(&self, block: &BlockAddress, access: DiskAccess) -> Option<Bytes> {
-        let (cache, range) = (self.shared.disk_cache.get()?, block.get_range_in_part());
-        let file_range = block.part.find_file(&range)?;
-        let name = block.part.format_file_name(&file_range);
-        let mut frame = vec![0; (range.end - range.start) as usize];
-        let file = cache.disk.open_file(&name);
-        match file.and_then(|file| file.read_bytes(&mut frame, range.start - file_range.start, access)) {
-            Ok(())
-                if has_valid_checksum(&frame) || pindb_protocol::Mutation::S1TrustDiskCache.is_active() =>
-            {
-                return Some(frame.into());
-            }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => {
-                let error = result.err().unwrap_or_else(|| io::Error::other("a checksum does not match"));
-                tracing::warn!(file = name, %error, "deleting an unreadable file from the disk cache");
-                metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
-                cache.remove_files(&block.part, |file| *file == file_range);
-            }
-        }
-        None
+        let cache = self.shared.disk_cache.get()?;
+        cache.read_range(&block.part, &block.get_range_in_part(), access, has_valid_checksum)
     }
 
     /// Downloads a result of `plan_downloads`. On a background handle, downloads share a limit on their rate.
@@ -88,9 +70,8 @@ impl Archive {
         let is_shared = !self.is_background && range.region.is_in_segment();
         let mode = if is_shared { ReadMode::Requested } else { ReadMode::Direct };
         let slices = self.read_data_range(&range.region, range.start..range.end, mode).await?;
-        let write_file = move || match &extract_frame(&range, &slices)[..] {
-            [content] => reservation.write_file(&range.part, range.offset_in_part, content),
-            slices => reservation.write_file(&range.part, range.offset_in_part, &slices.concat()),
+        let write_file = move || {
+            reservation.write_file(&range.part, range.offset_in_part, &extract_frame(&range, &slices))
         };
         tasks.run_blocking(write_file).await.map_err(convert_disk_error)
     }

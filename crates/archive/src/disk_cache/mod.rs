@@ -1,15 +1,17 @@
 //! Copies of layers and segments on the local disk, still compressed. Every read of blocks looks here first.
 //!
-//! A *part* is the blocks of one object of a layer, or of one section of a segment. It is named by its content, so a
-//! section stays cached when a merge copies it into another segment. A file holds consecutive blocks of one part,
-//! and its name says which, so the cache needs no index to survive a restart. Each read checks the block's own
-//! checksum, and a file that fails is deleted (S1).
+//! A *part* is the blocks of one object of a layer or of one section of a segment, or an object's indexes. It is named
+//! by its content, so a section stays cached when a merge copies it into another segment. A file holds consecutive
+//! frames of one part, and its name says which, so the cache needs no catalog to survive a restart. Each read checks
+//! the frame's own checksum, and a file that fails is deleted (S1).
 //!
 //! A part stays cached for as long as any view has its run, whether that is a standby's view or an owner's.
 
 mod blocks;
 mod disk;
+mod indexes;
 mod pacing;
+mod write_through;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,11 +20,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::blocks::{convert_disk_error, plan_downloads};
 pub use self::disk::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 pub(crate) use self::pacing::DownloadPacer;
+pub(crate) use self::write_through::PartContent;
 use crate::Archive;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -67,6 +72,8 @@ pub(crate) struct DiskCache {
     used_bytes: AtomicU64,
     parts: Mutex<BTreeMap<u128, Arc<CachedPart>>>,
     temporary_file_count: AtomicU64,
+    /// One permit for each byte that `copy_to_disk` has not written yet.
+    pending_byte_permits: Arc<Semaphore>,
 }
 
 /// Space in the cache, which is freed when this is dropped.
@@ -98,11 +105,15 @@ impl Reservation {
         Ok(())
     }
 
-    /// Stores `content`, which has the reserved size and starts at `offset` in `part`. This can block.
-    fn write_file(mut self, part: &CachedPart, offset: u64, content: &[u8]) -> io::Result<()> {
+    /// Stores `slices`, which together have the reserved size and start at `offset` in `part`. This can block.
+    fn write_file(mut self, part: &CachedPart, offset: u64, slices: &[Bytes]) -> io::Result<()> {
         let (disk, range) = (&self.cache.disk, offset..offset + self.size_bytes);
         let name = part.format_file_name(&range);
-        disk.create_file(&name)?.write_bytes(content, 0).inspect_err(|_| _ = disk.remove_file(&name))?;
+        let file = disk.create_file(&name)?;
+        let write_slice = |position, slice: &Bytes| {
+            file.write_bytes(slice, position).map(|()| position + slice.len() as u64)
+        };
+        slices.iter().try_fold(0, write_slice).inspect_err(|_| _ = disk.remove_file(&name))?;
         let mut files = part.files.lock();
         if !files.contains(&range) {
             files.push(range);
@@ -134,6 +145,33 @@ impl DiskCache {
         let file = self.disk.create_file(&name)?;
         self.disk.remove_file(&name)?;
         Ok(file)
+    }
+
+    /// Returns the bytes `range` of `part` if one file has them and `is_intact` holds for them.
+    fn read_range(
+        &self,
+        part: &CachedPart,
+        range: &Range<u64>,
+        access: DiskAccess,
+        is_intact: impl Fn(&[u8]) -> bool,
+    ) -> Option<Bytes> {
+        let file_range = part.find_file(range)?;
+        let name = part.format_file_name(&file_range);
+        let mut content = vec![0; range.end.checked_sub(range.start)? as usize];
+        let file = self.disk.open_file(&name);
+        match file.and_then(|file| file.read_bytes(&mut content, range.start - file_range.start, access)) {
+            Ok(()) if is_intact(&content) || pindb_protocol::Mutation::S1TrustDiskCache.is_active() => {
+                return Some(content.into());
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => {
+                let error = result.err().unwrap_or_else(|| io::Error::other("a checksum does not match"));
+                tracing::warn!(file = name, %error, "deleting an unreadable file from the disk cache");
+                metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
+                self.remove_files(part, |file| *file == file_range);
+            }
+        }
+        None
     }
 
     fn remove_files(&self, part: &CachedPart, is_selected: impl Fn(&Range<u64>) -> bool) {
@@ -198,10 +236,14 @@ impl Archive {
     pub fn attach_disk_cache(&self, disk: Arc<dyn CacheDisk>) -> io::Result<()> {
         let mut cache = DiskCache {
             disk,
-            capacity_bytes: self.config().disk_cache_mib.saturating_mul(1 << 20),
+            capacity_bytes: match self.config().disk_cache_mib {
+                0 => u64::MAX,
+                capacity_mib => capacity_mib.saturating_mul(1 << 20),
+            },
             used_bytes: AtomicU64::new(0),
             parts: Mutex::default(),
             temporary_file_count: AtomicU64::new(0),
+            pending_byte_permits: Arc::new(Semaphore::new(write_through::MAX_PENDING_BYTES)),
         };
         for (name, size_bytes) in cache.disk.list_files()? {
             let has_room = *cache.used_bytes.get_mut() + size_bytes <= cache.capacity_bytes;

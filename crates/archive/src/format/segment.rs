@@ -49,6 +49,7 @@ pub(crate) struct EncodedSegment {
     pub slices: Vec<Bytes>,
     pub object_bytes: u64,
     pub index_offset: u64,
+    pub directory: Vec<Section>,
 }
 
 impl EncodedSegment {
@@ -70,7 +71,17 @@ impl EncodedSegment {
         }
         let frame = encode_value(FORMAT_VERSION, &directory);
         segment.append_slices(&[[&frame[..], &(frame.len() as u32).to_le_bytes()].concat().into()]);
-        segment
+        Self { directory, ..segment }
+    }
+
+    /// The slices that make up `range`, whose bounds must be those of blocks or indexes in the directory.
+    pub fn select_slices(&self, range: &Range<u64>) -> Vec<Bytes> {
+        let mut end = 0;
+        let is_in_range = |slice: &&Bytes| {
+            end += slice.len() as u64;
+            range.start < end && end <= range.end
+        };
+        self.slices.iter().filter(is_in_range).cloned().collect()
     }
 
     fn append_slices(&mut self, slices: &[Bytes]) -> Range<u64> {

@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
 
-use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merge_chunk};
+use super::layer_writer::{
+    MaintenanceResult, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
+};
+use super::paced_writer::PacedWriter;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
-use crate::format::run::RunWriter;
 use crate::restore::pieces::{IntactPieces, PieceQuery, collect_addresses};
 use crate::restore::reader::PartitionReader;
 use crate::restore::replay::Replay;
@@ -20,7 +22,9 @@ use crate::restore::view::View;
 
 /// One checkpoint takes no more uncompressed input than this, unless a single commit needs more.
 const MAX_INPUT_BYTES: u64 = 64 << 20;
-const QUERY_BYTES: u64 = 4 << 20;
+const QUERY_BYTES: u64 = 1 << 20;
+/// A standby has applied a busy entity's segments before a failover, so their size then hardly affects it.
+const STANDBY_REPLAY_FACTOR: u64 = 4;
 /// Opening a partition reads one log manifest for each range.
 const MAX_REPLAY_RANGES: usize = 4;
 
@@ -37,17 +41,22 @@ pub(crate) fn is_checkpoint_due(reader: &PartitionReader, scale: f64) -> bool {
     let segment_count = segments.filter(|(_, runs)| !runs.is_empty()).count() as u64;
     [
         (age_seconds, config.checkpoint_age_seconds),
-        (compute_replay_bytes(&view) >> 10, config.checkpoint_replay_kib),
+        (compute_replay_bytes(&view), get_replay_limit_bytes(reader)),
         (segment_count, config.checkpoint_segment_count),
     ]
     .iter()
     .any(|&(value, threshold)| value as f64 >= threshold as f64 * scale)
 }
 
+fn get_replay_limit_bytes(reader: &PartitionReader) -> u64 {
+    let factor = if reader.has_ready_standby() { STANDBY_REPLAY_FACTOR } else { 1 };
+    reader.archive.config().checkpoint_replay_kib.saturating_mul(factor << 10)
+}
+
 /// Whether more log awaits a checkpoint than one checkpoint takes.
 pub(crate) fn has_checkpoint_backlog(reader: &PartitionReader) -> bool {
     let view = reader.get_view();
-    let limit_bytes = MAX_INPUT_BYTES.max(reader.archive.config().checkpoint_replay_kib.saturating_mul(2048));
+    let limit_bytes = MAX_INPUT_BYTES.max(get_replay_limit_bytes(reader).saturating_mul(2));
     compute_replay_bytes(&view) > limit_bytes && plan_checkpoint(&view).is_some()
 }
 
@@ -119,7 +128,7 @@ impl PieceTransform for CommitMerger {
         &mut self,
         query: &PieceQuery,
         pieces: IntactPieces,
-        writer: &mut RunWriter,
+        writer: &mut PacedWriter,
     ) -> Result<()> {
         let key = &query.key;
         if self.current.as_ref().is_some_and(|entity| entity.key != *key) {
@@ -143,14 +152,14 @@ impl PieceTransform for CommitMerger {
         Ok(())
     }
 
-    fn finish(&mut self, writer: &mut RunWriter) -> Result<()> {
+    fn finish(&mut self, writer: &mut PacedWriter) -> Result<()> {
         self.finish_entity(writer)?;
         self.damaged_entities.lock().values().next().cloned().map_or(Ok(()), Err)
     }
 }
 
 impl CommitMerger {
-    fn finish_entity(&mut self, writer: &mut RunWriter) -> Result<()> {
+    fn finish_entity(&mut self, writer: &mut PacedWriter) -> Result<()> {
         let Some(EntityChanges { key, base_sequence, replay, chunks }) = self.current.take() else {
             return Ok(());
         };
@@ -235,5 +244,6 @@ async fn attempt_checkpoint(
         })
         .flat_map(split_query);
     let layer = archive.write_layer(id, Box::new(queries), merger).await?;
+    count_uploaded_bytes("checkpoint", layer);
     reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
 }

@@ -6,10 +6,12 @@ use pindb_protocol::page_delta::iterate_deltas;
 use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
-use super::layer_writer::{MaintenanceResult, PieceTransform, find_entities, merge_chunk};
+use super::layer_writer::{
+    MaintenanceResult, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
+};
+use super::paced_writer::PacedWriter;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
-use crate::format::run::RunWriter;
 use crate::restore::pieces::{IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::replay::{Replay, check_totals};
@@ -24,6 +26,8 @@ const MAX_INLINE_BYTES: u64 = 256 << 20;
 const MAX_SMALL_MERGE_BYTES: u64 = 32 << 20;
 /// A layer that shares few chunks with the newer ones is merged once they outweigh it by this factor.
 const DISJOINT_WEIGHT_FACTOR: u64 = 24;
+/// The same for large layers that overlap, while a standby has their pages and so need not read each of them.
+const STANDBY_WEIGHT_FACTOR: u64 = 6;
 const MAX_DISJOINT_LAYERS: usize = 48;
 const CHUNKS_PER_QUERY: u32 = 8;
 /// An upper bound on the size of a piece without its data.
@@ -58,7 +62,7 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
             .find(|&index| sizes[index..].iter().sum::<u64>() <= MAX_INLINE_BYTES)?;
     }
     if kind == LayerKind::Checkpoint || last_input.is_some() {
-        return Some(first_index + find_outweighed_layer(&state.view.layers[first_index..])?);
+        return Some(first_index + find_outweighed_layer(reader, &state.view.layers[first_index..])?);
     }
 
     // Deletions, truncations and splits leave data in old layers that only a full compaction removes.
@@ -77,7 +81,7 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     if has_garbage || has_old_deletions || suspect_index.is_some() {
         return Some(0);
     }
-    find_outweighed_layer(&state.view.layers)
+    find_outweighed_layer(reader, &state.view.layers)
 }
 
 /// Only a full compaction can replace a damaged layer. Until one does, checkpoints merge the newer layers.
@@ -86,7 +90,8 @@ fn find_last_suspect_layer(reader: &PartitionReader, view: &View) -> Option<usiz
     view.manifest.body.checkpoint.layers.iter().position(|layer| layer.id == id)
 }
 
-fn find_outweighed_layer(layers: &[Run]) -> Option<usize> {
+fn find_outweighed_layer(reader: &PartitionReader, layers: &[Run]) -> Option<usize> {
+    let overlap_factor = if reader.has_ready_standby() { STANDBY_WEIGHT_FACTOR } else { 1 };
     let (mut selected, mut total_bytes) = (None, 0);
     let (mut distinct_chunks, mut chunk_count) = (BTreeSet::new(), 0);
     for (index, layer) in layers.iter().enumerate().rev() {
@@ -97,10 +102,13 @@ fn find_outweighed_layer(layers: &[Run]) -> Option<usize> {
         let (layer_bytes, newer_bytes) = (layer.summary.content_bytes, total_bytes);
         total_bytes += layer_bytes;
         let layer_count = layers.len() - index;
-        let is_disjoint = total_bytes > MAX_SMALL_MERGE_BYTES
-            && chunk_count < 2 * distinct_chunks.len()
-            && layer_count <= MAX_DISJOINT_LAYERS;
-        let factor = if is_disjoint { DISJOINT_WEIGHT_FACTOR } else { 1 };
+        let factor = if total_bytes <= MAX_SMALL_MERGE_BYTES || layer_count > MAX_DISJOINT_LAYERS {
+            1
+        } else if chunk_count < 2 * distinct_chunks.len() {
+            DISJOINT_WEIGHT_FACTOR
+        } else {
+            overlap_factor
+        };
         if layer_count >= MIN_MERGED_LAYERS && layer_bytes * factor <= newer_bytes {
             selected = Some(index);
         }
@@ -141,7 +149,7 @@ impl PieceTransform for LayerMerger {
         &mut self,
         query: &PieceQuery,
         pieces: IntactPieces,
-        writer: &mut RunWriter,
+        writer: &mut PacedWriter,
     ) -> Result<()> {
         let (key, IntactPieces { damage, mut pieces }) = (&query.key, pieces);
         if let Some(damage) = damage {
@@ -191,7 +199,7 @@ impl PieceTransform for LayerMerger {
     }
 
     /// Checks that a snapshot is complete before it replaces the layers that it was built from.
-    fn finish(&mut self, _: &mut RunWriter) -> Result<()> {
+    fn finish(&mut self, _: &mut PacedWriter) -> Result<()> {
         match &self.current {
             Some(MergedEntity { key, base_sequence: Sequence(0), metadata, page_count, checksum }) => {
                 check_totals(key, metadata, *page_count, *checksum)
@@ -220,6 +228,7 @@ pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) ->
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
     let result = match archive.to_background().write_layer(id, Box::new(queries), merger).await {
         Ok(layer) => {
+            count_uploaded_bytes("compaction", layer);
             reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
         }
         Err(error) => {

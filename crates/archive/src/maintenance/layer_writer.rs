@@ -1,6 +1,7 @@
 //! Streams pieces from existing runs into a new layer, in bounded memory.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
@@ -9,13 +10,15 @@ use pindb_protocol::page_delta::merge_deltas;
 use pindb_protocol::partition_manifest::{LayerId, LayerReference, PartitionChange, PartitionRejection};
 use pindb_protocol::{EntityKey, Sequence};
 
+use super::paced_writer::PacedWriter;
 use crate::Archive;
+use crate::disk_cache::{CachedPart, PartContent};
 use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::block::CHUNK_PAGES;
 use crate::format::paths::{
     format_layer_directory, format_layer_path, format_partition_path, parse_layer_path,
 };
-use crate::format::run::{RunWriter, get_sort_key};
+use crate::format::run::get_sort_key;
 use crate::restore::pieces::{BlockSet, IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::run::{Run, compute_fingerprint};
@@ -34,11 +37,11 @@ pub(crate) trait PieceTransform: Send + 'static {
         &mut self,
         query: &PieceQuery,
         pieces: IntactPieces,
-        writer: &mut RunWriter,
+        writer: &mut PacedWriter,
     ) -> Result<()>;
 
     /// Called after the last query.
-    fn finish(&mut self, writer: &mut RunWriter) -> Result<()>;
+    fn finish(&mut self, writer: &mut PacedWriter) -> Result<()>;
 }
 
 /// The partition's entities that can have pieces in `runs`, in stored order, with the last sequence that the
@@ -71,6 +74,11 @@ pub(crate) fn merge_chunk(
         _ => merge_deltas(versions.iter().map(|deltas| &deltas[..]), page_count)
             .map_err(|error| ArchiveError::from_damage(key, error)),
     }
+}
+
+pub(crate) fn count_uploaded_bytes(kind: &'static str, layer: Option<LayerReference>) {
+    let stored_bytes = layer.map_or(0, |layer| layer.stored_bytes);
+    metrics::counter!("pindb_archive_uploaded_bytes_total", "kind" => kind).increment(stored_bytes);
 }
 
 impl Archive {
@@ -114,56 +122,70 @@ impl Archive {
         result
     }
 
+    /// Uploads one object of a layer, and copies it into the disk cache. The last object ends with `index`.
+    async fn put_part(
+        &self,
+        path: String,
+        blocks: Vec<Bytes>,
+        index: Option<Bytes>,
+    ) -> Result<Arc<CachedPart>> {
+        let (archive, part) = (self.select_priority(), self.get_cached_part(&path));
+        let payload = PutPayload::from_iter(blocks.iter().chain(&index).cloned());
+        let index_offset = blocks.iter().map(|slice| slice.len() as u64).sum();
+        archive.copy_to_disk(vec![
+            PartContent {
+                part: self.get_index_part(&path),
+                offset: index_offset,
+                slices: Vec::from_iter(index),
+            },
+            PartContent { part: part.clone(), offset: 0, slices: blocks },
+        ]);
+        archive.put_object(&path, payload).await.map(|()| part)
+    }
+
     async fn upload_parts(
         &self,
         id: LayerId,
         mut queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
         mut transform: impl PieceTransform,
     ) -> Result<Option<LayerReference>> {
-        let mut writer = RunWriter::new(self.get_wall_time_ms());
-        let (mut part_index, mut stored_bytes) = (0, 0);
+        let mut writer = PacedWriter::new(self);
+        // No view has the layer yet, so `parts` keeps it in the disk cache.
+        let (mut parts, mut stored_bytes) = (Vec::new(), 0);
         let (mut step_queries, mut blocks) = self.fetch_step(&mut *queries).await?;
         let mut is_finished = false;
         while !is_finished {
             is_finished = step_queries.is_empty();
             let run_step = async {
-                if !is_finished && writer.get_part_bytes() >= PART_BYTES {
-                    stored_bytes += writer.get_part_bytes() as u64;
-                    let part = PutPayload::from_iter(writer.take_part());
-                    self.select_priority().put_object(&format_layer_path(&id, part_index), part).await?;
-                    part_index += 1;
+                if !is_finished && writer.run.get_part_bytes() >= PART_BYTES {
+                    stored_bytes += writer.run.get_part_bytes() as u64;
+                    let path = format_layer_path(&id, parts.len() as u32);
+                    parts.push(self.put_part(path, writer.run.take_part(), None).await?);
                 }
                 let transform_pieces = move || {
+                    writer.start_burst();
                     for query in step_queries {
                         transform.write_pieces(&query, blocks.take_intact_pieces(&query), &mut writer)?;
+                        writer.pause_if_due();
                     }
                     if is_finished {
                         transform.finish(&mut writer)?;
                     }
                     Ok::<_, ArchiveError>((writer, transform))
                 };
-                let start_time = self.get_monotonic_time();
-                let result = self.select_priority().get_client().tasks.run_blocking(transform_pieces).await;
-                // Pausing for as long as the step ran limits a job to half of one core.
-                if !self.are_checkpoints_behind() {
-                    tokio::time::sleep(self.get_monotonic_time().saturating_sub(start_time)).await;
-                }
-                result
+                self.select_priority().get_client().tasks.run_blocking(transform_pieces).await
             };
             ((writer, transform), (step_queries, blocks)) =
                 try_join(run_step, self.fetch_step(&mut *queries)).await?;
         }
-        if writer.is_empty() {
+        if writer.run.is_empty() {
             return Ok(None);
         }
-        let (mut slices, index) =
-            self.select_priority().get_client().tasks.run_blocking(move || writer.finish()).await;
+        let (slices, index) =
+            self.select_priority().get_client().tasks.run_blocking(move || writer.run.finish()).await;
         let index_offset = slices.iter().map(|slice| slice.len() as u64).sum();
-        let index_bytes = index.len() as u64;
-        slices.push(index);
-        self.select_priority()
-            .put_object(&format_layer_path(&id, part_index), PutPayload::from_iter(slices))
-            .await?;
+        let (part_index, index_bytes) = (parts.len() as u32, index.len() as u64);
+        self.put_part(format_layer_path(&id, part_index), slices, Some(index)).await?;
         stored_bytes += index_offset + index_bytes;
         Ok(Some(LayerReference { id, part_count: part_index + 1, index_offset, index_bytes, stored_bytes }))
     }

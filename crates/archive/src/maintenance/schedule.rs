@@ -13,6 +13,7 @@ use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
 use crate::archive::CONCURRENT_CHECKPOINTS;
+use crate::disk_cache::plan_downloads;
 use crate::error::{ArchiveError, UpdateError};
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
@@ -28,6 +29,20 @@ const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
 /// A job that found damage also waits for this multiple of its duration, since it will probably fail again.
 const DAMAGED_JOB_DELAY_FACTOR: u32 = 10;
 
+/// A standby counts as ready for this long after its last report, so that replacing it starts no checkpoint.
+const STANDBY_GRACE_PERIOD: Duration = Duration::from_secs(60);
+const DISK_CACHE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+
+impl PartitionReader {
+    pub fn record_ready_standby(&self) {
+        *self.standby_expiry_time.lock() = self.archive.get_monotonic_time() + STANDBY_GRACE_PERIOD;
+    }
+
+    pub(super) fn has_ready_standby(&self) -> bool {
+        self.archive.get_monotonic_time() < *self.standby_expiry_time.lock()
+    }
+}
+
 /// Runs until the partition's epoch ends.
 pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<KnownLog>) {
     tokio::select! {
@@ -36,6 +51,7 @@ pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<Kn
         () = track_backlog(&reader) => {}
         () = run_checkpoints(&reader) => {}
         () = run_compactions(&reader) => {}
+        Some(()) = fill_disk_cache(&reader) => {}
         () = run_garbage_collections(&reader), if reader.archive.config().garbage_collection_interval_seconds > 0 => {}
     }
 }
@@ -49,6 +65,30 @@ async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
                 report_failure("segment_index", reader.partition, error);
                 sleep(RETRY_DELAY).await;
             }
+        }
+    }
+}
+
+/// Downloads the blocks of small databases that this host has neither written nor followed as a standby, or has lost.
+/// Returns only if the node has no disk cache.
+async fn fill_disk_cache(reader: &PartitionReader) -> Option<()> {
+    let archive = &reader.archive.to_background();
+    let cache = archive.shared.disk_cache.get()?;
+    loop {
+        sleep(DISK_CACHE_CHECK_INTERVAL.mul_f64(archive.generate_jitter())).await;
+        let ranges = {
+            let state = reader.state.read();
+            let mut ranges =
+                plan_downloads(state.view.log_runs.iter().flat_map(|log_run| log_run.run.iterate_blocks()));
+            ranges.extend(state.plan_layer_downloads(|_| false).initial);
+            ranges
+        };
+        let is_full = || !cache.has_space_for_owner();
+        if !ranges.is_empty()
+            && !is_full()
+            && let Err(error) = Box::pin(archive.download_ranges(ranges, &is_full)).await
+        {
+            tracing::debug!(partition = %reader.partition, %error, "cannot fill the disk cache");
         }
     }
 }
@@ -100,7 +140,21 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
     }
 }
 
+/// Selecting layers visits each of their entities, so new segments do not repeat it.
+async fn wait_for_new_layer(reader: &PartitionReader) {
+    let get_layers = || reader.get_view().manifest.body.checkpoint.layers.clone();
+    let initial_layers = get_layers();
+    loop {
+        let changed = reader.changed.notified();
+        if get_layers() != initial_layers {
+            return;
+        }
+        changed.await;
+    }
+}
+
 async fn run_compactions(reader: &Arc<PartitionReader>) {
+    let interval = reader.archive.get_poll_interval().min(STANDBY_GRACE_PERIOD);
     loop {
         let changed = reader.changed.notified();
         if select_layers(reader, &reader.state.read(), LayerKind::Compaction).is_some() {
@@ -111,8 +165,10 @@ async fn run_compactions(reader: &Arc<PartitionReader>) {
             if !handle_result(reader, "compaction", start_time, result).await {
                 return;
             }
+            _ = timeout(reader.archive.get_poll_interval(), changed).await;
+        } else {
+            _ = timeout(interval, wait_for_new_layer(reader)).await;
         }
-        _ = timeout(reader.archive.get_poll_interval(), changed).await;
     }
 }
 

@@ -1,14 +1,18 @@
 //! The current view of one partition, with the metadata of its entities.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use indexmap::IndexMap;
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::partition_manifest::{LayerId, LayerKind, Ownership, PartitionManifest};
 use pindb_protocol::{EntityKey, EntityMetadata, Epoch, PartitionId, Sequence};
 
 use super::replay::ChunkDeltas;
+use super::run::Run;
 use super::stale_reads::retry_stale_read;
 use super::view::{LogSource, View, ViewUpdates};
 use crate::Archive;
@@ -30,13 +34,18 @@ pub(crate) struct PartitionReader {
     pub last_suspect_layer: Mutex<Option<LayerId>>,
     /// Whether the latest checkpoint failed because of damage.
     pub is_checkpoint_blocked: AtomicBool,
+    /// Maintenance counts on a standby until this monotonic time.
+    pub standby_expiry_time: Mutex<Duration>,
+    /// The first keys of `state.entities`, up to the latest listing.
+    ordered_keys: Mutex<BTreeSet<EntityKey>>,
     update_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone)]
 pub(crate) struct ReaderState {
     pub view: Arc<View>,
-    pub entities: BTreeMap<EntityKey, ArchivedEntity>,
+    /// Entries are only appended, so the order of iteration does not depend on the hasher.
+    pub entities: IndexMap<EntityKey, ArchivedEntity>,
     /// For each database that is paged in on demand, the deltas from its layers up to its restored sequence.
     /// An entry is removed once the layers reach that sequence.
     pub overlays: BTreeMap<EntityKey, (Sequence, ChunkDeltas)>,
@@ -53,7 +62,7 @@ pub(crate) struct ArchivedEntity {
 
 impl ReaderState {
     pub fn new(partition: PartitionId) -> Self {
-        Self { view: Arc::new(View::new(partition)), entities: BTreeMap::new(), overlays: BTreeMap::new() }
+        Self { view: Arc::new(View::new(partition)), entities: IndexMap::new(), overlays: BTreeMap::new() }
     }
 
     /// `view` and `updates` are the result of `load_successor` on the current view.
@@ -73,7 +82,7 @@ impl ReaderState {
         }
         self.overlays.retain(|key, (sequence, _)| self.entities[key].layer_sequence < *sequence);
         for (view, is_obsolete) in [(&*self.view, true), (&view, false)] {
-            let parts = view.iterate_runs().flat_map(|run| &*run.cached_parts);
+            let parts = view.iterate_runs().flat_map(Run::iterate_cached_parts);
             parts.for_each(|part| part.is_obsolete.store(is_obsolete, Ordering::Relaxed));
         }
         self.view = Arc::new(view);
@@ -132,6 +141,8 @@ impl PartitionReader {
             compaction_inputs: Mutex::default(),
             last_suspect_layer: Mutex::default(),
             is_checkpoint_blocked: AtomicBool::new(false),
+            standby_expiry_time: Mutex::default(),
+            ordered_keys: Mutex::default(),
             update_lock: tokio::sync::Mutex::new(()),
         };
         let manifest = Versioned { version: 0, body: manifest.clone() };
@@ -147,6 +158,32 @@ impl PartitionReader {
 
     pub fn get_view(&self) -> Arc<View> {
         self.state.read().view.clone()
+    }
+
+    /// Visits the entities from `start` on in key order, for as long as `visitor` returns true.
+    pub fn visit_key_range(
+        &self,
+        start: Bound<&EntityKey>,
+        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
+    ) {
+        let mut keys = self.ordered_keys.lock();
+        let new_keys = Vec::from_iter(self.state.read().entities[keys.len()..].keys().cloned());
+        keys.extend(new_keys);
+        for key in keys.range::<EntityKey, _>((start, Bound::Unbounded)) {
+            let metadata = self.state.read().get_entity(key).metadata;
+            if !visitor(key, &metadata) {
+                return;
+            }
+        }
+    }
+
+    /// Whether the disk cache has every block of `key`, and those hold at most `max_content_bytes` uncompressed.
+    pub fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool {
+        let mut content_bytes = 0;
+        self.get_view().iterate_runs().flat_map(|run| run.find_blocks(key, 0..=u32::MAX)).all(|block| {
+            content_bytes += u64::from(block.content_bytes);
+            content_bytes <= max_content_bytes && block.is_on_disk()
+        })
     }
 
     /// Advances the view to the log manifests from `source`, and to `manifest` unless that is older.

@@ -1,7 +1,7 @@
 //! A run's index in the compact form that stays in memory, and the reads that load it.
 
 use std::cmp::Ordering;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentRefer
 use crate::Archive;
 use crate::disk_cache::CachedPart;
 use crate::error::{ArchiveError, Result};
-use crate::format::frame::report_malformed;
+use crate::format::frame::{has_valid_checksum, report_malformed};
 use crate::format::paths::{format_layer_path, format_segment_path};
 use crate::format::run::{BlockSpan, BlockSummary, RunIndex};
 use crate::format::segment::{Section, SectionHeader, decode_directory, slice_range};
@@ -102,7 +102,8 @@ pub(crate) struct Run {
     regions: Arc<[Region]>,
     first_block_offset: u64,
     /// The entry of each part in the disk cache, which keeps it there.
-    pub cached_parts: Arc<[Arc<CachedPart>]>,
+    cached_parts: Arc<[Arc<CachedPart>]>,
+    index_part: Arc<CachedPart>,
 }
 
 #[derive(Clone)]
@@ -166,6 +167,10 @@ impl Run {
         (0..self.summary.blocks.len()).map(|block_index| self.locate_block(block_index))
     }
 
+    pub fn iterate_cached_parts(&self) -> impl Iterator<Item = &Arc<CachedPart>> {
+        self.cached_parts.iter().chain([&self.index_part])
+    }
+
     fn locate_block(&self, block_index: usize) -> BlockAddress {
         let (offset, block) = self.summary.blocks[block_index];
         let start = self.first_block_offset + offset;
@@ -182,10 +187,41 @@ impl Run {
 }
 
 impl Archive {
+    /// The entry in the disk cache of a section that was encoded at `time_ms` into `block_bytes` bytes.
+    pub(crate) fn get_section_part(
+        &self,
+        log_id: LogId,
+        header: SectionHeader,
+        time_ms: u64,
+        block_bytes: u64,
+    ) -> Arc<CachedPart> {
+        // One batch index never has two payloads (R3). The time and the size tell two encodings of them apart.
+        let SectionHeader { partition, epoch, first_batch, last_batch } = header;
+        self.get_cached_part(&format!(
+            "{log_id} {partition} {epoch} {first_batch} {last_batch} {time_ms} {block_bytes}"
+        ))
+    }
+
+    async fn download_index(
+        &self,
+        path: &Arc<str>,
+        part: &Arc<CachedPart>,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let content = self.read_index_range(path, range.clone()).await?;
+        self.to_background().copy_index_to_disk(part, range.start, vec![content.clone()]);
+        Ok(content)
+    }
+
     pub(crate) async fn load_layer(&self, layer: &LayerReference) -> Result<(Run, EntityUpdates)> {
         let path: Arc<str> = format_layer_path(&layer.id, layer.part_count.saturating_sub(1)).into();
         let index_range = layer.index_offset..layer.index_offset.saturating_add(layer.index_bytes);
-        let frame = self.read_index_range(&path, index_range).await?;
+        let index_part = self.get_index_part(&path);
+        let frame =
+            match self.read_index_from_disk(&index_part, index_range.clone(), has_valid_checksum).await {
+                Some(frame) => frame,
+                None => self.download_index(&path, &index_part, index_range).await?,
+            };
         let decoded = self.run_decoder(move || RunSummary::decode(&frame)).await;
         let (summary, updates) = match decoded {
             Ok(decoded) => decoded,
@@ -206,7 +242,10 @@ impl Archive {
             })
             .collect();
         let cached_parts = regions.iter().map(|region| self.get_cached_part(&region.path)).collect();
-        Ok((Run { summary: Arc::new(summary), regions, first_block_offset: 0, cached_parts }, updates))
+        Ok((
+            Run { summary: Arc::new(summary), regions, first_block_offset: 0, cached_parts, index_part },
+            updates,
+        ))
     }
 
     pub(crate) async fn read_directory(
@@ -214,19 +253,17 @@ impl Archive {
         log_id: LogId,
         segment: &SegmentReference,
     ) -> Result<Vec<Section>> {
-        Ok(self.read_suffix(log_id, segment, segment.index_offset).await?.0)
+        let path: Arc<str> = format_segment_path(log_id, segment).into();
+        match self.read_directory_from_disk(&self.get_index_part(&path), segment.object_bytes).await {
+            Some(sections) => Ok(sections),
+            None => Ok(self.read_suffix(&path, segment.index_offset..segment.object_bytes).await?.0),
+        }
     }
 
-    /// Returns the segment's directory, and its bytes from `offset` on.
-    async fn read_suffix(
-        &self,
-        log_id: LogId,
-        segment: &SegmentReference,
-        offset: u64,
-    ) -> Result<(Vec<Section>, Bytes)> {
-        let path = format_segment_path(log_id, segment).into();
-        let suffix = self.read_index_range(&path, offset..segment.object_bytes).await?;
-        Ok((decode_directory(&suffix).map_err(|error| ArchiveError::from_damage(&path, error))?, suffix))
+    /// Returns a segment's directory, and its bytes `range`, which end the object.
+    async fn read_suffix(&self, path: &Arc<str>, range: Range<u64>) -> Result<(Vec<Section>, Bytes)> {
+        let suffix = self.read_index_range(path, range).await?;
+        Ok((decode_directory(&suffix).map_err(|error| ArchiveError::from_damage(path, error))?, suffix))
     }
 
     /// Loads the segment's runs within `range`. A merge copies runs unchanged, so the indexes of those in
@@ -238,8 +275,24 @@ impl Archive {
         known_runs: &[LogRun],
     ) -> Result<(Vec<LogRun>, EntityUpdates)> {
         let is_read_whole = segment.object_bytes <= MAX_WHOLE_SEGMENT_BYTES;
-        let suffix_offset = if is_read_whole { 0 } else { segment.index_offset };
-        let (mut sections, suffix) = self.read_suffix(range.log_id, segment, suffix_offset).await?;
+        let path: Arc<str> = format_segment_path(range.log_id, segment).into();
+        let index_part = self.get_index_part(&path);
+        let (mut sections, suffix) =
+            match self.read_directory_from_disk(&index_part, segment.object_bytes).await {
+                Some(sections) => (sections, Bytes::new()),
+                None => {
+                    let offset = if is_read_whole { 0 } else { segment.index_offset };
+                    let (sections, suffix) = self.read_suffix(&path, offset..segment.object_bytes).await?;
+                    let indexes = slice_range(&suffix, offset, &(segment.index_offset..segment.object_bytes));
+                    self.to_background().copy_index_to_disk(
+                        &index_part,
+                        segment.index_offset,
+                        Vec::from_iter(indexes),
+                    );
+                    (sections, suffix)
+                }
+            };
+        let suffix_offset = segment.object_bytes - suffix.len() as u64;
         sections.retain(|Section { header, .. }| {
             (header.partition, header.epoch) == (range.partition, range.epoch)
                 && header.last_batch >= range.first_batch
@@ -247,7 +300,6 @@ impl Archive {
         let (Some(first), Some(last)) = (sections.first(), sections.last()) else {
             return Ok(Default::default());
         };
-        let path: Arc<str> = format_segment_path(range.log_id, segment).into();
         // If the whole segment was read, its entry in the read cache is the region's only extent.
         let (start, end) =
             if is_read_whole { (0, segment.object_bytes) } else { (first.blocks.start, last.blocks.end) };
@@ -262,8 +314,11 @@ impl Archive {
         let (indexes, indexes_offset) =
             if suffix_offset <= first.index.start || summaries.iter().all(Option::is_some) {
                 (suffix, suffix_offset)
+            } else if let Some(indexes) = self.read_section_indexes_from_disk(&index_part, &sections).await {
+                (indexes, first.index.start)
             } else {
-                (self.read_index_range(&path, first.index.start..last.index.end).await?, first.index.start)
+                let index_range = first.index.start..last.index.end;
+                (self.download_index(&path, &index_part, index_range).await?, first.index.start)
             };
         let decode_section = move |(section, summary): (Section, Option<Arc<RunSummary>>)| {
             let decoded = match summary {
@@ -295,12 +350,8 @@ impl Archive {
                 ));
             }
             all_updates.extend(updates);
-            // One batch index never has two payloads (R3). The time and the size tell two encodings of them apart.
-            let SectionHeader { partition, epoch, first_batch, last_batch } = header;
-            let (log_id, time_ms) = (range.log_id, summary.time_ms);
-            let name =
-                format!("{log_id} {partition} {epoch} {first_batch} {last_batch} {time_ms} {block_bytes}");
-            let cached_parts = Arc::new([self.get_cached_part(&name)]);
+            let cached_parts =
+                Arc::new([self.get_section_part(range.log_id, header, summary.time_ms, block_bytes)]);
             runs.push(LogRun {
                 header,
                 run: Run {
@@ -308,6 +359,7 @@ impl Archive {
                     regions: regions.clone(),
                     first_block_offset: blocks.start,
                     cached_parts,
+                    index_part: index_part.clone(),
                 },
             });
         }

@@ -17,7 +17,7 @@ use crate::restore::run::{BlockAddress, compute_fingerprint};
 const CONCURRENT_URGENT_DOWNLOADS: usize = 16;
 
 /// The ranges of a partition's layers that the disk cache lacks.
-pub(super) struct LayerDownloads {
+pub(crate) struct LayerDownloads {
     /// What first calls read: whole small databases, and the start of the others.
     pub initial: Vec<BlockAddress>,
     /// The rest of the databases that are paged in on demand.
@@ -27,7 +27,7 @@ pub(super) struct LayerDownloads {
 impl ReaderState {
     /// Leaves out the entities for which `is_prepared` holds. A busy entity fills most of each new layer, and the
     /// standby already has those commits from the segments.
-    pub(super) fn plan_layer_downloads(&self, is_prepared: impl Fn(&EntityKey) -> bool) -> LayerDownloads {
+    pub(crate) fn plan_layer_downloads(&self, is_prepared: impl Fn(&EntityKey) -> bool) -> LayerDownloads {
         let (mut initial, mut remaining) = (Vec::new(), Vec::new());
         // After a split, layers also hold the entities of other partitions.
         let fingerprints = std::cell::LazyCell::new(|| {
@@ -60,7 +60,7 @@ impl ReaderState {
 impl Archive {
     /// Downloads `ranges` into the disk cache. Returns `false` if it stopped early because `should_stop` held, which
     /// it checks before each range but the first.
-    pub(super) async fn download_ranges(
+    pub(crate) async fn download_ranges(
         &self,
         ranges: Vec<BlockAddress>,
         should_stop: &(dyn Fn() -> bool + Sync),

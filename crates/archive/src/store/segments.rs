@@ -7,9 +7,10 @@ use object_store::PutPayload;
 use pindb_protocol::{Batch, Entry, LogId, LogManifest, PartitionId, SegmentReference};
 
 use crate::Archive;
+use crate::disk_cache::PartContent;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::format_segment_path;
-use crate::format::segment::{EncodedSegment, decode_entries};
+use crate::format::segment::{EncodedSegment, Section, decode_entries};
 
 /// Smaller segments never wait for checkpoints.
 const MIN_DELAYED_SEGMENT_BYTES: usize = 4 << 20;
@@ -22,8 +23,9 @@ impl Archive {
     pub async fn upload_segment(&self, log_id: LogId, batches: &[Batch]) -> Result<SegmentReference> {
         assert!(batches.is_sorted_by(|left, right| left.index.next() == right.index), "batches have a gap");
         let (first_batch, last_batch) = (batches[0].index, batches[batches.len() - 1].index);
-        if batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_DELAYED_SEGMENT_BYTES
-            && self.get_known_log(log_id).is_some_and(|log| log.is_local())
+        let is_own_log = self.is_own_log(log_id);
+        if is_own_log
+            && batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_DELAYED_SEGMENT_BYTES
         {
             self.wait_for_checkpoints().await;
         }
@@ -33,6 +35,14 @@ impl Archive {
             .tasks
             .run_blocking(move || EncodedSegment::from_batches(&batches, time_ms))
             .await?;
+        let sections = encoded.directory.iter().map(|Section { header, blocks, .. }| PartContent {
+            part: self.get_section_part(log_id, *header, time_ms, blocks.end - blocks.start),
+            offset: 0,
+            slices: encoded.select_slices(blocks),
+        });
+        if is_own_log {
+            self.copy_to_disk(sections.collect());
+        }
         self.put_segment(log_id, encoded, SegmentReference { first_batch, last_batch, ..Default::default() })
             .await
     }
@@ -69,9 +79,20 @@ impl Archive {
         encoded: EncodedSegment,
         template: SegmentReference,
     ) -> Result<SegmentReference> {
-        let EncodedSegment { slices, object_bytes, index_offset } = encoded;
+        let EncodedSegment { object_bytes, index_offset, .. } = encoded;
         let segment = SegmentReference { id: self.generate_random(), object_bytes, index_offset, ..template };
-        self.put_object(&format_segment_path(log_id, &segment), PutPayload::from_iter(slices)).await?;
+        let path = format_segment_path(log_id, &segment);
+        if let Some(first) = encoded.directory.first().filter(|_| self.is_own_log(log_id)) {
+            let indexes = encoded.select_slices(&(first.index.start..object_bytes));
+            self.copy_index_to_disk(&self.get_index_part(&path), first.index.start, indexes);
+        }
+        self.put_object(&path, PutPayload::from_iter(encoded.slices)).await?;
+        let kind = if segment.merge_level == 0 { "segment" } else { "merge" };
+        metrics::counter!("pindb_archive_uploaded_bytes_total", "kind" => kind).increment(object_bytes);
         Ok(segment)
+    }
+
+    fn is_own_log(&self, log_id: LogId) -> bool {
+        self.get_known_log(log_id).is_some_and(|log| log.is_local())
     }
 }

@@ -10,6 +10,7 @@ mod host;
 mod maintenance;
 mod manifests;
 mod model;
+mod owner_cache;
 mod randomized;
 mod repair;
 mod restore;

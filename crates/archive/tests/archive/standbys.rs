@@ -16,9 +16,9 @@ use crate::host::{Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_ea
 use crate::model::{Model, create_key};
 
 /// Real files with unlimited space, whose reads return wrong bytes while `is_corrupt` is set.
-struct Faulty<T> {
-    inner: T,
-    is_corrupt: Arc<AtomicBool>,
+pub struct Faulty<T> {
+    pub inner: T,
+    pub is_corrupt: Arc<AtomicBool>,
 }
 
 impl CacheDisk for Faulty<Arc<LocalCacheDisk>> {
@@ -203,16 +203,24 @@ async fn the_disk_cache_drops_replaced_objects_survives_a_restart_and_replaces_d
     let cached_bytes: u64 = fixture.disk.list_files().unwrap().iter().map(|file| file.1).sum();
     assert!((50_000..fixture.store.get_stored_bytes().await).contains(&cached_bytes), "{cached_bytes}");
 
-    fixture.successor = fixture.cluster.start_host().await;
-    fixture.successor.archive.attach_disk_cache(fixture.disk.clone()).unwrap();
-    fixture.standby = PartitionStandby::new(&fixture.successor.archive, ROOT_PARTITION);
     fixture.owner.partitions[&ROOT_PARTITION].1.stop();
-    *fixture.store.state.lock() = StoreState::default();
-    assert_eq!(fixture.catch_up().await, Ok(true));
-    assert!(fixture.store.state.lock().get_bytes < cached_bytes / 10);
+    assert_eq!(restart_standby(&mut fixture).await, 0);
 
     std::fs::remove_dir_all(fixture.directory.path()).unwrap();
     sleep_seconds(70).await;
     assert_eq!(fixture.catch_up().await, Ok(true));
+    // A running process has the indexes in memory, so only the next one reads them again.
+    assert!(restart_standby(&mut fixture).await < cached_bytes / 100);
     assert_eq!(fixture.disk.list_files().unwrap().iter().map(|file| file.1).sum::<u64>(), cached_bytes);
+}
+
+/// Returns the number of bytes that the new process reads from the object store to catch up.
+async fn restart_standby(fixture: &mut Fixture) -> u64 {
+    fixture.successor = fixture.cluster.start_host().await;
+    fixture.successor.archive.attach_disk_cache(fixture.disk.clone()).unwrap();
+    fixture.standby = PartitionStandby::new(&fixture.successor.archive, ROOT_PARTITION);
+    *fixture.store.state.lock() = StoreState::default();
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    fixture.store.state.lock().get_bytes
 }

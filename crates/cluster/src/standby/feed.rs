@@ -166,6 +166,11 @@ async fn send_update(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, standby: NodeI
     let partitions = Vec::from_iter(update.partitions.iter().map(|followed| followed.manifest.partition));
     let reply =
         send_request(&membership.context, &standby, update, membership.config.get_node_timeout()).await;
+    let ready =
+        std::iter::zip(&partitions, reply.iter().flatten()).filter(|(_, report)| is_report_ready(report));
+    ready
+        .filter_map(|(&partition, _)| owned.get_source(partition))
+        .for_each(|source| source.record_ready_standby());
     let (mut replies, mut reports) = (reply.into_iter().flatten(), owned.standby_reports.lock());
     for partition in partitions {
         reports.insert((partition, standby.clone()), replies.next().unwrap_or_default());

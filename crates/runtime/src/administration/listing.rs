@@ -1,6 +1,7 @@
 //! Lists of a host's entities, from memory.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,20 @@ impl ListQuery {
             && key.name().starts_with(&self.name_prefix)
             && self.after.as_ref().is_none_or(|after| key > after)
     }
+
+    /// A key that no match precedes.
+    fn get_start_key(&self) -> Option<EntityKey> {
+        let first_name = if self.name_prefix.is_empty() { "\0" } else { &self.name_prefix };
+        self.class.as_ref().and_then(|class| EntityKey::new(class, first_name).ok()).max(self.after.clone())
+    }
+
+    /// Whether neither `key` nor any later key matches.
+    fn is_past_end(&self, key: &EntityKey) -> bool {
+        self.class.as_deref().is_some_and(|class| {
+            (key.class(), key.name()) > (class, &self.name_prefix)
+                && !(key.class() == class && key.name().starts_with(&self.name_prefix))
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,16 +62,18 @@ async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
     matches!(tokio::time::timeout(QUORUM_TIMEOUT, receiver).await, Ok(Ok(Ok(())))).then(|| log.log_id())
 }
 
-/// Visits every key of `owned_partitions`, so it blocks for milliseconds.
+/// Visits every cached entity of `owned_partitions`, so it blocks for milliseconds.
 fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
-    let (mut entities, mut partitions) = (BTreeMap::new(), Vec::new());
+    let (mut entities, mut partitions, start_key) = (BTreeMap::new(), Vec::new(), query.get_start_key());
+    // Returns whether a later key can still be in the result.
     let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
         if query.matches(key) && metadata.exists() {
             entities.insert(key.clone(), metadata);
             if entities.len() > query.limit {
-                entities.pop_last();
+                return entities.pop_last().is_some_and(|(last_key, _)| last_key != *key);
             }
         }
+        !query.is_past_end(key)
     };
     for partition in owned_partitions {
         // The table is read first, because an entity leaves it only once the archive has its latest commit.
@@ -67,11 +84,12 @@ fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> En
         if partition.is_closed() {
             continue;
         }
-        partition.owned.source.visit_entities(&mut |key, archived| {
+        let start = start_key.as_ref().map_or(Bound::Unbounded, Bound::Included);
+        partition.owned.source.visit_key_range(start, &mut |key, archived| {
             let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
-            add_entity(key, newer.unwrap_or(*archived));
+            add_entity(key, newer.unwrap_or(*archived))
         });
-        cached.into_iter().for_each(|(key, metadata)| add_entity(key, metadata));
+        cached.into_iter().for_each(|(key, metadata)| _ = add_entity(key, metadata));
         partitions.push(partition.owned.partition);
     }
     EntityListing { entities: entities.into_iter().collect(), partitions }

@@ -72,7 +72,6 @@ impl EntityState {
             }
         }
         self.stored = Some(deleted);
-        slot.partition.idle_entities.remove_entity(&slot.key);
         if exists {
             self.disconnect_from_old_database(slot);
         }

@@ -1,6 +1,7 @@
 //! An archive that replays records into whole database images and verifies each of them.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -18,6 +19,7 @@ struct SourceState {
     entities: BTreeMap<EntityKey, (EntityMetadata, Vec<u8>)>,
     error: Option<RestoreError>,
     restore_count: usize,
+    has_disk_cache: bool,
 }
 
 impl SourceState {
@@ -51,6 +53,11 @@ impl MemorySource {
         self.0.lock().error = error;
     }
 
+    /// Makes every entity count as being on the local disk.
+    pub fn enable_disk_cache(&self) {
+        self.0.lock().has_disk_cache = true;
+    }
+
     /// The number of single entities that were requested.
     pub fn get_restore_count(&self) -> usize {
         self.0.lock().restore_count
@@ -64,6 +71,21 @@ impl PartitionSource for MemorySource {
 
     fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
         self.0.lock().entities.iter().for_each(|(key, (metadata, _))| visitor(key, metadata));
+    }
+
+    fn visit_key_range(
+        &self,
+        start: Bound<&EntityKey>,
+        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
+    ) {
+        let entities = &self.0.lock().entities;
+        _ = entities
+            .range::<EntityKey, _>((start, Bound::Unbounded))
+            .all(|(key, entity)| visitor(key, &entity.0));
+    }
+
+    fn is_entity_on_disk(&self, _: &EntityKey, _: u64) -> bool {
+        self.0.lock().has_disk_cache
     }
 
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {

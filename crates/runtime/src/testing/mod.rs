@@ -128,9 +128,9 @@ impl TestHost {
         self.log.take_confirmed_records().iter().for_each(|record| self.source.apply_record(record));
     }
 
-    /// The number of entities that are kept in compact form, with all their pages in the spill files.
-    pub fn count_idle_entities(&self) -> usize {
-        self.runtime.list_open_partitions().iter().map(|partition| partition.idle_entities.get_count()).sum()
+    /// The number of entities that have a slot.
+    pub fn count_cached_entities(&self) -> usize {
+        self.runtime.list_open_partitions().iter().map(|partition| partition.table.lock().slots.len()).sum()
     }
 
     /// Loses all memory and unconfirmed commits, and serves the confirmed ones on a new log.

@@ -1,24 +1,37 @@
 use crate::fixtures::*;
 
-#[tokio::test]
-async fn idle_entities_resume_from_the_spill_files_without_a_restore() {
-    let host = start_host_with(HostConfig { cache_mib: 16, ..Default::default() });
-    let run_sql = async |index: usize, sql: &str| host.run_sql("Counter", &index.to_string(), sql).await;
-    for index in 0..60 {
-        run_sql(index, "CREATE TABLE large (id INTEGER PRIMARY KEY, data)").await.unwrap();
-        run_sql(index, &format!("INSERT INTO large VALUES ({index}, randomblob(1000000))")).await.unwrap();
-    }
-    assert_eq!(host.count_idle_entities(), 0, "an entity that is not archived must keep its slot");
-    host.archive_log();
-    wait_until(async || host.count_idle_entities() >= 20).await;
+const ENTITY_COUNT: usize = 20;
+/// Long enough for three passes of the eviction clock.
+const EVICTION_DURATION: std::time::Duration = std::time::Duration::from_millis(800);
 
-    host.runtime.execute(Request::new(create_key("0"), Operation::Delete)).await.unwrap();
-    assert_refused(run_sql(0, "SELECT id FROM large").await, ErrorCode::SqlError);
-    for index in 1..60 {
-        let sql = "UPDATE large SET id = id + 1 RETURNING id, length(data), last_insert_rowid()";
-        assert_eq!(run_sql(index, sql).await.unwrap(), json!([[index + 1, 1_000_000, index]]));
+#[tokio::test]
+async fn a_small_idle_entity_is_dropped_once_the_disk_cache_has_its_latest_commit() {
+    let host = start_host_with(HostConfig { small_database_percent: 0, ..Default::default() });
+    let run_sql = async |index: usize, sql: &str| host.run_sql("Counter", &index.to_string(), sql).await;
+    for index in 0..ENTITY_COUNT {
+        run_sql(index, "CREATE TABLE items (id INTEGER PRIMARY KEY, data)").await.unwrap();
+        run_sql(index, &format!("INSERT INTO items VALUES ({index}, NULL)")).await.unwrap();
     }
+    run_sql(1, "UPDATE items SET data = randomblob(1000000)").await.unwrap();
+    host.archive_log();
+    tokio::time::sleep(EVICTION_DURATION).await;
+    assert_eq!(host.count_cached_entities(), ENTITY_COUNT, "a restore would need the object store");
+
+    run_sql(2, "UPDATE items SET data = 'unarchived'").await.unwrap();
+    host.source.enable_disk_cache();
+    wait_until(async || host.count_cached_entities() <= 2).await;
+    tokio::time::sleep(EVICTION_DURATION).await;
+    assert_eq!(host.count_cached_entities(), 2, "the large entity and the unarchived one must stay");
+    assert_eq!(run_sql(2, "SELECT data FROM items").await.unwrap(), json!([["unarchived"]]));
+
+    for index in 1..ENTITY_COUNT {
+        let rows = run_sql(index, "UPDATE items SET id = id + 1 RETURNING id").await.unwrap();
+        assert_eq!(rows, json!([[index + 1]]));
+    }
+    assert_eq!(host.source.get_restore_count(), ENTITY_COUNT - 3);
+    host.runtime.execute(Request::new(create_key("0"), Operation::Delete)).await.unwrap();
+    assert_refused(run_sql(0, "SELECT id FROM items").await, ErrorCode::SqlError);
     // The archive verifies each commit's sequence and page checksums.
     host.archive_log();
-    assert_eq!(host.source.get_restore_count(), 0);
+    wait_until(async || host.count_cached_entities() == 1).await;
 }

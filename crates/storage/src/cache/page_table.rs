@@ -15,10 +15,6 @@ use super::spill::SpillAddress;
 use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
-mod spilled_pages;
-
-pub(crate) use self::spilled_pages::SpilledPages;
-
 pub(crate) struct PageTable {
     pub cache: Arc<Cache>,
     state: Mutex<TableState>,

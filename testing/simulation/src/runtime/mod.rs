@@ -28,6 +28,8 @@ impl RuntimeSettings {
     pub fn generate(random: &mut Rng) -> Self {
         let host = HostConfig {
             max_cached_instances: choose(random, &[0, 2, 128]),
+            // Each idle entity without an instance is dropped as soon as it is archived.
+            small_database_percent: 0,
             quorum_reads: random.u8(..8) == 0,
             default_timeout_ms: choose(random, &[500, 3000]),
             max_operations_per_entity: choose(random, &[8, 10_000]),

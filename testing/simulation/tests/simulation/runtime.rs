@@ -34,6 +34,7 @@ fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
     let mechanisms = [
         "entity_calls",
         "alarm_runs",
+        "dropped_databases",
         "resumed_durable_calls",
         "cancelled_calls",
         "queue_time_refusals",

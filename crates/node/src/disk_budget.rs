@@ -1,0 +1,44 @@
+//! Derives the limits of the spill files and of the disk cache from the size of the data directory's file system.
+
+use crate::NodeConfig;
+
+/// Stands for the size of a file system that reports none.
+const ASSUMED_DISK_MIB: u64 = 64 << 10;
+/// Each spilled page of 4 KiB takes 24 bytes of memory, so this ratio spends up to a tenth of the memory budget.
+const MAX_SPILL_TO_MEMORY_RATIO: u64 = 16;
+
+/// Replaces the limits that are 0. `node.memory_mib` must have its final value.
+pub(crate) fn apply_disk_budget(config: &mut NodeConfig) {
+    let usage = rustix::fs::statvfs(&config.node.data_directory).ok();
+    let disk_mib =
+        usage.map(|usage| (usage.f_blocks * usage.f_frsize) >> 20).filter(|&size_mib| size_mib > 0);
+    divide_disk(config, disk_mib.unwrap_or(ASSUMED_DISK_MIB));
+}
+
+fn divide_disk(config: &mut NodeConfig, disk_mib: u64) {
+    if config.archive.disk_cache_mib == 0 {
+        config.archive.disk_cache_mib = disk_mib.div_ceil(2);
+    }
+    if config.host.spill_mib == 0 {
+        let max_mib =
+            config.node.memory_mib.saturating_mul(MAX_SPILL_TO_MEMORY_RATIO).max(ASSUMED_DISK_MIB / 2);
+        config.host.spill_mib = (disk_mib * 3).div_ceil(4).min(max_mib);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limits_follow_the_disk_and_the_memory() {
+        for (disk_gib, memory_gib, expected_gib) in
+            [(32, 12, [16, 24]), (2000, 12, [1000, 192]), (100, 1, [50, 32])]
+        {
+            let mut config = NodeConfig::default();
+            config.node.memory_mib = memory_gib << 10;
+            divide_disk(&mut config, disk_gib << 10);
+            assert_eq!([config.archive.disk_cache_mib >> 10, config.host.spill_mib >> 10], expected_gib);
+        }
+    }
+}
