@@ -1,7 +1,10 @@
 //! `pindb call`, `pindb sql` and `pindb bench` against a local cluster.
 
+use std::process::Stdio;
+
 use pindb_bench::Report;
-use pindb_test_support::{TestCluster, create_command, run_command};
+use pindb_test_support::{Signal, TestCluster, create_command, run_command, wait_until};
+use rustix::process::{Pid, kill_process};
 
 #[tokio::test]
 async fn call_and_sql_reach_the_local_cluster() {
@@ -92,4 +95,21 @@ async fn bench_writes_to_every_entity_after_a_failover() {
     let report = run_local_benchmark(arguments).await;
     assert!(report.has_owner_changed);
     assert_eq!(report.failover.unwrap().all.count_successes(), 301);
+}
+
+#[tokio::test]
+async fn bench_stops_at_sigterm_while_its_cluster_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    // The nodes wait for a hundredth host, so they never become ready.
+    let settings = ["--set=cluster.initial_hosts=100", "--set=cluster.startup_wait_ms=600000"];
+    let mut command = create_command(&["bench", "--local", "--nodes=4"]);
+    let bench = command.args(settings).current_dir(&directory).stderr(Stdio::piped()).spawn().unwrap();
+    let pattern = format!("{}/.pindb/bench-*/**/*.log", directory.path().display());
+    let count_logs = || glob::glob(&pattern).unwrap().count();
+    wait_until("the object store and the nodes have started", async || (count_logs() >= 5).then_some(()))
+        .await;
+    kill_process(Pid::from_raw(bench.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    let message = String::from_utf8(bench.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(message.contains("terminated"), "{message}");
+    assert_eq!(count_logs(), 0);
 }

@@ -53,6 +53,12 @@ pub async fn run_on_temporary_cluster(
         nodes, sites, site_rtt_ms, overrides, native_binary, log_directory, ..
     } = cluster_options;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut wait_for_signal = async || {
+        tokio::select! {
+            _ = interrupt.recv() => anyhow::anyhow!("interrupted"),
+            _ = terminate.recv() => anyhow::anyhow!("terminated"),
+        }
+    };
     let mut bundle = bundle_example()?;
     if options.scenario.needs_benchmark_classes() {
         add_benchmark_classes(&mut bundle);
@@ -68,14 +74,17 @@ pub async fn run_on_temporary_cluster(
         overrides: overrides.clone(),
     };
     let application = native_binary.is_none().then(|| LocalApplication { bundle, secrets: [].into() });
-    let cluster = LocalCluster::start(cluster_options, application.as_ref()).await?;
+    // Cancelling the start kills the processes that it has spawned.
+    let cluster = tokio::select! {
+        result = LocalCluster::start(cluster_options, application.as_ref()) => result?,
+        error = wait_for_signal() => return Err(error),
+    };
     let cluster_file = cluster.get_cluster_file().clone();
     let client_config = cluster_file.create_client_config();
     let access = ClusterAccess { client_config, cluster_file: Some(cluster_file), is_temporary: true };
     let result = tokio::select! {
         result = run_benchmark(options, &access) => result,
-        _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
-        _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
+        error = wait_for_signal() => Err(error),
     };
     let logs = std::fs::read_dir(cluster.get_log_directory())?;
     cluster.stop().await;
