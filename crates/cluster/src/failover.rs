@@ -17,7 +17,7 @@ use tokio::sync::broadcast::error::RecvError;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::{Fact, FailoverEvent};
-use crate::membership::Membership;
+use crate::membership::{Membership, publish_closed_log};
 use crate::messages::{
     Claim, NotAccepting, Notify, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
 };
@@ -134,7 +134,7 @@ async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
 /// Asks successors to claim the partitions of a closed log.
 pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let (node_id, log_id) = (&log.writer.node_id, log.log_id);
-    cluster.membership.publish_facts(vec![Fact::LogClosed { node_id: node_id.clone(), log_id }]);
+    publish_closed_log(&cluster.membership, node_id, log_id);
     let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
     if partitions.is_empty() {
         return;

@@ -51,7 +51,7 @@ pub(super) async fn run_coordinator(
     membership.update_own_record(|record| record.is_coordinator = true);
     // A predecessor that still runs steps down at the first poll of this term.
     if let Some(node_id) = predecessor {
-        coordinator.peers.add_peer(membership, &node_id, &membership.context.site);
+        coordinator.peers.add_peer(membership, &node_id, &membership.context.site, term - 1);
     }
     tokio::select! {
         biased;
@@ -93,7 +93,7 @@ impl Coordinator {
             {
                 self.tasks.cancel();
             }
-            Subscriber::Coordinator { site, .. } => self.peers.add_peer(membership, sender, site),
+            Subscriber::Coordinator { site, term } => self.peers.add_peer(membership, sender, site, *term),
         }
         let change = self.feed.subscribe(&poll.subscriber);
         let reply = self.build_poll_reply(membership, &poll);

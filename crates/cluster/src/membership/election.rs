@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_archive::{Archive, ArchiveError};
-use pindb_protocol::{NodeId, SiteId};
+use pindb_protocol::{LogId, NodeId, SiteId};
 use pindb_transport::{PeerAddress, RequestError};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,9 @@ use super::change_feed::MAX_MESSAGE_FACTS;
 use super::coordinator::run_coordinator;
 use super::registration::update_registration;
 use super::subscription::{Subscription, SubscriptionError};
+use crate::directory::NodeEntry;
 use crate::fact::Fact;
-use crate::messages::{Publish, Subscriber, send_request};
+use crate::messages::{Notify, Publish, Subscriber, send_message, send_request};
 use crate::node_record::NodeState;
 use crate::retry::{into_archive_error, retry_until_success};
 
@@ -173,8 +174,35 @@ async fn follow_coordinator(
     tokio::select! {
         biased;
         result = receive_facts => result,
+        () = wait_until_failed_over(membership, coordinator) => Err(RequestError::NoReply.into()),
         never = send_outbox(membership, coordinator) => Ok(never),
     }
+}
+
+/// A host's relays detect its failure in about a quarter of `cluster.node_timeout_ms`.
+async fn wait_until_failed_over(membership: &Membership, node_id: &NodeId) {
+    membership.wait_for_directory(|directory| directory.get_node(node_id)?.get_open_log()).await;
+    let is_failed_over = |entry: &NodeEntry| entry.record.state == NodeState::Active && !entry.is_available();
+    membership
+        .wait_for_directory(|directory| is_failed_over(directory.get_node(node_id)?).then_some(()))
+        .await;
+}
+
+/// Publishes that a log is closed. If its writer was a coordinator, the nodes of that site are told directly.
+pub(crate) fn publish_closed_log(membership: &Membership, node_id: &NodeId, log_id: LogId) {
+    let facts = vec![Fact::LogClosed { node_id: node_id.clone(), log_id }];
+    let members: Vec<NodeId> = {
+        let directory = membership.read_directory();
+        let coordinator = directory.get_node(node_id).filter(|entry| {
+            entry.record.is_coordinator && entry.is_available() && entry.record.log_id == Some(log_id)
+        });
+        let nodes = coordinator.into_iter().flat_map(|entry| directory.iter_site_nodes(&entry.record.site));
+        nodes.filter(|entry| entry.is_available()).map(|entry| entry.record.node_id().clone()).collect()
+    };
+    for member in members.iter().filter(|member| ![node_id, membership.node_id()].contains(member)) {
+        send_message(&membership.context, member, Notify { facts: facts.clone() });
+    }
+    membership.publish_facts(facts);
 }
 
 /// Facts in flight when the coordinator is lost reach its successor by synchronization.

@@ -21,7 +21,7 @@ use tokio::sync::{Notify, watch};
 
 pub(crate) use self::coordinator::Coordinator;
 pub use self::election::read_coordinator_addresses;
-pub(crate) use self::election::run_membership;
+pub(crate) use self::election::{publish_closed_log, run_membership};
 use crate::config::ClusterConfig;
 use crate::directory::{Directory, SiteView};
 use crate::fact::Fact;

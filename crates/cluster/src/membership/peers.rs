@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::TaskScope;
 use pindb_protocol::{NodeId, SiteId};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use super::Membership;
 use super::change_feed::ChangeFeed;
@@ -28,6 +28,8 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Peer {
     site: SiteId,
+    /// The highest term in which the peer is known to have been a coordinator.
+    term: watch::Sender<u64>,
     /// `None` until the first attempt to synchronize has ended.
     is_connected: Option<bool>,
     round_trips: VecDeque<Duration>,
@@ -57,16 +59,34 @@ impl Peers {
         }
     }
 
-    pub fn add_peer(self: &Arc<Self>, membership: &Arc<Membership>, node_id: &NodeId, site: &SiteId) {
+    pub fn add_peer(
+        self: &Arc<Self>,
+        membership: &Arc<Membership>,
+        node_id: &NodeId,
+        site: &SiteId,
+        term: u64,
+    ) {
         let mut peers = self.peers.lock();
-        if node_id == membership.node_id() || peers.contains_key(node_id) {
+        if node_id == membership.node_id() {
             return;
         }
-        let peer = Peer { site: site.clone(), is_connected: None, round_trips: VecDeque::new() };
+        if let Some(peer) = peers.get(node_id) {
+            peer.term.send_if_modified(|known| std::mem::replace(known, term.max(*known)) < term);
+            return;
+        }
+        let (term, mut terms) = watch::channel(term);
+        let peer = Peer { site: site.clone(), term, is_connected: None, round_trips: VecDeque::new() };
         peers.insert(node_id.clone(), peer);
         let (this, membership, node_id) = (self.clone(), membership.clone(), node_id.clone());
         self.tasks.spawn(async move {
-            this.follow_peer(&membership, &node_id).await;
+            // In a later term the peer may be a new process, which will not answer the request that is in flight.
+            loop {
+                tokio::select! {
+                    biased;
+                    Ok(()) = terms.changed() => {}
+                    () = this.follow_peer(&membership, &node_id) => break,
+                }
+            }
             this.peers.lock().remove(&node_id);
             this.connections_changed.notify_one();
         });
@@ -164,7 +184,7 @@ impl Peers {
         let sites = list_sites(archive).await?;
         let reads = sites.iter().filter(|site| !self.is_site_connected(site)).map(|site| async {
             if let Some(manifest) = read_coordinator(membership, archive, site).await? {
-                self.add_peer(membership, &manifest.node_id, site);
+                self.add_peer(membership, &manifest.node_id, site, manifest.term);
             }
             Ok(())
         });
