@@ -17,6 +17,8 @@ use crate::messages::{GetTime, send_request};
 /// With the local clock this makes seven samples, of which three may be wrong.
 const PEER_COUNT: usize = 6;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Half of the peers suffice to confirm cluster time. The others are asked if that has not happened within this time.
+const OTHER_PEERS_DELAY: Duration = Duration::from_millis(200);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval while the local clock differs from cluster time or peers do not answer, and of the check for that.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,7 +52,10 @@ async fn collect_samples(
     clock: &ClusterClock,
     peers: &[NodeId],
 ) -> Vec<OffsetBounds> {
-    let mut replies = FuturesUnordered::from_iter(peers.iter().map(|peer| async {
+    let mut replies = FuturesUnordered::from_iter(peers.iter().enumerate().map(|(index, peer)| async move {
+        if index >= peers.len().div_ceil(2) {
+            tokio::time::sleep(OTHER_PEERS_DELAY).await;
+        }
         let start_time = membership.get_time();
         let time_us = send_request(&membership.context, peer, GetTime, REPLY_TIMEOUT).await.ok()?;
         Some(OffsetBounds::from_reading(time_us, start_time..membership.get_time()))
