@@ -125,6 +125,12 @@ pub(crate) async fn create_admin_token(archive: &Archive) -> anyhow::Result<Stri
     Ok(create_token(archive, "admin", &permissions).await?)
 }
 
+/// Whether the last process with this data directory started on the configured bucket.
+pub(crate) fn has_used_bucket(config: &NodeConfig) -> anyhow::Result<bool> {
+    let last_boot: Option<LastBoot> = read_record(&config.node.data_directory)?;
+    Ok(last_boot.is_some_and(|last_boot| last_boot.bucket_url == config.object_store.format_url()))
+}
+
 /// Checks that the bucket, the secret and the data directory belong together, and records the boot id of `instance`
 /// in both. Returns the cluster's protocol version. The first node on an unused bucket creates the cluster.
 pub(crate) async fn register_process(

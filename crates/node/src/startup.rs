@@ -80,8 +80,12 @@ pub(crate) async fn start_node(
         environment.clone(),
         archive_tasks,
     );
-    wait_for_object_store(|| async { Ok(archive.check_object_store().await?) }).await?;
-    wait_for_object_store(|| async { Ok(clock.sample_object_store(&archive).await?) }).await?;
+    // A bucket that has passed the checks before is checked again during the next steps, which saves half a second.
+    let mut store_checks = Some(start_store_checks(&tasks, &archive, &clock));
+    let is_bucket_new = !identity::has_used_bucket(&config)?;
+    if let Some(checks) = store_checks.take_if(|_| is_bucket_new) {
+        checks.await?;
+    }
 
     let instance = NodeInstance {
         node_id: config.node.id.as_str().into(),
@@ -155,6 +159,9 @@ pub(crate) async fn start_node(
         Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive), quarantine)?)
     })
     .await?;
+    if let Some(checks) = store_checks {
+        checks.await?;
+    }
 
     tracing::info!(node_id = config.node.id, boot_id = %context.instance.boot_id, url = description.url, "the node has started");
     let url = description.url.as_str().into();
@@ -186,6 +193,27 @@ pub(crate) async fn start_node(
     node.context.tasks.spawn(crash_reporter.report_next_crash(node.clone()));
     let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
     Ok((node, server))
+}
+
+/// Starts to check the object store's capabilities and to read its clock. The future yields the result of both.
+fn start_store_checks(
+    tasks: &TaskScope,
+    archive: &Archive,
+    clock: &Arc<ClusterClock>,
+) -> impl Future<Output = anyhow::Result<()>> + use<> {
+    let (checked_archive, archive, clock) = (archive.clone(), archive.clone(), clock.clone());
+    let check = tasks.spawn(async move {
+        wait_for_object_store(|| async { Ok(checked_archive.check_object_store().await?) }).await
+    });
+    let sample = tasks.spawn(async move {
+        wait_for_object_store(|| async { Ok(clock.sample_object_store(&archive).await?) }).await
+    });
+    async {
+        for task in [check, sample] {
+            task.await?.context("the node stopped while it checked the object store")??;
+        }
+        Ok(())
+    }
 }
 
 fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpListener> {
