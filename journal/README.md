@@ -21,6 +21,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [return-after-faults](return-after-faults.md) | Restarts under load, a freed disk, and the relays' reserve |
+| | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |
 | | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |

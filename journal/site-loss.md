@@ -92,4 +92,3 @@ The first version added a worker for every 640 waiting calls. The slowest of eig
   pause (3.0 to 3.6 s), and the calls of 7 s after a cut. It was not confirmed by changing the generator.
 - When the cut site's partitions returned, holds took up to 15 s. No move took over 0.74 s, and most receivers had idle cores and almost no
   requests. The generator's connections from before the cut were probably still in TCP's retransmission backoff.
-- Nothing moves partitions off a saturated host, unless two of its entities are hot.

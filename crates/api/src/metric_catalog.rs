@@ -80,6 +80,7 @@ define_catalog! {
     Histogram pindb_cluster_move_seconds: "The duration of a partition's planned move.";
     Gauge pindb_cluster_owned_partitions: "Partitions that this host serves.";
     Gauge pindb_cluster_protocol_version: "The protocol version that every node of the cluster understands.";
+    Counter pindb_cluster_saturation_moves_total: "Partitions that this host moved away because its cores were saturated.";
     Counter pindb_cluster_splits_total: "Partitions that this host split.";
     Gauge pindb_cluster_unowned_partitions: "Partitions without a serving owner, in this node's routing table.";
     Gauge pindb_cluster_unreachable_sites: "Sites that this site's coordinator cannot reach.";

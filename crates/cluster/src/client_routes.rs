@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pindb_protocol::{EntityKey, NodeId, PlacementGroup};
+use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
 
 use crate::Cluster;
 use crate::directory::Directory;
@@ -33,6 +33,12 @@ impl Cluster {
                 standby_url: find_standby(&directory, &entry).map(|standby| standby.url.clone()),
             })
             .collect()
+    }
+
+    /// The standby of a partition that this host owns.
+    pub fn get_partition_standby(&self, partition: PartitionId) -> Option<NodeId> {
+        let log_id = self.get_owned_log()?.log_id();
+        Some(self.membership.read_directory().find_standby(log_id, partition)?.node_id().clone())
     }
 
     /// The id and the URL of the standby of the partition that contains `key`, from memory.

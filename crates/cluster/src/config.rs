@@ -26,6 +26,9 @@ pub struct ClusterConfig {
     pub rebalance_interval_ms: u64,
     /// The call rate from which an entity is hot. Hot entities on one host are moved apart.
     pub hot_entity_calls_per_second: f64,
+    /// A host whose cores are busier than this for `rebalance_delay_ms` moves partitions to less busy hosts. With 100 it
+    /// never does, which suits nodes that share their cores.
+    pub saturation_percent: u8,
     /// The number of hosts over which the standbys of this host's partitions are spread. With 0, a successor reads
     /// all data from the object store after the failure.
     pub standby_hosts: usize,
@@ -45,6 +48,7 @@ impl Default for ClusterConfig {
             rebalance_delay_ms: 10_000,
             rebalance_interval_ms: 2_000,
             hot_entity_calls_per_second: 2_000.0,
+            saturation_percent: 85,
             standby_hosts: 8,
             shutdown_timeout_ms: 20_000,
         }

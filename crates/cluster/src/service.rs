@@ -1,6 +1,7 @@
 //! Dispatches the requests of other nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pindb_archive::CatchUpMode;
 use pindb_protocol::{NodeInstance, decode_versioned, encode_versioned};
@@ -124,8 +125,9 @@ fn handle_request(
             send_reply::<messages::Locate>(responder, facts);
         }
         Request::WarmUp(request) => {
-            let reply =
-                cluster.get_accepting_log().map(|owned| start_warm_up(&cluster, &owned, request.partitions));
+            let owned =
+                cluster.get_accepting_log().filter(|owned| !owned.is_poor_successor.load(Ordering::Relaxed));
+            let reply = owned.map(|owned| start_warm_up(&cluster, &owned, request.partitions));
             send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
         }
         Request::WarmUpTail(request) => {
@@ -141,9 +143,14 @@ fn handle_request(
                 }]);
                 cluster.reservations.lock().suspend_grants(membership.get_time());
             }
-            let reply = cluster
-                .get_accepting_log()
-                .map(|owned| start_claims(&cluster, &owned, claim, Some(sender.node_id)));
+            let reply = cluster.get_accepting_log().map(|owned| {
+                if let Some(log) = &claim.previous_log {
+                    let owners =
+                        claim.partitions.iter().map(|&partition| (partition, log.writer.node_id.clone()));
+                    owned.previous_owners.lock().extend(owners);
+                }
+                start_claims(&cluster, &owned, claim, Some(sender.node_id))
+            });
             send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
         }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {

@@ -57,6 +57,8 @@ pub(crate) fn write_config_files(
             "cluster": {
                 "initial_hosts": topology.count_hosts(None),
                 "initial_site_hosts": topology.count_hosts(Some(&node.site)).max(1),
+                // The nodes share their cores, so no move could relieve one.
+                "saturation_percent": 100,
             },
             "simulation": {
                 "fault_file": directory.get_fault_path(&node_id).to_string_lossy(),

@@ -21,7 +21,8 @@ use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::host::{EntityRegistry, SimulatedHost};
+use crate::host::{EntityRegistry, Opening, SimulatedHost};
+use crate::restore_model::Copies;
 use crate::store::{Bucket, NodeStore};
 use crate::topology::{NodeUsage, Topology, format_node_id, format_site, parse_node_id};
 
@@ -234,8 +235,12 @@ impl Fleet {
         format_site(index % self.config.site_count)
     }
 
+    fn get_process(&self, index: usize) -> &Process {
+        self.nodes[index].process.as_ref().expect("the node is running")
+    }
+
     pub fn get_cluster(&self, index: usize) -> &Arc<Cluster> {
-        &self.nodes[index].process.as_ref().expect("the node is running").cluster
+        &self.get_process(index).cluster
     }
 
     pub fn iter_running_nodes(&self) -> impl Iterator<Item = usize> {
@@ -264,6 +269,36 @@ impl Fleet {
     /// Sets the rate that the entity's host reports for it.
     pub fn set_call_rate(&self, key: &EntityKey, calls_per_second: f64) {
         self.registry.lock().get_entity(key).calls_per_second = calls_per_second;
+    }
+
+    /// The sum of the rates of the running node's entities.
+    pub fn get_host_call_rate(&self, index: usize) -> f64 {
+        self.get_process(index).host.get_partition_loads().iter().map(|load| load.calls_per_second).sum()
+    }
+
+    /// How often any host has begun to serve a partition.
+    pub fn count_opened_partitions(&self) -> usize {
+        self.registry.lock().openings.len()
+    }
+
+    pub fn list_openings_since(&self, time: Instant) -> Vec<Opening> {
+        self.registry.lock().openings.iter().filter(|opening| opening.time >= time).copied().collect()
+    }
+
+    /// The partitions with the hosts that would have their data on disk: the owner and, if it is ready, the standby.
+    pub fn list_copies(&self) -> Copies {
+        let mut copies = Copies::new();
+        for index in self.iter_running_nodes() {
+            let Process { cluster, host, .. } = self.get_process(index);
+            let loads = host.get_partition_loads();
+            let are_standbys_ready = cluster.get_standby_status().ready_partition_count == loads.len();
+            for partition in loads.iter().map(|load| load.partition) {
+                let standby = cluster.get_partition_standby(partition).filter(|_| are_standbys_ready);
+                copies.insert((partition, index));
+                copies.extend(standby.map(|node_id| (partition, parse_node_id(&node_id))));
+            }
+        }
+        copies
     }
 
     pub fn count_acknowledged_writes(&self) -> u64 {

@@ -11,6 +11,7 @@ use pindb_protocol::{
     PartitionHost, PartitionId, PartitionLoad, PlacementGroup, Sequence,
 };
 use tokio::sync::RwLock;
+use tokio::time::Instant;
 
 const CORE_COUNT: f64 = 2.0;
 const CALL_CORE_SECONDS: f64 = 500e-6;
@@ -26,11 +27,20 @@ pub(crate) struct EntityState {
     log: Option<Arc<dyn CommitLog>>,
 }
 
+/// A host began to serve a partition.
+#[derive(Clone, Copy, Debug)]
+pub struct Opening {
+    pub partition: PartitionId,
+    pub host_index: usize,
+    pub time: Instant,
+}
+
 /// The true state of every entity, which all hosts share.
 #[derive(Default)]
 pub(crate) struct EntityRegistry {
     pub entities: BTreeMap<(PlacementGroup, u64), EntityState>,
     pub acknowledged_write_count: u64,
+    pub openings: Vec<Opening>,
 }
 
 impl EntityRegistry {
@@ -122,6 +132,8 @@ impl SimulatedHost {
 
 impl PartitionHost for SimulatedHost {
     fn open_partition(&self, owned: OwnedPartition) {
+        let opening = Opening { partition: owned.partition, host_index: self.index, time: Instant::now() };
+        self.registry.lock().openings.push(opening);
         for entity in self.registry.lock().iter_partition(owned.partition) {
             let key = &entity.key;
             let sequence = owned.source.get_metadata(key).unwrap_or_default().sequence;

@@ -5,8 +5,11 @@
 
 mod fleet;
 mod host;
+mod restore_model;
 mod store;
 mod topology;
 
 pub use fleet::{Fleet, FleetConfig, run_in_virtual_time};
+pub use host::Opening;
+pub use restore_model::{Copies, RestoreModel};
 pub use topology::NodeUsage;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use pindb_fleet_simulation::{Fleet, FleetConfig, NodeUsage, run_in_virtual_time};
+use pindb_fleet_simulation::{Copies, Fleet, FleetConfig, NodeUsage, RestoreModel, run_in_virtual_time};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,8 @@ struct Arguments {
     /// Go from the steady state straight to the restart of all nodes
     #[arg(long)]
     no_faults: bool,
+    #[command(flatten)]
+    restore_model: RestoreModel,
 }
 
 #[derive(Serialize)]
@@ -51,6 +53,13 @@ struct PhaseReport {
     duration_seconds: f64,
     #[serde(flatten)]
     convergence: Convergence,
+    /// By `RestoreModel`, the time until every entity of the claimed partitions has had its first call.
+    restored_seconds: Option<f64>,
+    /// The same if no host had any data on its disk.
+    restored_without_copies_seconds: Option<f64>,
+    /// The claims by a host that was neither the partition's owner nor its ready standby when the phase began.
+    claim_without_copy_count: usize,
+    claim_count: usize,
     moved_entity_count: usize,
     messages_per_second: Distribution,
     bytes_per_second: Distribution,
@@ -68,7 +77,7 @@ struct Experiment {
 impl Experiment {
     async fn run_phase(&mut self, phase: &'static str, run: impl AsyncFnOnce(&mut Fleet) -> Convergence) {
         let Self { arguments, fleet } = self;
-        let previous_entities = fleet.list_entities();
+        let (previous_entities, copies) = (fleet.list_entities(), fleet.list_copies());
         let (start_time, real_start_time) = (Instant::now(), std::time::Instant::now());
         let convergence = run(fleet).await;
         tokio::time::sleep_until(start_time + MIN_PHASE_DURATION).await;
@@ -82,6 +91,14 @@ impl Experiment {
             Distribution { median: values[values.len() / 2], max: values[values.len() - 1] }
         };
         let entities = fleet.list_entities().into_iter().zip(previous_entities);
+        let openings = fleet.list_openings_since(start_time);
+        let compute_restore_seconds = |copies| {
+            let end_time = arguments.restore_model.compute_end_time(&openings, copies)?;
+            Some((end_time - start_time).as_secs_f64())
+        };
+        let uncached =
+            openings.iter().filter(|opening| !copies.contains(&(opening.partition, opening.host_index)));
+        let no_copies = Copies::new();
         let report = PhaseReport {
             phase,
             hosts: arguments.hosts,
@@ -89,6 +106,10 @@ impl Experiment {
             seed: arguments.seed,
             duration_seconds: seconds,
             convergence,
+            restored_seconds: compute_restore_seconds(&copies),
+            restored_without_copies_seconds: compute_restore_seconds(&no_copies),
+            claim_without_copy_count: uncached.count(),
+            claim_count: openings.len(),
             moved_entity_count: entities.filter(|(current, previous)| current != previous).count(),
             messages_per_second: summarize(&|usage| usage.message_count as f64 / seconds),
             bytes_per_second: summarize(&|usage| usage.message_bytes as f64 / seconds),
@@ -153,7 +174,7 @@ async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 }
 
 async fn run_experiment(arguments: Arguments) {
-    let Arguments { hosts: host_count, sites: site_count, seed, no_faults } = arguments;
+    let Arguments { hosts: host_count, sites: site_count, seed, no_faults, .. } = arguments;
     let config = FleetConfig {
         host_count,
         site_count,

@@ -17,10 +17,10 @@ use object_store::{
 use parking_lot::Mutex;
 use pindb_executor::Environment;
 
-const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
+pub(crate) const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
 /// Of a log-normal distribution whose 99th percentile is five times its median.
 const LATENCY_SIGMA: f64 = 0.692;
-const MAX_GETS_PER_SECOND: u32 = 5_500;
+pub(crate) const MAX_GETS_PER_SECOND: u32 = 5_500;
 const MAX_PUTS_PER_SECOND: u32 = 3_500;
 
 pub(crate) struct Bucket {

@@ -17,7 +17,7 @@ pub(crate) struct Registration {
     pub site: SiteId,
     /// The node's logs that may still be open.
     pub log_ids: Vec<LogId>,
-    /// A hint for a restart of a large cluster: the partitions that the node served recently.
+    /// A hint for a restart of all nodes: the partitions that the node served recently.
     #[serde(default)]
     pub partitions: Vec<PartitionId>,
     /// Whether an operator drained the node.
@@ -53,7 +53,10 @@ pub(crate) async fn register_node(
         is_drained: false,
         is_removed: false,
     };
-    let current = archive.create_manifest(&path, first).await?;
+    let current = match archive.read_manifest(&path).await? {
+        Some(current) => current,
+        None => archive.create_manifest(&path, first).await?,
+    };
     if current.boot_id == boot_id {
         return Ok(current);
     }

@@ -3,37 +3,39 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, PartitionHost};
+use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, LogManifest, PartitionHost};
 use pindb_replication::{HostLog, RecoveryError, RelaySelector, recover_log};
 
 use super::owned_log::OwnedLog;
+use super::reclaim::PreviousOwnership;
 use super::sweep::sweep_partitions;
 use crate::Cluster;
 use crate::failover::fail_over;
-use crate::membership::registration::{Registration, update_registration};
+use crate::membership::registration::update_registration;
 use crate::placement::host_policy::run_host_policy;
 use crate::placement::partition_sizes::report_partition_sizes;
 use crate::placement::relay_selection::DirectorySelector;
+use crate::placement::saturation::{compare_with_relays, relieve_saturation};
 use crate::retry::retry_until_success;
 use crate::standby::feed::feed_standbys;
 
-/// `registration` has the logs and partitions of this node's earlier processes.
 pub(crate) async fn run_host(
     cluster: Arc<Cluster>,
     host: Arc<dyn PartitionHost>,
-    registration: Registration,
+    mut previous: Option<PreviousOwnership>,
 ) {
     let membership = &cluster.membership;
-    let mut previous_registration = Some(registration);
-    wait_for_relays(&cluster).await;
+    wait_for_relays(&cluster, previous.is_some()).await;
     while !cluster.is_shutting_down() {
         let log = retry_until_success(membership, "open a log", || open_log(&cluster)).await;
         let owned = Arc::new(OwnedLog::new(log, host.clone(), membership.context.tasks.child()));
         let log_id = owned.log_id();
         tracing::info!(%log_id, "opened a log");
         *cluster.owned_log.write() = Some(owned.clone());
-        owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone(), previous_registration.take()));
+        owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone(), previous.take()));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(relieve_saturation(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(compare_with_relays(cluster.clone(), owned.clone()));
         owned.tasks.spawn(feed_standbys(cluster.clone(), owned.clone()));
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
@@ -54,8 +56,9 @@ pub(crate) async fn run_host(
     }
 }
 
-/// Gives the other nodes of a starting cluster time to join, so that the first ensemble is a good one.
-async fn wait_for_relays(cluster: &Cluster) {
+/// Gives the other nodes of a starting cluster time to join, so that the first ensemble is a good one. After a
+/// restart calls are waiting, so it does not wait long for a missing host.
+async fn wait_for_relays(cluster: &Cluster, is_restart: bool) {
     let membership = &cluster.membership;
     let selector = DirectorySelector(membership.clone());
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
@@ -69,10 +72,13 @@ async fn wait_for_relays(cluster: &Cluster) {
             (directory.count_hosts(), directory.last_join_time(), is_measured)
         };
         let now = membership.get_time();
-        let is_cluster_complete = host_count >= membership.config.initial_hosts
-            && is_measured
-            && (now >= last_join_time + startup_wait / 6
-                || selector.select_relays(&[], &[]).len() == ENSEMBLE_SIZE);
+        let is_quiet = now >= last_join_time + startup_wait / 6;
+        let has_full_ensemble = || selector.select_relays(&[], &[]).len() == ENSEMBLE_SIZE;
+        let is_cluster_complete = is_measured
+            && match host_count >= membership.config.initial_hosts {
+                true => is_quiet || has_full_ensemble(),
+                false => is_restart && is_quiet && has_full_ensemble(),
+            };
         if is_cluster_complete || is_serving || now >= deadline.min(last_join_time + startup_wait) {
             return;
         }
@@ -125,19 +131,25 @@ async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     }
 }
 
-/// Closes a log that this node or an earlier process with its id wrote, and spreads the log's partitions.
-pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) {
-    let membership = &cluster.membership;
-    let manifest = retry_until_success(membership, "recover this node's previous log", || async {
+/// Closes a log that this node or an earlier process with its id wrote, and starts the failover of the partitions whose
+/// routes name it. Returns `None` if that process ended between registering the log and creating it.
+pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) -> Option<Arc<LogManifest>> {
+    let membership = cluster.membership.clone();
+    let log = retry_until_success(&membership, "recover this node's previous log", || async {
         match recover_log(&membership.context, &cluster.archive, log_id).await {
-            // The process ended between registering the log and creating it.
             Err(RecoveryError::NotFound) => Ok(None),
-            result => result.map(Some),
+            result => result.map(|log| Some(Arc::new(log))),
         }
     })
     .await;
-    if let Some(manifest) = manifest {
-        fail_over(cluster.clone(), Arc::new(manifest)).await;
+    membership.context.tasks.spawn(retire_log(cluster, log_id, log.clone()));
+    log
+}
+
+async fn retire_log(cluster: Arc<Cluster>, log_id: LogId, log: Option<Arc<LogManifest>>) {
+    let membership = &cluster.membership;
+    if let Some(log) = log {
+        fail_over(cluster.clone(), log).await;
     }
     retry_until_success(membership, "unregister a closed log", || {
         update_registration(membership, &cluster.archive, |registration| {

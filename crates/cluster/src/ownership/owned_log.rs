@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::PartitionArchive;
 use pindb_executor::TaskScope;
-use pindb_protocol::{CommitLog, Epoch, LogId, OwnedPartition, PartitionHost, PartitionId};
+use pindb_protocol::{CommitLog, Epoch, LogId, NodeId, OwnedPartition, PartitionHost, PartitionId};
 use pindb_replication::HostLog;
 
 use crate::standby::feed::StandbyReports;
@@ -46,7 +46,11 @@ pub(crate) struct OwnedLog {
     pub open_timeout_count: AtomicU32,
     /// When an optional move was first postponed since the last timely one.
     pub postponement_time: Mutex<Option<Duration>>,
+    /// Whether this host has no idle cores while nearby ones have plenty. It then declines to warm up for a failover.
+    pub is_poor_successor: AtomicBool,
     pub standby_reports: Mutex<StandbyReports>,
+    /// The hosts from which partitions came. Their disk caches have most of the data for some minutes.
+    pub previous_owners: Mutex<BTreeMap<PartitionId, NodeId>>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
@@ -59,7 +63,9 @@ impl OwnedLog {
             donation_lock: tokio::sync::Mutex::default(),
             open_timeout_count: AtomicU32::new(0),
             postponement_time: Mutex::default(),
+            is_poor_successor: AtomicBool::new(false),
             standby_reports: Mutex::default(),
+            previous_owners: Mutex::default(),
             partitions: Mutex::default(),
         }
     }
@@ -86,6 +92,15 @@ impl OwnedLog {
     /// Ends a claim that failed or a release that is recorded.
     pub fn unlock_partition(&self, partition: PartitionId) {
         self.partitions.lock().remove(&partition);
+        self.previous_owners.lock().remove(&partition);
+    }
+
+    /// The hosts that probably have the partition's data, the best first: its seeded standby and its previous owner.
+    pub fn list_hosts_with_data(&self, partition: PartitionId) -> Vec<NodeId> {
+        let previous_owner = self.previous_owners.lock().get(&partition).cloned();
+        let reports = self.standby_reports.lock();
+        let seeded = reports.iter().filter(|((other, _), report)| *other == partition && report.is_seeded);
+        seeded.map(|((_, standby), _)| standby.clone()).chain(previous_owner).collect()
     }
 
     /// Ends a claim that succeeded. Returns `false` if the log has ended meanwhile.

@@ -12,10 +12,9 @@ use pindb_transport::NodeContext;
 
 use super::claim::start_claims;
 use super::owned_log::OwnedLog;
-use super::reclaim::{reclaim_partitions, register_partitions};
+use super::reclaim::{PreviousOwnership, register_partitions, start_reclaiming};
 use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
-use crate::membership::registration::Registration;
 use crate::messages::Claim;
 use crate::node_record::NodeRecord;
 use crate::routing_table::{Ownership, RouteEntry};
@@ -34,17 +33,17 @@ pub(super) const MAX_CLUSTER_CLAIMS: usize = 2_048;
 /// each refused put costs a read and another put.
 pub(super) const CLUSTER_CLAIM_INTERVAL: Duration = Duration::from_micros(333);
 const MAX_HOST_CLAIMS: usize = 64;
+/// After a restart, hosts have reclaimed what they can once no log has opened and no route has changed for this long.
+pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 pub(crate) async fn sweep_partitions(
     cluster: Arc<Cluster>,
     owned: Arc<OwnedLog>,
-    previous: Option<Registration>,
+    previous: Option<PreviousOwnership>,
 ) {
     let membership = &cluster.membership;
-    wait_for_hosts(&cluster).await;
-    if let Some(registration) = previous {
-        reclaim_partitions(&cluster, &owned, registration).await;
-    }
+    let is_restart = previous.map(|previous| start_reclaiming(&cluster, &owned, previous)).is_some();
+    wait_for_hosts(&cluster, is_restart).await;
     owned.tasks.spawn(register_partitions(cluster.clone(), owned.clone()));
     // The time of each partition's next attempt, and the delay after that.
     let mut due_times: BTreeMap<(PartitionId, Epoch), (Duration, Duration)> = BTreeMap::new();
@@ -105,8 +104,8 @@ pub(crate) async fn sweep_partitions(
     }
 }
 
-/// Keeps the first hosts of a starting cluster from claiming everything.
-async fn wait_for_hosts(cluster: &Cluster) {
+/// Keeps the first hosts of a starting cluster from claiming everything, or what others are about to reclaim.
+async fn wait_for_hosts(cluster: &Cluster, is_restart: bool) {
     let membership = &cluster.membership;
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
     let is_settled = || {
@@ -119,13 +118,22 @@ async fn wait_for_hosts(cluster: &Cluster) {
             || quiet_duration >= 2 * startup_wait
             || quiet_duration >= startup_wait && !directory.iter_nodes().any(is_opening_log)
     };
-    while !is_settled() {
+    let (mut previous_counts, mut progress_time) = ((0, 0), membership.get_time());
+    let mut is_reclaiming = || {
+        let (directory, now) = (membership.read_directory(), membership.get_time());
+        let counts = (directory.count_unserved_routes(), directory.count_open_logs());
+        if std::mem::replace(&mut previous_counts, counts) != counts {
+            progress_time = now;
+        }
+        is_restart && counts.0 > 0 && now < progress_time + RECLAIM_TIMEOUT
+    };
+    while is_reclaiming() || !is_settled() {
         tokio::time::sleep(startup_wait / 30).await;
     }
 }
 
 /// This node's index in `hosts`, or as the error the index that it would have.
-pub(super) fn find_host_rank(hosts: &[Arc<NodeRecord>], context: &NodeContext) -> Result<usize, usize> {
+fn find_host_rank(hosts: &[Arc<NodeRecord>], context: &NodeContext) -> Result<usize, usize> {
     hosts.binary_search_by_key(&(&context.site, &context.instance.node_id), |host| {
         (&host.site, host.node_id())
     })

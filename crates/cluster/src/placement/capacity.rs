@@ -3,19 +3,24 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use pindb_protocol::CpuUsage;
 
 use super::partition_sizes::{PartitionSize, measure_partitions};
 use super::successors::Assignment;
 use crate::Cluster;
+use crate::config::ClusterConfig;
 use crate::messages::{Demand, NotAccepting, ReserveCapacity, send_request};
 use crate::ownership::owned_log::OwnedLog;
 
 /// By this time a move has ended, and the measured CPU usage includes its load.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_RESERVATIONS: usize = 256;
-/// A host accepts an optional move if this many cores stay idle, or about as many as the donor has.
-const MIN_IDLE_CORES: f64 = 0.65;
-const IDLE_CORES_TOLERANCE: f64 = 0.1;
+/// A host accepts an optional move if it keeps its headroom, or about as many idle cores as the donor has.
+const MIN_HEADROOM_CORES: f64 = 0.65;
+/// A host with its headroom is this far below `cluster.saturation_percent`, so it does not pass on what it accepted.
+const HEADROOM_MARGIN_PERCENT: f64 = 15.0;
+/// Two hosts are about equally busy if their idle cores differ by this fraction of the receiver's cores.
+const IDLE_TOLERANCE_FRACTION: f64 = 0.05;
 /// Bounds the CPU time that is attributed to a call on a host whose cores are busy with something else.
 const MAX_CALL_CORE_SECONDS: f64 = 1e-3;
 
@@ -35,7 +40,11 @@ pub(crate) struct Reservations {
 impl Reservations {
     /// A successor's measured CPU usage does not show its new load yet.
     pub fn suspend_grants(&mut self, now: Duration) {
-        self.restore_end_time = self.restore_end_time.max(now + FAILOVER_SETTLING_TIME);
+        self.suspend_grants_until(now + FAILOVER_SETTLING_TIME);
+    }
+
+    pub fn suspend_grants_until(&mut self, end_time: Duration) {
+        self.restore_end_time = self.restore_end_time.max(end_time);
     }
 
     fn compute_spare_cores(&mut self, idle_cores: f64, now: Duration) -> f64 {
@@ -43,9 +52,14 @@ impl Reservations {
         (idle_cores - self.cores.iter().map(|(_, cores)| cores).sum::<f64>()).max(0.0)
     }
 
-    /// Returns whether each of the request's demands was granted.
-    fn grant_demands(&mut self, request: &ReserveCapacity, idle_cores: f64, now: Duration) -> Vec<bool> {
-        let required_cores = MIN_IDLE_CORES.min(request.donor_idle_cores - IDLE_CORES_TOLERANCE);
+    /// Returns whether each of `demands` was granted, which it is if `required_cores` stay idle.
+    fn grant_demands(
+        &mut self,
+        demands: &[Demand],
+        idle_cores: f64,
+        required_cores: f64,
+        now: Duration,
+    ) -> Vec<bool> {
         let try_grant = |&Demand { cores, entity_count }: &Demand| {
             let is_granted = (self.compute_spare_cores(idle_cores, now) - cores).max(0.0) >= required_cores
                 && self.restore_end_time <= now + RESTORE_BURST
@@ -58,17 +72,32 @@ impl Reservations {
             }
             is_granted
         };
-        request.demands.iter().map(try_grant).collect()
+        demands.iter().map(try_grant).collect()
     }
 }
 
-fn get_idle_cores(cluster: &Cluster) -> Result<f64, NotAccepting> {
-    Ok(cluster.get_accepting_log().ok_or(NotAccepting)?.host.get_cpu_usage().idle_cores)
+pub(super) fn count_cores(usage: CpuUsage) -> f64 {
+    usage.busy_cores + usage.idle_cores
+}
+
+/// The number of cores that this host tries to keep idle.
+pub(super) fn compute_headroom_cores(config: &ClusterConfig, usage: CpuUsage) -> f64 {
+    let idle_percent = 100.0 - f64::from(config.saturation_percent) + HEADROOM_MARGIN_PERCENT;
+    MIN_HEADROOM_CORES.max(idle_percent / 100.0 * count_cores(usage))
+}
+
+/// The number of cores that must stay idle after an optional move from a host with `donor_idle_cores`.
+fn compute_required_cores(config: &ClusterConfig, usage: CpuUsage, donor_idle_cores: f64) -> f64 {
+    compute_headroom_cores(config, usage).min(donor_idle_cores - IDLE_TOLERANCE_FRACTION * count_cores(usage))
+}
+
+fn get_cpu_usage(cluster: &Cluster) -> Result<CpuUsage, NotAccepting> {
+    Ok(cluster.get_accepting_log().ok_or(NotAccepting)?.host.get_cpu_usage())
 }
 
 /// The idle cores that are not reserved.
 pub(crate) fn get_spare_cores(cluster: &Cluster) -> Result<f64, NotAccepting> {
-    let idle_cores = get_idle_cores(cluster)?;
+    let idle_cores = get_cpu_usage(cluster)?.idle_cores;
     Ok(cluster.reservations.lock().compute_spare_cores(idle_cores, cluster.membership.get_time()))
 }
 
@@ -76,8 +105,10 @@ pub(crate) fn handle_reservation(
     cluster: &Cluster,
     request: &ReserveCapacity,
 ) -> Result<Vec<bool>, NotAccepting> {
-    let idle_cores = get_idle_cores(cluster)?;
-    Ok(cluster.reservations.lock().grant_demands(request, idle_cores, cluster.membership.get_time()))
+    let (membership, usage) = (&cluster.membership, get_cpu_usage(cluster)?);
+    let required_cores = compute_required_cores(&membership.config, usage, request.donor_idle_cores);
+    let mut reservations = cluster.reservations.lock();
+    Ok(reservations.grant_demands(&request.demands, usage.idle_cores, required_cores, membership.get_time()))
 }
 
 /// Returns the part of `assignment` for which the receivers have reserved capacity.
@@ -121,8 +152,10 @@ mod tests {
         donor_idle_cores: f64,
         seconds: u64,
     ) -> usize {
-        let request = ReserveCapacity { demands: vec![demand; 8], donor_idle_cores };
-        let grants = reservations.grant_demands(&request, 1.5, Duration::from_secs(seconds));
+        let usage = CpuUsage { busy_cores: 0.5, idle_cores: 1.5 };
+        let required_cores = compute_required_cores(&ClusterConfig::default(), usage, donor_idle_cores);
+        let grants =
+            reservations.grant_demands(&[demand; 8], 1.5, required_cores, Duration::from_secs(seconds));
         grants.into_iter().filter(|&is_granted| is_granted).count()
     }
 

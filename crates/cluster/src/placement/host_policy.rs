@@ -59,7 +59,9 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
             let (actions, returns) = {
                 // A partition that was just claimed is still being restored.
                 let settled_partitions = owned.list_partitions_claimed_before(stable_time);
+                let previous_owners = owned.previous_owners.lock().clone();
                 let policy = Policy {
+                    previous_owners,
                     directory: &membership.read_directory(),
                     host: &record,
                     stable_time,
@@ -102,6 +104,10 @@ pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<Owne
     while !owned.tasks.is_cancelled() {
         let has_locked_partitions = owned.count_locked_partitions() > 0;
         let partitions = owned.list_served_partitions();
+        for &partition in &partitions {
+            let hosts = owned.list_hosts_with_data(partition);
+            plan.prefer_hosts(&membership.read_directory(), partition, hosts);
+        }
         let assignment = plan.assign_partitions(membership, &partitions).await;
         if assignment.is_empty() && !has_locked_partitions {
             return;
@@ -153,6 +159,7 @@ struct Policy<'a> {
     /// Hosts that became available later are given only pinned partitions.
     stable_time: Duration,
     group_partitions_per_host: usize,
+    previous_owners: BTreeMap<PartitionId, NodeId>,
     /// Entities that have shared this host for long enough to be separated.
     hot_entities: &'a [HotEntity],
 }
@@ -220,7 +227,11 @@ impl Policy<'_> {
         if 2 * hosts.len() <= self.directory.get_home_hosts(partition.group).len() {
             return None;
         }
-        let index = self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
+        let route_index =
+            self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
+        let previous_owner = self.previous_owners.get(partition);
+        let index =
+            hosts.iter().position(|host| Some(host.node_id()) == previous_owner).unwrap_or(route_index);
         Some(hosts[(index + rotation) % hosts.len()].node_id().clone())
     }
 

@@ -6,4 +6,5 @@ pub(crate) mod host_policy;
 pub(crate) mod partition_sizes;
 pub(crate) mod rebalance;
 pub(crate) mod relay_selection;
+pub(crate) mod saturation;
 pub(crate) mod successors;

@@ -102,7 +102,8 @@ fn plan_donations(
     requests
 }
 
-/// Moves this host's least busy partitions to the receivers whose share is lower by a sufficient gap.
+/// Moves partitions to the receivers whose share is lower by a sufficient gap: those whose data a receiver has, or else
+/// the least busy ones.
 pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     let membership = &cluster.membership;
     let Some(owned) = cluster.get_accepting_log() else { return };
@@ -126,8 +127,11 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     partitions.sort_by(|&left, &right| get_rate(left).total_cmp(&get_rate(right)));
     let mut assignment = Assignment::new();
     for (receiver, receiver_share) in request.receivers {
-        let narrows_gap = |partition| own_share - receiver_share >= MIN_GAP_FACTOR * compute_share(partition);
-        if let Some(index) = partitions.iter().position(narrows_gap) {
+        let narrows_gap =
+            |&index: &usize| own_share - receiver_share >= MIN_GAP_FACTOR * compute_share(&partitions[index]);
+        let needs_download =
+            |&index: &usize| !owned.list_hosts_with_data(partitions[index]).contains(&receiver);
+        if let Some(index) = (0..partitions.len()).filter(narrows_gap).min_by_key(needs_download) {
             let partition = partitions.remove(index);
             own_share -= compute_share(&partition);
             assignment.entry(receiver).or_default().push(partition);

@@ -10,6 +10,7 @@ use pindb_protocol::{LogId, NodeId, PartitionId, PlacementGroup};
 
 use super::candidates::{Offer, SUFFICIENT_OFFER_COUNT, collect_offers, list_candidates};
 use super::partition_sizes::{PartitionSize, PartitionSizes};
+use crate::directory::{Directory, NodeEntry};
 use crate::fact::PinList;
 use crate::membership::Membership;
 use crate::node_record::NodeRecord;
@@ -116,6 +117,20 @@ impl SuccessorPlan {
         self.candidates.retain(|candidate| *candidate.host.node_id() != node_id);
         self.successors.retain(|_, successor| *successor != node_id);
         self.excluded_hosts.insert(node_id);
+    }
+
+    /// Gives `partition` to the first of `hosts` that is available, unless it has a successor.
+    pub fn prefer_hosts(&mut self, directory: &Directory, partition: PartitionId, hosts: Vec<NodeId>) {
+        let is_eligible = |node_id: &NodeId| {
+            *node_id != self.previous_owner
+                && !self.excluded_hosts.contains(node_id)
+                && directory.get_node(node_id).is_some_and(NodeEntry::is_available_host)
+        };
+        if let Some(node_id) = hosts.into_iter().find(is_eligible)
+            && directory.pins().find_pin(&partition).is_none()
+        {
+            self.successors.entry(partition).or_insert(node_id);
+        }
     }
 
     /// A partition keeps its successor until that is excluded. The result is empty if no host accepts partitions.

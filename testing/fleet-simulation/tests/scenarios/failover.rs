@@ -155,11 +155,10 @@ fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
 
 #[test]
 fn failed_site_is_spread_evenly_and_spares_a_busy_host() {
-    // A standby is replaced only after it has been saturated for half a minute.
-    for (config, busy_seconds) in [(build_config_without_standbys(48, 8), 2), (build_config(48, 8, 0), 45)] {
+    for config in [build_config_without_standbys(48, 8), build_config(48, 8, 0)] {
         run_configured_scenario(config, async |fleet| {
             load_home_entities(fleet, 0, 3_800.0);
-            sleep(Duration::from_secs(busy_seconds)).await;
+            sleep(Duration::from_secs(2)).await;
             (3..48).step_by(8).for_each(|index| fleet.crash_node(index));
             assert_within(fleet, 2, "the failover", is_converged).await;
             let counts = list_partition_counts(fleet);

@@ -3,4 +3,5 @@
 
 mod failover;
 mod placement;
+mod saturation;
 mod support;

@@ -1,0 +1,30 @@
+# Saturated hosts
+
+## Problem
+
+Rebalancing evened out the hosts' shares of the hash space, whatever their load. With skewed keys a host could stay saturated beside idle ones, unless it
+had two hot entities. A rule for that must not destabilize a dense fleet in which every host is fairly busy, since each move delays calls and
+makes a new standby download the partition.
+
+## Choices
+
+Only the chosen options were built. The others were rejected by calculation.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Signal | The idle time of the host's cores. It includes relay work, the kernel and other processes, and a receiver can be judged by it too. | Queue delay, which also rises for one slow entity or a slow relay, where no move helps, and says nothing about a receiver's spare capacity |
+| Who decides | The saturated host asks, and the receiver grants each partition from its unreserved idle cores. It needs no new message, and none while no host is saturated. | A coordinator with all loads: every host would report all the time, and 40 coordinators would choose the same idle hosts. |
+| Receiver | The partition's standby, which has the data | The idlest host, which would download the partition while the sender is saturated |
+| What moves | The busiest partitions without a hot entity | The hot entity, which would saturate its next host in a busy fleet |
+| Stability | Each move must leave the receiver below the threshold, or less busy than the sender by a tenth of the cores. | Only a threshold, which helps nobody when the mean is near it |
+
+Optional moves had required 0.65 idle cores of any receiver. On four cores that is 84% busy, so rebalancing would have filled a relieved host up
+to the threshold again. The headroom is now a fraction of the cores.
+
+## A saturated standby
+
+A standby is chosen long before a failure, and was replaced only after 30 s without idle cores. A site's loss in those 30 s gave it more partitions.
+Refusing whenever a host is saturated would be wrong in a cluster that is busy everywhere: the partitions would go to equally busy hosts without
+their data. Asking the standbys for their load at the failure would put a round trip, or a dead standby's timeout, before each failover. A host
+without idle cores therefore asks its relays for theirs every 2 s, and declines a failover's warm-up if most are half idle. The simulation's
+site loss again spares a host that has been busy for 2 s.
