@@ -28,6 +28,9 @@ nothing to do.
 - An attempt is counted in its own commit. In the method's first turn, the count would be rolled back by the very failures that it must bound.
 - A step's exception is stored. Otherwise a resumed run could take the success branch after the first run had begun to compensate.
 - A call that a rollback cancels (X3) is resumed. Failing it would let an unrelated call's exception end a paid booking.
+- Such a run is taken off the count again if another call caused the rollback. At first it counted, and in the audit, whose calls roll
+  each other back on purpose, one call took 127 s, which equals seven doubled delays. A rollback that the call itself or the constructor
+  causes still counts, because it can recur in every run.
 - The tables are created on first use, so other entities do not grow.
 
 ## Results

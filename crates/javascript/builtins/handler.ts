@@ -124,12 +124,12 @@ export function recordUncaughtError(handler: Handler | undefined, error: unknown
 }
 
 /** Fails the call of `handler` with `description`, and keeps its remaining jobs and timers from running (X3). */
-export function cancelHandler(handler: Handler, description: string): void {
+export function cancelHandler(handler: Handler, description: string, isCausedByOtherCall: boolean): void {
   const { session } = handler;
   if (handler.callId !== undefined && handler.responseTurnId === undefined) recordDiscardedCode(session);
   handler.isCancelled = session.isStale = true;
   if (handler.callId !== undefined && !turnFailures?.responses.has(handler))
-    host.reportCancelledCall(handler.callId);
+    host.reportCancelledCall(handler.callId, isCausedByOtherCall);
   failHandler(handler, description);
   // A `blockConcurrencyWhile` callback that cannot finish ends the instance, like one that throws.
   for (const section of session.gate?.sections ?? [])
@@ -150,11 +150,12 @@ export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConst
   // Without writes this only ends the write transaction that a failed statement may have opened.
   host.rollBack();
   if (!hasWrites) return;
+  const hasFailedCall = failures.causes.keys().some(({ callId }) => callId !== undefined);
   for (const handler of turnHandlers) {
     const description =
       failures.causes.get(handler) ??
       "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back";
-    cancelHandler(handler, description);
+    cancelHandler(handler, description, hasFailedCall && !failures.causes.has(handler));
   }
 }
 

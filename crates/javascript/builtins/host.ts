@@ -99,7 +99,7 @@ export interface Host {
   // steps.rs
   beginStep(callId: number, name: string): [isFinished: boolean, resultOrKey: string];
   finishStep(callId: number, name: string, result: string): void;
-  reportCancelledCall(callId: number): void;
+  reportCancelledCall(callId: number, isCausedByOtherCall: boolean): void;
 
   // writes.rs
   getWriteCount(): number;

@@ -70,7 +70,7 @@ export function endSavepoint(savepoint: Savepoint, keepsChanges: boolean): void 
 
 /** X3. Code that was woken inside `savepoint` counts as resumed, since it may report writes that are now undone. */
 function cancelResumedHandlers(savepoint: Savepoint): void {
-  const { session } = savepoint.outerContext.handler;
+  const { session, callId } = savepoint.outerContext.handler;
   for (const context of host.getLastAsyncContexts(host.getEnqueuedJobCount() - savepoint.firstJobIndex))
     if (context?.handler.session === session) recordResumption(savepoint, context);
   for (const handler of savepoint.resumedHandlers ?? []) {
@@ -79,6 +79,7 @@ function cancelResumedHandlers(savepoint: Savepoint): void {
     cancelHandler(
       handler,
       "Error: the call was cancelled, because a transaction that was then rolled back had resumed it",
+      callId !== undefined && callId !== handler.callId,
     );
   }
 }

@@ -212,8 +212,8 @@ pub trait Turn {
     fn finish_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError>;
 
     /// Reports that the call's error will stem from a rollback, and not from its method. A durable call is then
-    /// resumed.
-    fn report_cancelled_call(&mut self, call_id: CallId);
+    /// resumed. With `is_caused_by_other_call`, this run does not count toward its limit of resumptions.
+    fn report_cancelled_call(&mut self, call_id: CallId, is_caused_by_other_call: bool);
 
     /// Calls another entity. `arguments` is a JSON array.
     fn call_entity(

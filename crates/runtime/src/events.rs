@@ -12,7 +12,6 @@ use crate::gate::Output;
 use crate::idempotency::Fingerprint;
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
 use crate::job::WebSocketJob;
-use crate::panic_guard::catch_entity_panic;
 use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
@@ -231,8 +230,7 @@ impl EntityState {
         activity.calls.insert(call_id, Box::new(call));
         let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
         turn.set_read_only_call(read_only_call_id);
-        let result = catch_entity_panic(|| instance.entity.handle_event(create_event(call_id), &mut turn));
-        turn.finish(result).map(|()| None)
+        turn.deliver_event(&mut *instance.entity, create_event(call_id)).map(|()| None)
     }
 
     pub fn handle_completion(
@@ -257,9 +255,7 @@ impl EntityState {
             );
             turn.set_read_only_call(operation.read_only_call_id);
             turn.check_callee_refusal(&output);
-            let event = Event::OperationCompleted { operation_id, output };
-            let result = catch_entity_panic(|| instance.entity.handle_event(event, &mut turn));
-            turn.finish(result)
+            turn.deliver_event(&mut *instance.entity, Event::OperationCompleted { operation_id, output })
         });
         self.finish_turn(slot, result);
     }

@@ -1,6 +1,8 @@
 //! The signal that stops a turn.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,17 +28,10 @@ struct Limits {
     deadline: Option<Instant>,
 }
 
-impl Limits {
-    fn is_interrupted(&self) -> bool {
-        let is_application_code =
-            self.cpu_time == Duration::from_millis(self.slot.get_host().config.max_turn_cpu_ms);
-        self.slot.get_interruption().is_some_and(|kind| kind == Interruption::Deletion || is_application_code)
-    }
-}
-
 #[derive(Default)]
 struct InterruptState {
     limits: Option<Limits>,
+    is_application_code: AtomicBool,
     reason: OnceLock<CallError>,
     abandonment: OnceLock<AbandonmentFlag>,
 }
@@ -67,7 +62,7 @@ impl Interrupt {
                 self.stop(CallError::deadline_exceeded());
             } else if limits.slot.partition.is_closed() {
                 self.stop(CallError::not_owner());
-            } else if limits.is_interrupted() {
+            } else if limits.slot.get_interruption().is_some_and(|kind| self.is_stopped_by(kind)) {
                 let message = "the code was stopped because an operator's request was waiting for the entity";
                 self.stop(CallError::not_applied(ErrorCode::Unavailable, message));
             } else if is_evicted {
@@ -85,6 +80,15 @@ impl Interrupt {
 
     pub(crate) fn stop_when_abandoned(&self, flag: AbandonmentFlag) {
         _ = self.0.abandonment.set(flag);
+    }
+
+    /// Lets an [`Interruption::Inspection`] stop the work too.
+    pub(crate) fn mark_as_application_code(&self) {
+        self.0.is_application_code.store(true, Relaxed);
+    }
+
+    fn is_stopped_by(&self, interruption: Interruption) -> bool {
+        interruption == Interruption::Deletion || self.0.is_application_code.load(Relaxed)
     }
 
     fn stop(&self, reason: CallError) {

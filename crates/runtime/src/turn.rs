@@ -15,12 +15,14 @@ use crate::gate::Output;
 use crate::idempotency::{Progress, erase_older_results, erase_results};
 use crate::instance::{Activity, CallKind, OperationKind, PendingCall, PendingOperation};
 use crate::job::Job;
+use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::store::Store;
 use crate::web_socket::WebSockets;
 use crate::{
-    Answer, CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Response,
-    StepState, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    Answer, CallError, CallId, Entity, EntityError, ErrorCode, Event, Interrupt, OperationId,
+    OperationOutput, Response, StepState, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
+    WebSocketState, migrations,
 };
 
 /// Something that leaves the entity if the open transaction commits.
@@ -78,8 +80,15 @@ impl<'a> ActiveTurn<'a> {
         }
     }
 
+    /// Runs application code, and then [`Self::finish`].
+    pub fn deliver_event(&mut self, entity: &mut dyn Entity, event: Event<'_>) -> Result<(), CallError> {
+        self.store.interrupt.mark_as_application_code();
+        let result = catch_entity_panic(|| entity.handle_event(event, self));
+        self.finish(result)
+    }
+
     /// Ends the turn with the handler's `result`. After an error the instance must be dropped.
-    pub fn finish(mut self, result: Result<(), CallError>) -> Result<(), CallError> {
+    pub fn finish(&mut self, result: Result<(), CallError>) -> Result<(), CallError> {
         self.check_refused_statement();
         if let Some(failure) = self.failure.take() {
             return Err(failure);
@@ -459,8 +468,8 @@ impl Turn for ActiveTurn<'_> {
         self.write_step(call_id, name, result)
     }
 
-    fn report_cancelled_call(&mut self, call_id: CallId) {
-        self.mark_run_interrupted(call_id);
+    fn report_cancelled_call(&mut self, call_id: CallId, is_caused_by_other_call: bool) {
+        self.mark_run_interrupted(call_id, is_caused_by_other_call);
     }
 
     fn call_entity(

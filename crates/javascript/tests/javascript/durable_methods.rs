@@ -144,6 +144,30 @@ async fn a_call_that_another_handler_rolls_back_is_resumed() {
 }
 
 #[tokio::test]
+async fn only_the_rollbacks_that_a_call_causes_itself_count_as_its_resumptions() {
+    for rollback in [
+        "this.append('lost'); wake(); await null; throw new Error();",
+        "this.ctx.storage.transactionSync(() => { wake(); throw new Error(); });",
+    ] {
+        let host = start_host(&format!(
+            "if (!this.readLog().includes('go')) await new Promise((wake) => this.wake = wake);
+             return 1; }}
+             async fail(isLast) {{
+               while (!this.wake) await scheduler.wait(1);
+               if (isLast) {{ this.append('go'); await this.ctx.storage.sync(); }}
+               const {{ wake }} = this; this.wake = undefined; {rollback}"
+        ));
+        spawn_call(&host);
+        for index in 0..=30 {
+            host.call_method("Test", "a", "fail", json!([index == 30])).await.unwrap_err();
+        }
+        assert_eq!(retry_call(&host).await.expect(rollback), 1);
+    }
+    let host = start_host("await scheduler.wait(1); this.append(1); Promise.reject(new Error());");
+    assert_contains(&retry_call(&host).await.unwrap_err().message, "abandoned after 20 resumptions");
+}
+
+#[tokio::test]
 async fn an_exception_is_final() {
     for (wait, outcome, expected_log) in
         [("", Outcome::NotApplied, json!([])), ("await scheduler.wait(1);", Outcome::Unknown, json!([1]))]

@@ -36,6 +36,8 @@ pub(crate) struct DurableRun {
     has_stored_step: bool,
     /// Whether the run's failure leaves the call stored, so that it is resumed.
     is_interrupted: bool,
+    /// Whether the call itself or its instance's constructor caused an interruption, which may then recur in every run.
+    has_caused_interruption: bool,
 }
 
 /// A stored call that is not running.

@@ -13,7 +13,7 @@ pub(super) struct StoredCall {
     pub method: String,
     pub arguments: String,
     pub call_depth: u32,
-    /// The number of times that the call was resumed since it last stored a step.
+    /// The number of times that the call was resumed since it last stored a step, without the runs that other calls cancelled.
     pub resume_count: u32,
 }
 
@@ -100,6 +100,12 @@ pub(super) fn write_backoff(
 ) -> Result<()> {
     const UPDATE: &str = "UPDATE _pindb_durable_calls SET resume_count = ?2, due_time_ms = ?3 WHERE id = ?1 AND resume_count <> ?2";
     session.prepare_internal(UPDATE)?.execute((id, resume_count, resume_time_ms.cast_signed())).map(drop)
+}
+
+pub(super) fn decrement_resume_count(session: &Session, id: i64) -> Result<()> {
+    const UPDATE: &str =
+        "UPDATE _pindb_durable_calls SET resume_count = resume_count - 1 WHERE id = ? AND resume_count > 0";
+    session.prepare_internal(UPDATE)?.execute([id]).map(drop)
 }
 
 pub(super) fn delete_call(session: &Session, id: i64) -> Result<()> {

@@ -79,9 +79,10 @@ impl ActiveTurn<'_> {
         Ok(tables::write_backoff(session, id, 0, 0)?)
     }
 
-    pub fn mark_run_interrupted(&mut self, call_id: CallId) {
+    pub fn mark_run_interrupted(&mut self, call_id: CallId, is_caused_by_other_call: bool) {
         if let Ok(run) = find_run(self.activity, call_id) {
             run.is_interrupted = true;
+            run.has_caused_interruption |= !is_caused_by_other_call;
         }
     }
 
@@ -100,6 +101,10 @@ impl ActiveTurn<'_> {
         let state = self.activity.durable_state.as_mut().expect("the call is stored");
         if call.is_suspended() {
             let resume_time_ms = tables::read_resume_time_ms(self.store.begin()?, run.id)?;
+            if run.is_resumed && !run.has_caused_interruption {
+                // `resume_time_ms` stays, so that calls that cancel each other cannot run in a tight loop.
+                tables::decrement_resume_count(&self.store.session, run.id)?;
+            }
             state.suspended_calls.push(SuspendedCall {
                 id: run.id,
                 fingerprint: call.fingerprint,

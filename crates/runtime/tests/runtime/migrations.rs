@@ -132,3 +132,16 @@ async fn an_entity_with_another_migration_at_the_same_index_refuses_calls() {
     host.runtime.set_edited_application(edited, |_| [hashes[1]].into());
     assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn an_inspection_does_not_interrupt_a_migration_that_has_the_cpu_limit_of_a_turn() {
+    let config = HostConfig { max_turn_cpu_ms: 1_500, max_migration_cpu_ms: 1_500, ..HostConfig::default() };
+    let host = TestHost::start_with_config(create_application(create_counter_class()), config);
+    host.run_sql("Counter", "a", "CREATE TABLE other (id)").await.unwrap();
+    host.runtime.set_application(create_application(create_counter_class().with_migration(ENDLESS_QUERY)));
+    let [migration, inspection] = [Operation::Migrate, Operation::Inspect].map(|operation| {
+        host.runtime.execute(Request { timeout_ms: Some(60_000), ..Request::new(create_key("a"), operation) })
+    });
+    let error = tokio::join!(biased; migration, inspection).0.unwrap_err();
+    assert!(error.message.contains("CPU time limit of 1500 ms"), "{error}");
+}
