@@ -22,7 +22,7 @@ export const processEnv: Record<string, string> = { NODE_ENV: "production" };
 /** `ctx.exports`: the namespace of each class, by its exported name. */
 export const namespaces: Record<string, EntityNamespace> = {};
 
-const classes = new Map<string, EntityClass>();
+const classes = Object.create(null) as Record<string, EntityClass | undefined>;
 
 export class Entity {
   declare ctx: EntityState;
@@ -37,7 +37,7 @@ export class Entity {
 export class DurableObject extends Entity {}
 
 export function getClass(className: string): EntityClass {
-  const entityClass = classes.get(className);
+  const entityClass = classes[className];
   if (entityClass === undefined)
     throw new Error(`the main module exports no entity class named ${className}`);
   return entityClass;
@@ -91,7 +91,7 @@ export function registerClasses(exports: Record<string, unknown>, bindings: Reco
     const durableMethods = hasBaseClass ? listDurableMethods(name, value, methods) : [];
     // On workerd, `fetch` can also be a field.
     if (isDurableObject || "fetch" in prototype) methods.push(FETCH_METHOD);
-    classes.set(name, { name, construct: value as EntityClass["construct"], isDurableObject });
+    classes[name] = { name, construct: value as EntityClass["construct"], isDurableObject };
     definitions.push([name, methods, durableMethods, migrations]);
     namespaces[name] = new EntityNamespace(name);
     bindings[name] ??= name;

@@ -7,9 +7,9 @@
 // object's number: a third top-level element with the properties of errors and the non-index properties of arrays,
 // a marker on a `DOMException` and on a hole, and the position of a view in its buffer.
 
+import { currentSession } from "./context.ts";
 import { createError, listErrorFields } from "./errors.ts";
 import { viewBytes } from "./host.ts";
-import { currentSession } from "./session.ts";
 import { convertToOptions } from "./web-idl.ts";
 
 const FORMAT_VERSION = 1;

@@ -1,10 +1,15 @@
 // Which handler the running code belongs to, and which handlers have run and written in the current turn.
 //
 // QuickJS copies the current context to each promise reaction, so code keeps its context across awaits.
+//
+// `src/host/direct_call.rs` runs a constructor or method without any of this. Tracking begins once something needs it.
 
 import type { Section } from "./gate.ts";
 import { host } from "./host.ts";
 import type { Session } from "./session.ts";
+
+/** Queues the response for a handler's result. */
+export type Responder = (callId: number, result: unknown) => void;
 
 /** A call, alarm, WebSocket event or constructor, with all the helpers and timers that it starts. */
 export interface Handler {
@@ -13,6 +18,8 @@ export interface Handler {
   readonly callId: number | undefined;
   /** `callId` if the call is read-only, so that the runtime refuses the handler's effects. */
   readonly readOnlyCallId: number | undefined;
+  /** `undefined` if the response is `null`. */
+  respond: Responder | undefined;
   /** The turn in which the response was queued. */
   responseTurnId: number | undefined;
   /** Once it is set, the handler's jobs are discarded. */
@@ -24,15 +31,20 @@ export interface Handler {
 }
 
 export interface Context {
-  readonly handler: Handler;
+  /** Only `trackDirectCall` replaces it. */
+  handler: Handler;
   /** The innermost savepoint whose callback started this code, or 0. */
   readonly savepointId: number;
   /** The innermost `blockConcurrencyWhile` callback that started this code. */
-  readonly section: Section | undefined;
+  readonly section?: Section;
 }
 
 const nativeQueueMicrotask = queueMicrotask;
 
+/** `undefined` while the application's modules are evaluated. */
+export let currentSession: Session | undefined;
+
+/** Counts the tracked turns. */
 export let currentTurnId = 0;
 
 /** The handlers that have run in the current turn. */
@@ -44,28 +56,61 @@ let attributedWriteCount = 0;
 let eventReadOnlyCallId: number | undefined;
 let currentReadOnlyCallId: number | undefined;
 
+export function enterSession(session: Session): void {
+  currentSession = session;
+}
+
 export function beginHandlerTracking(): void {
   currentTurnId++;
-  turnHandlers.length = attributedWriteCount = 0;
-  currentContext = undefined;
   eventReadOnlyCallId = currentReadOnlyCallId = host.getReadOnlyCall();
 }
 
-/** Returns the context of a new handler. */
-export function createContext(session: Session, callId?: number): Context {
-  const handler = {
+export function endHandlerTracking(): void {
+  turnHandlers.length = attributedWriteCount = 0;
+  currentContext = undefined;
+}
+
+/** Gives the code of a direct call its handler. Returns whether the turn now has a current context. */
+export function trackDirectCall(): boolean {
+  if (currentContext !== undefined) return true;
+  const callId = host.takeDirectCall();
+  if (callId === null || currentSession === undefined) return false;
+  beginHandlerTracking();
+  // Jobs and promise reactions may already refer to this object.
+  const context = host.getAsyncContext();
+  context.handler = createHandler(currentSession, callId);
+  setContext(context);
+  return true;
+}
+
+function createHandler(session: Session, callId?: number): Handler {
+  if (callId !== undefined) session.unansweredCallCount++;
+  return {
     session,
     callId,
     readOnlyCallId: callId === eventReadOnlyCallId ? callId : undefined,
+    respond: undefined,
     responseTurnId: undefined,
     isCancelled: false,
     turnId: 0,
     firstWriteIndex: undefined,
   };
-  return { handler, savepointId: 0, section: undefined };
+}
+
+/** Returns the context of a new handler. */
+export function createContext(session: Session, callId?: number): Context {
+  return { handler: createHandler(session, callId), savepointId: 0 };
+}
+
+/** Its session is closed, so the jobs of a direct call that is aborted before it is tracked are discarded. */
+const UNTRACKED_HANDLER = createHandler({ instance: undefined } as Session);
+
+export function createDirectContext(): Context {
+  return { handler: UNTRACKED_HANDLER, savepointId: 0 };
 }
 
 export function getContext(): Context {
+  if (currentContext === undefined) trackDirectCall();
   if (currentContext === undefined)
     throw new Error("this function is available only while an entity handles an event");
   return currentContext;

@@ -1,29 +1,34 @@
-// The functions that `src/isolate.rs` calls. Each `handle…` function runs one turn, and returns whether the
+// The functions that `src/dispatch.rs` calls. Each `handle…` function runs one turn, and returns whether the
 // instance is then idle. An exception that leaves one of them ends the instance.
 
 import "./globals.ts";
 
 import { env, getClass } from "./classes.ts";
-import { createContext, setContext } from "./context.ts";
+import { createContext, enterSession, type Responder, setContext, turnHandlers } from "./context.ts";
 import { abortInstance } from "./errors.ts";
-import { type Responder, runHandler } from "./handler.ts";
+import { continueHandler, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
 import { parseExactJson, queueResult } from "./json.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
-import { completeOperation, getSession, type Instance, type Session, startSession } from "./session.ts";
+import { completeOperation, getSession, type Instance, type Session } from "./session.ts";
 import { EntityState } from "./state.ts";
 import { beginTurn, finishTurn } from "./turn.ts";
 
-export { closeSession, enterSession } from "./session.ts";
 export { registerClasses, setVariables } from "./classes.ts";
+export { createDirectContext, enterSession } from "./context.ts";
+export { formatGeneralValue } from "./json.ts";
+export { closeSession } from "./session.ts";
+export { clearTurn } from "./turn.ts";
 
-export function createSession(sessionId: number, className: string, name: string): void {
-  startSession(sessionId, getClass(className), name);
+export function createSession(id: number, className: string, name: string): Session {
+  const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };
+  enterSession(session);
+  return session;
 }
 
-function createInstance(session: Session): Instance {
+export function createInstance(session: Session): Instance {
   try {
-    return new session.entityClass.construct(new EntityState(session), env);
+    return (session.instance = new session.entityClass.construct(new EntityState(session), env));
   } catch (error) {
     abortInstance(error);
     throw error;
@@ -38,25 +43,41 @@ function runEvent(
   parameters?: unknown,
 ): boolean {
   const session = beginTurn();
-  const runsConstructor = session.instance === undefined;
-  if (runsConstructor) setContext(createContext(session));
-  const instance = (session.instance ??= createInstance(session));
-  session.unansweredCallCount++;
+  if (session.instance === undefined) setContext(createContext(session));
+  const instance = session.instance ?? createInstance(session);
+  const hasRunConstructor = turnHandlers.length > 0;
   setContext(createContext(session, callId));
   if (session.gate === undefined) runHandler(invoke, respond, instance, method, parameters);
   else void session.gate.opened.promise.then(() => runHandler(invoke, respond, instance, method, parameters));
-  return finishTurn(session, runsConstructor);
+  return finishTurn(session, hasRunConstructor);
+}
+
+export function rejectMissingMethod(method: string): never {
+  throw new TypeError(`${getSession().entityClass.name} has no method ${method}()`);
 }
 
 function invokeMethod(instance: Instance, method: string, parameters: unknown): unknown {
   const target = instance[method];
-  if (typeof target !== "function")
-    throw new TypeError(`${getSession().entityClass.name} has no method ${method}()`);
+  if (typeof target !== "function") rejectMissingMethod(method);
   return target.apply(instance, parameters as unknown[]);
 }
 
 export function handleCall(callId: number, method: string, parameters: unknown[]): boolean {
   return runEvent(callId, invokeMethod, queueResult, method, parameters);
+}
+
+function keepQueuedResult(): void {}
+
+/** Continues a direct call whose method has returned or thrown `value`. */
+export function handleDirectResult(
+  value: unknown,
+  hasThrown: boolean,
+  isQueued: boolean,
+  hasRunConstructor: boolean,
+): boolean {
+  const session = beginTurn();
+  continueHandler(hasThrown, value, isQueued ? keepQueuedResult : queueResult);
+  return finishTurn(session, hasRunConstructor);
 }
 
 /** `json` may have a tagged object or an integer that a double cannot hold. */

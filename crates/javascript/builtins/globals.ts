@@ -2,7 +2,6 @@
 
 import "./locale-methods.ts";
 import "./sparse-arrays.ts";
-import "./date.ts";
 
 import { processEnv } from "./classes.ts";
 import { formatStackTrace } from "./errors.ts";

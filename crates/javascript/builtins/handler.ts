@@ -8,14 +8,12 @@ import {
   currentTurnId,
   getContext,
   type Handler,
+  type Responder,
   turnHandlers,
 } from "./context.ts";
 import { describeError } from "./errors.ts";
 import { host, loadModule } from "./host.ts";
 import type { Session } from "./session.ts";
-
-/** Queues the response for a handler's result. */
-export type Responder = (callId: number, result: unknown) => void;
 
 interface TurnFailures {
   /** The description of the first failure of each handler that failed or left a rejection unhandled. */
@@ -29,14 +27,12 @@ interface TurnFailures {
 /** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
 const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
 
-const nativeThen = Reflect.get(Promise.prototype, "then");
-
 export let turnFailures: TurnFailures | undefined;
 
 /** The handler that began in the current turn. */
 let newHandler: Handler | undefined;
 
-export function beginFailureTracking(): void {
+export function endFailureTracking(): void {
   turnFailures = newHandler = undefined;
 }
 
@@ -55,35 +51,58 @@ export function runHandler<First, Second, Third>(
   second?: Second,
   third?: Third,
 ): void {
-  const handler = (newHandler = getContext().handler);
+  const handler = beginHandler(respond);
   host.resetUnresolvedPromiseCount();
   try {
-    const result = invoke(first as First, second as Second, third as Third);
-    if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function")
-      awaitResult(handler, Promise.resolve(result), respond);
-    else queueResult(handler, result, respond);
+    handleResult(handler, invoke(first as First, second as Second, third as Third));
   } catch (error) {
-    recordCallError(handler, error, respond);
+    recordCallError(handler, error);
   }
 }
 
-function awaitResult(handler: Handler, promise: Promise<unknown>, respond?: Responder): void {
-  void nativeThen.call(
-    promise,
-    (result) => {
-      try {
-        queueResult(handler, result, respond);
-      } catch (error) {
-        recordCallError(handler, error, respond);
-      }
-    },
-    (error: unknown) => recordCallError(handler, error, respond),
-  );
+/** The rest of `runHandler`, for a direct call whose method has returned or thrown `value`. */
+export function continueHandler(hasThrown: boolean, value: unknown, respond: Responder): void {
+  const handler = beginHandler(respond);
+  try {
+    if (hasThrown) throw value;
+    handleResult(handler, value);
+  } catch (error) {
+    recordCallError(handler, error);
+  }
 }
 
-function queueResult(handler: Handler, result: unknown, respond?: Responder): void {
+function beginHandler(respond?: Responder): Handler {
+  newHandler = getContext().handler;
+  newHandler.respond = respond;
+  return newHandler;
+}
+
+function handleResult(handler: Handler, result: unknown): void {
+  if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function")
+    host.addPromiseReactions(Promise.resolve(result), handleFulfillment, handleRejection);
+  else queueResult(handler, result);
+}
+
+function handleFulfillment(result: unknown): void {
+  try {
+    queueResult(getContext().handler, result);
+  } catch (error) {
+    handleRejection(error);
+  }
+}
+
+function handleRejection(error: unknown): void {
+  const { handler } = getContext();
+  try {
+    recordCallError(handler, error);
+  } catch {
+    recordCallError(handler, new Error("the handler threw a value that cannot be described"));
+  }
+}
+
+function queueResult(handler: Handler, result: unknown): void {
   if (handler.callId === undefined || handler.isCancelled) return;
-  if (respond) respond(handler.callId, result);
+  if (handler.respond) handler.respond(handler.callId, result);
   else host.queueJson(handler.callId, "null");
   markAnswered(handler);
 }
@@ -93,7 +112,8 @@ function markAnswered(handler: Handler): void {
   handler.responseTurnId = currentTurnId;
 }
 
-function recordCallError(handler: Handler, error: unknown, respond?: Responder): void {
+function recordCallError(handler: Handler, error: unknown): void {
+  const { respond } = handler;
   failHandler(handler, describeError(error), respond && loadModule("remote-errors").formatException(error));
   getTurnFailures().hasCaller ||= respond !== undefined;
 }

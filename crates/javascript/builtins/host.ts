@@ -16,11 +16,18 @@ export interface Host {
   getClassId(value: unknown): number;
 
   // jobs.rs
+  getAsyncContext(): Context;
   setAsyncContext(context: Context | undefined): void;
   /** Returns `null` if no job is pending, and throws if the instance has ended. */
   getNextAsyncContext(): Context | undefined | null;
   getEnqueuedJobCount(): number;
   getLastAsyncContexts(jobCount: number): (Context | undefined)[];
+  /** Like `promise.then`, but it derives no promise, and ignores the exceptions of the callbacks. */
+  addPromiseReactions(
+    promise: Promise<unknown>,
+    onFulfilled: (value: unknown) => void,
+    onRejected: (reason: unknown) => void,
+  ): void;
   runJob(): void;
   /** Removes the next job, and returns a function that runs it. */
   takeJob(): () => void;
@@ -33,7 +40,12 @@ export interface Host {
   hasUnhandledRejections(): boolean;
   takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
 
+  // direct_call.rs
+  /** Returns `null` unless an untracked direct call is running, `undefined` for its constructor, and else its id. */
+  takeDirectCall(): number | undefined | null;
+
   // transaction.rs
+  rejectOtherInstance(): never;
   rollBack(): void;
   startSync(): number;
   beginSavepoint(): void;
@@ -45,13 +57,13 @@ export interface Host {
   endInstance(): void;
   abort(message: string, exceptionJson?: string): void;
 
-  // sql.rs. `enterStorage` returns whether whole numbers are bound as integers.
-  createExec<Storage, Cursor>(
-    enterStorage: (this: Storage) => boolean,
+  // sql.rs
+  createSqlStorage<Storage>(prototype: Storage, sessionId: number, bindsIntegers: boolean): Storage;
+  createExec<Cursor>(
     cursorPrototype: Cursor,
     singleWriteCursor: Cursor,
   ): (sql: string, ...bindings: unknown[]) => Cursor;
-  getDatabaseSize(): number;
+  getDatabaseSize: (this: object) => number;
 
   // cursor.rs
   createSingleWriteCursor<Cursor>(prototype: Cursor): Cursor;
@@ -65,7 +77,6 @@ export interface Host {
 
   // responses.rs
   createQueueResult(
-    objectPrototype: object,
     generalEncoder: (value: unknown) => string | undefined,
   ): (callId: number, result: unknown) => void;
   queueJson(callId: number, json: string): void;
@@ -77,17 +88,13 @@ export interface Host {
   ): void;
 
   // emit.rs
-  createEmitEvent(
-    objectPrototype: object,
-    generalEncoder: (value: unknown) => string | undefined,
-  ): (event: unknown) => void;
+  createEmitEvent(generalEncoder: (value: unknown) => string | undefined): (event: unknown) => void;
   canEmitEvents(): boolean;
 
   // entity.rs
   deleteAll(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
-  getTime(): number | undefined;
   callEntity(className: string, name: string, method: string, json: string): number;
   startTimer(delayMs: number): number;
   cancelOperation(operationId: number): void;

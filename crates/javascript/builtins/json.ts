@@ -37,12 +37,12 @@ export function parseExactJson(json: string): unknown {
   return JSON.parse(json, reviveValue);
 }
 
-function formatGeneralValue(value: unknown): string | undefined {
+export function formatGeneralValue(value: unknown): string | undefined {
   return JSON.stringify(value, replaceValue);
 }
 
 /** Answers a call with the JSON of a value. */
-export const queueResult = host.createQueueResult(Object.prototype, formatGeneralValue);
+export const queueResult = host.createQueueResult(formatGeneralValue);
 
 /** Adds the JSON of a value to the events of the open transaction. */
-export const emitEvent = host.createEmitEvent(Object.prototype, formatGeneralValue);
+export const emitEvent = host.createEmitEvent(formatGeneralValue);

@@ -1,6 +1,14 @@
 // The instances that this isolate holds, and the operations that they wait for.
 
-import { type Context, createContext, enqueueJob, getContext, type Handler } from "./context.ts";
+import {
+  type Context,
+  createContext,
+  currentSession,
+  enqueueJob,
+  getContext,
+  type Handler,
+  trackDirectCall,
+} from "./context.ts";
 import type { Gate } from "./gate.ts";
 import { host } from "./host.ts";
 import type { Timers } from "./timers.ts";
@@ -20,6 +28,7 @@ export interface Session {
   id: number;
   entityClass: EntityClass;
   name: string;
+  /** Set from the end of the constructor until the session is closed. */
   instance: Instance | undefined;
   unansweredCallCount: number;
   /** The unfinished entity calls, timers and tasks, by operation id. */
@@ -46,24 +55,7 @@ interface Operation {
   onCompleted: CompletionCallback;
 }
 
-/** `undefined` while the application's modules are evaluated. */
-export let currentSession: Session | undefined;
-
-const sessions = new Map<number, Session>();
-
-export function startSession(id: number, entityClass: EntityClass, name: string): void {
-  currentSession = { id, entityClass, name, instance: undefined, unansweredCallCount: 0 };
-  sessions.set(id, currentSession);
-}
-
-export function enterSession(id: number): void {
-  currentSession = sessions.get(id);
-}
-
-export function closeSession(id: number): void {
-  const session = sessions.get(id);
-  if (session === undefined) return;
-  sessions.delete(id);
+export function closeSession(session: Session): void {
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
   session.instance = undefined;
   if (session.operations?.size || session.postponedJobs) discardWork(session);
@@ -76,13 +68,16 @@ function discardWork(session: Session): void {
   enqueueJob(createContext(session), () => work);
 }
 
+/** `session` is not the current one. */
 export function isSessionOpen(session: Session): boolean {
-  return sessions.has(session.id);
+  return session.instance !== undefined;
 }
 
+/** Also makes `finishTurn` follow a direct call, since the caller may change the session. */
 export function getSession(): Session {
   if (currentSession === undefined)
     throw new Error("timers, fetch and entity calls are not available at the top level of a module");
+  trackDirectCall();
   return currentSession;
 }
 
@@ -108,5 +103,5 @@ export function completeOperation(operationId: number, value: unknown, error: Er
 }
 
 export function cancelOperation(operationId: number): void {
-  if (currentSession?.operations?.delete(operationId)) host.cancelOperation(operationId);
+  if (getSession().operations?.delete(operationId)) host.cancelOperation(operationId);
 }

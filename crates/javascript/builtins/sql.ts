@@ -1,8 +1,6 @@
 // `ctx.storage.sql`. A statement runs to its end in `exec`, and the cursor iterates over the buffered rows.
 
 import { host, type SqlRow, type SqlValue } from "./host.ts";
-import type { Session } from "./session.ts";
-import { enterTransaction } from "./transaction.ts";
 
 /** `src/host/cursor.rs` creates the instances. */
 class SqlCursor {
@@ -36,28 +34,14 @@ Object.defineProperties(SqlCursor.prototype, {
   one: describeMethod(host.readSingleRow),
 });
 
+/** `host.createSqlStorage` creates the instances. */
 export class SqlStorage {
-  readonly #session: Session;
+  declare readonly databaseSize: number;
   declare exec: (sql: string, ...bindings: unknown[]) => SqlCursor;
-
-  static {
-    function enterStorage(this: SqlStorage): boolean {
-      const session = this.#session;
-      enterTransaction(session);
-      return !session.entityClass.isDurableObject;
-    }
-    const singleWriteCursor = host.createSingleWriteCursor(SqlCursor.prototype);
-    const exec = host.createExec(enterStorage, SqlCursor.prototype, singleWriteCursor);
-    Object.defineProperty(exec, "length", { value: 1 });
-    Object.defineProperty(this.prototype, "exec", describeMethod(exec));
-  }
-
-  constructor(session: Session) {
-    this.#session = session;
-  }
-
-  get databaseSize(): number {
-    enterTransaction(this.#session);
-    return host.getDatabaseSize();
-  }
 }
+
+const exec = host.createExec(SqlCursor.prototype, host.createSingleWriteCursor(SqlCursor.prototype));
+Object.defineProperties(SqlStorage.prototype, {
+  databaseSize: { get: host.getDatabaseSize, configurable: true },
+  exec: describeMethod(Object.defineProperty(exec, "length", { value: 1 })),
+});

@@ -11,9 +11,6 @@ import { EntityStorage } from "./storage.ts";
 import { enterTransaction } from "./transaction.ts";
 import type { WebSocket, WebSocketRegistry, WebSocketRequestResponsePair } from "./web-socket.ts";
 
-/** The version of a cluster never falls, so the host is asked only until this is true. */
-let canEmitEvents = false;
-
 export class EntityState {
   readonly #session: Session;
   readonly id: EntityId;
@@ -42,17 +39,20 @@ export class EntityState {
     return blockEvents(callback);
   }
 
-  /** Until every node is upgraded, `emit` is undefined on the upgraded nodes too. */
-  get emit(): ((event: unknown) => void) | undefined {
-    canEmitEvents ||= host.canEmitEvents();
-    return canEmitEvents ? this.#emitEvent : undefined;
-  }
-
-  #emitEvent(event: unknown): void {
-    enterTransaction(this.#session);
-    if (event === undefined || typeof event === "function" || typeof event === "symbol")
-      throw new TypeError(`emit() takes a value that JSON can represent, but its type is ${typeof event}`);
-    emitEvent(event);
+  static {
+    function emit(this: EntityState, event: unknown): void {
+      enterTransaction(this.#session);
+      if (event === undefined || typeof event === "function" || typeof event === "symbol")
+        throw new TypeError(`emit() takes a value that JSON can represent, but its type is ${typeof event}`);
+      emitEvent(event);
+    }
+    // Until every node is upgraded, `emit` is undefined on the upgraded nodes too. A cluster's version never falls.
+    const getEmit = (): unknown => {
+      if (!host.canEmitEvents()) return undefined;
+      Object.defineProperty(this.prototype, "emit", { value: emit });
+      return emit;
+    };
+    Object.defineProperty(this.prototype, "emit", { get: getEmit, configurable: true });
   }
 
   step(name: string, callback: StepCallback, options?: StepOptions): Promise<unknown> {

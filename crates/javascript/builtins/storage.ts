@@ -28,7 +28,7 @@ export class EntityStorage {
 
   constructor(session: Session) {
     this.#session = session;
-    this.sql = new SqlStorage(session);
+    this.sql = host.createSqlStorage(SqlStorage.prototype, session.id, !session.entityClass.isDurableObject);
   }
 
   get kv(): KeyValueStorage {

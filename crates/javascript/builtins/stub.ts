@@ -59,20 +59,34 @@ function rejectPropertyRead(): never {
   throw new TypeError("a stub cannot read a property of an entity; call a method");
 }
 
-export function createStub(className: string, id: EntityId): object {
-  const callMethod = (method: string, parameters: unknown): Promise<unknown> =>
-    callEntity(className, id.name, method, parameters);
-  const fetch = async (input: Request | string, options?: RequestOptions): Promise<Response> => {
-    const http = loadModule("http");
-    return http.fetchFromEntity(new http.Request(input, options), (packed) =>
-      callMethod(FETCH_METHOD, packed),
-    );
-  };
-  const members = { ...PROBED_PROPERTIES, fetch, [Symbol.toStringTag]: "DurableObject" };
-  const prototype = createOpenPrototype(members, (_, key) => {
-    const method = (...parameters: unknown[]): unknown => allowPipelining(callMethod(key, parameters));
+interface Stub {
+  id: EntityId;
+}
+
+function createStubPrototype(className: string): object {
+  const members = { ...PROBED_PROPERTIES, [Symbol.toStringTag]: "DurableObject" };
+  function getFetch(this: Stub): unknown {
+    return async (input: Request | string, options?: RequestOptions): Promise<Response> => {
+      const http = loadModule("http");
+      return http.fetchFromEntity(new http.Request(input, options), (packed) =>
+        callEntity(className, this.id.name, FETCH_METHOD, packed),
+      );
+    };
+  }
+  function setFetch(this: Stub, value: unknown): void {
+    Object.defineProperty(this, "fetch", { value, configurable: true, enumerable: true, writable: true });
+  }
+  Object.defineProperty(members, "fetch", { get: getFetch, set: setFetch });
+  return createOpenPrototype(members, ({ id }: Stub, key) => {
+    const method = (...parameters: unknown[]): unknown =>
+      allowPipelining(callEntity(className, id.name, key, parameters));
     method.then = rejectPropertyRead;
     return method;
   });
-  return { name: id.name, id, __proto__: prototype };
+}
+
+const stubPrototypes = Object.create(null) as Record<string, object | undefined>;
+
+export function createStub(className: string, id: EntityId): object {
+  return { name: id.name, id, __proto__: (stubPrototypes[className] ??= createStubPrototype(className)) };
 }

@@ -1,8 +1,8 @@
 // Timers. They live in an instance's memory, so only an alarm survives a failover.
 
-import { type Context, currentTurnId, enqueueJob, getContext } from "./context.ts";
+import { type Context, currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
 import { host } from "./host.ts";
-import { cancelOperation, currentSession, getSession, watchOperation } from "./session.ts";
+import { cancelOperation, getSession, watchOperation } from "./session.ts";
 
 type Callback = (...parameters: unknown[]) => unknown;
 

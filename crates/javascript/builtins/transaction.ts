@@ -4,13 +4,14 @@ import {
   addTurnHandler,
   attributeWrites,
   type Context,
+  currentSession,
   getContext,
   type Handler,
   setContext,
 } from "./context.ts";
 import { cancelHandler } from "./handler.ts";
 import { host } from "./host.ts";
-import { currentSession, type Session } from "./session.ts";
+import type { Session } from "./session.ts";
 
 interface Savepoint {
   /** Greater than the `savepointId` of every context that existed when the savepoint began. */
@@ -30,16 +31,13 @@ let lastSavepointId = 0;
 
 /** Precedes each read, write and outgoing message. */
 export function enterTransaction(session: Session): void {
-  if (session !== currentSession) {
-    throw new Error(
-      "this object belongs to another entity, or to an instance that no longer exists; do not keep `ctx` in a module-level variable",
-    );
-  }
+  if (session !== currentSession) host.rejectOtherInstance();
 }
 
 /** Forgets what a turn that was aborted has left open. */
 export function clearSavepoints(): void {
-  openSavepoints.length = emptyQueueWaiters.length = 0;
+  if (openSavepoints.length + emptyQueueWaiters.length > 0)
+    openSavepoints.length = emptyQueueWaiters.length = 0;
 }
 
 export function beginSavepoint(session: Session): Savepoint {

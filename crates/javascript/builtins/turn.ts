@@ -1,8 +1,17 @@
 // A turn: one event and all promise jobs that follow from it. It is one transaction (X1).
 
-import { beginHandlerTracking, type Context, createContext, enqueueJob, setContext } from "./context.ts";
 import {
-  beginFailureTracking,
+  beginHandlerTracking,
+  type Context,
+  createContext,
+  currentSession,
+  endHandlerTracking,
+  enqueueJob,
+  setContext,
+  trackDirectCall,
+} from "./context.ts";
+import {
+  endFailureTracking,
   needsInstanceEnd,
   queueFailures,
   recordDiscardedCode,
@@ -11,17 +20,19 @@ import {
   turnFailures,
 } from "./handler.ts";
 import { host } from "./host.ts";
-import { getSession, isSessionOpen, type Session } from "./session.ts";
+import { isSessionOpen, type Session } from "./session.ts";
 import { clearSavepoints, openSavepoints, recordResumption, resumeEmptyQueueWaiter } from "./transaction.ts";
 
-let isTurnOpen = false;
-
 export function beginTurn(): Session {
-  if (isTurnOpen) clearSavepoints();
-  isTurnOpen = true;
-  beginHandlerTracking();
-  beginFailureTracking();
-  return getSession();
+  if (!trackDirectCall()) beginHandlerTracking();
+  return currentSession as Session;
+}
+
+/** Follows each tracked turn, also one that was aborted. */
+export function clearTurn(): void {
+  clearSavepoints();
+  endHandlerTracking();
+  endFailureTracking();
 }
 
 function runJob(context: Context): void {
@@ -93,7 +104,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
     const shouldEnd = session.isStale ?? (isEntity && needsInstanceEnd(turnFailures));
     queueFailures(turnFailures, shouldEnd && endInstanceIfIdle(session));
   } else if (session.isStale) endInstanceIfIdle(session);
-  isTurnOpen = false;
+  clearTurn();
 
   if (session.unansweredCallCount > 0 || session.gate !== undefined) return false;
   // No handler is left that could return these.

@@ -149,9 +149,15 @@ impl HeapUsage {
         self.excess_bytes.fetch_min(MAX_EXCESS_BYTES - LARGE_BLOCK_BYTES, Relaxed);
     }
 
-    /// Fails if an allocation of the current turn passed a limit, even if the application has caught an error.
+    /// Whether an allocation of the current turn passed a limit, even if the application has caught an error.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Relaxed)
+    }
+
+    /// Fails if [`Self::is_exhausted`].
+    #[cold]
     pub fn check_limit(&self) -> Result<(), EntityError> {
-        if !self.is_exhausted.load(Relaxed) {
+        if !self.is_exhausted() {
             return Ok(());
         }
         if self.is_budget_exhausted.load(Relaxed) {

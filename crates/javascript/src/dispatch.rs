@@ -1,14 +1,16 @@
 //! Passes the runtime's events to the functions of `builtins/dispatch.ts`.
 
+use std::collections::BTreeMap;
+
 use pindb_protocol::EntityKey;
 use pindb_runtime::{Event, OperationOutput, WebSocketEvent, WebSocketMessage};
 use rquickjs::function::IntoArgs;
-use rquickjs::{ArrayBuffer, FromJs, Object, Result};
+use rquickjs::{ArrayBuffer, FromJs, Object, Result, qjs};
 use serde_json::json;
 
-use crate::host::FetchOutput;
-use crate::plain_json::parse_plain_json;
-use crate::raw::{Kind, OwnedValue, RawContext, RawValue};
+use crate::host::{DirectCall, FetchOutput, clear_async_context};
+use crate::plain_json::parse_plain_arguments;
+use crate::raw::{Kind, OwnedValue, RawAtom, RawContext, RawResult, RawValue, StoredValue, ValueList};
 
 pub(crate) fn call_export<'js, R: FromJs<'js>>(
     exports: &Object<'js>,
@@ -18,52 +20,142 @@ pub(crate) fn call_export<'js, R: FromJs<'js>>(
     exports.get::<_, rquickjs::Function>(name)?.call(arguments)
 }
 
-/// A faster `call_export`, which returns whether the result is `true`.
-fn call_raw_export<const N: usize>(
-    exports: &Object<'_>,
-    name: &str,
-    arguments: [OwnedValue<'_>; N],
-) -> Result<bool> {
-    // SAFETY: `exports` is alive until this function returns.
-    let exports = unsafe { RawValue::new(exports.ctx().into(), exports.as_raw()) };
-    let function = exports.get_property(exports.context.create_atom(name)?.borrow())?;
-    let result = function.borrow().call(exports, arguments.each_ref().map(OwnedValue::borrow))?;
-    Ok(matches!(result.borrow().get_kind(), Kind::Boolean(true)))
+pub(crate) fn is_true(value: OwnedValue<'_>) -> bool {
+    matches!(value.borrow().get_kind(), Kind::Boolean(true))
 }
 
-pub(crate) fn create_session(dispatch: &Object<'_>, instance_id: u64, key: &EntityKey) -> Result<()> {
-    let context = RawContext::from(dispatch.ctx());
-    let [class, name] = [context.create_string(key.class())?, context.create_string(key.name())?];
-    call_raw_export(dispatch, "createSession", [context.create_number(instance_id as f64), class, name])
-        .map(drop)
+/// The module's namespace, and those of its functions that ordinary calls need.
+pub(crate) struct Exports {
+    namespace: StoredValue,
+    create_session: StoredValue,
+    enter_session: StoredValue,
+    close_session: StoredValue,
+    pub create_direct_context: StoredValue,
+    pub create_instance: StoredValue,
+    pub handle_call: StoredValue,
+    pub handle_direct_result: StoredValue,
+    pub reject_missing_method: StoredValue,
+    pub format_general_value: StoredValue,
+    instance_key: qjs::JSAtom,
 }
 
-pub(crate) fn enter_session(dispatch: &Object<'_>, instance_id: u64) -> Result<()> {
-    call_with_instance_id(dispatch, "enterSession", instance_id)
+impl Exports {
+    /// The key of `Session.instance`.
+    pub fn get_instance_key(&self) -> RawAtom<'_> {
+        // SAFETY: the atom is freed only with its runtime.
+        unsafe { RawAtom::new(self.instance_key) }
+    }
 }
 
-pub(crate) fn close_session(dispatch: &Object<'_>, instance_id: u64) -> Result<()> {
-    call_with_instance_id(dispatch, "closeSession", instance_id)
+/// One isolate's `builtins/dispatch.ts`. It must be dropped before the isolate's runtime.
+pub(crate) struct Dispatcher {
+    exports: Exports,
+    /// The instance that ran last, and its `Session`.
+    current_session: Option<(u64, StoredValue)>,
+    other_sessions: BTreeMap<u64, StoredValue>,
+    spare_async_context: Option<StoredValue>,
 }
 
-fn call_with_instance_id(dispatch: &Object<'_>, name: &str, instance_id: u64) -> Result<()> {
-    call_raw_export(dispatch, name, [RawContext::from(dispatch.ctx()).create_number(instance_id as f64)])
-        .map(drop)
+impl Dispatcher {
+    pub fn new(namespace: &Object<'_>) -> RawResult<Self> {
+        // SAFETY: `namespace` is alive until this function returns.
+        let namespace = unsafe { RawValue::new(namespace.ctx().into(), namespace.as_raw()) };
+        let get_export = |name| {
+            namespace.get_property(namespace.context.create_atom(name)?.borrow()).map(StoredValue::from)
+        };
+        let exports = Exports {
+            namespace: namespace.to_owned().into(),
+            create_session: get_export("createSession")?,
+            enter_session: get_export("enterSession")?,
+            close_session: get_export("closeSession")?,
+            create_direct_context: get_export("createDirectContext")?,
+            create_instance: get_export("createInstance")?,
+            handle_call: get_export("handleCall")?,
+            handle_direct_result: get_export("handleDirectResult")?,
+            reject_missing_method: get_export("rejectMissingMethod")?,
+            format_general_value: get_export("formatGeneralValue")?,
+            instance_key: namespace.context.create_atom("instance")?.into_raw(),
+        };
+        Ok(Self {
+            exports,
+            current_session: None,
+            other_sessions: BTreeMap::new(),
+            spare_async_context: None,
+        })
+    }
+
+    pub fn get_namespace<'js>(&self, context: RawContext<'js>) -> Result<Object<'js>> {
+        let namespace = self.exports.namespace.borrow(context).to_owned().into_raw();
+        // SAFETY: the value takes over the new reference.
+        Object::from_value(unsafe { rquickjs::Value::from_raw(context.to_ctx(), namespace) })
+    }
+
+    /// Makes the session of `instance_id` the current one. With `new_key` it creates that session.
+    pub fn enter_session(
+        &mut self,
+        context: RawContext<'_>,
+        instance_id: u64,
+        new_key: Option<&EntityKey>,
+    ) -> RawResult<()> {
+        if self.current_session.as_ref().is_some_and(|(current_id, _)| *current_id == instance_id) {
+            return Ok(());
+        }
+        self.other_sessions.extend(self.current_session.take());
+        self.current_session = if let Some(key) = new_key {
+            let class = context.create_atom(key.class())?.borrow().to_string(context)?;
+            let arguments =
+                [context.create_number(instance_id as f64), class, context.create_string(key.name())?];
+            let session = self
+                .exports
+                .create_session
+                .borrow(context)
+                .call(arguments.each_ref().map(OwnedValue::borrow))?;
+            Some((instance_id, session.into()))
+        } else {
+            self.exports
+                .enter_session
+                .borrow(context)
+                .call([self.other_sessions[&instance_id].borrow(context)])?;
+            self.other_sessions.remove_entry(&instance_id)
+        };
+        Ok(())
+    }
+
+    pub fn close_session(&mut self, context: RawContext<'_>, instance_id: u64) -> RawResult<()> {
+        let current_session = self.current_session.take_if(|(current_id, _)| *current_id == instance_id);
+        let Some((_, session)) = current_session.or_else(|| self.other_sessions.remove_entry(&instance_id))
+        else {
+            return Ok(());
+        };
+        self.exports.close_session.borrow(context).call([session.borrow(context)]).map(drop)
+    }
+
+    /// Runs one turn of the current session, and returns whether the instance is then idle.
+    pub fn dispatch_event(
+        &mut self,
+        context: RawContext<'_>,
+        event: Event<'_>,
+        was_idle: bool,
+    ) -> Result<bool> {
+        if let Event::Call { call_id, method, arguments: json } = event {
+            let mut arguments = ValueList::new(context);
+            if parse_plain_arguments(context, json, &mut arguments) {
+                let session = self.current_session.as_ref().expect("a session was entered").1.borrow(context);
+                let call = DirectCall { exports: &self.exports, session, call_id, method, was_idle };
+                return Ok(call.run(&mut arguments, &mut self.spare_async_context)?);
+            }
+        }
+        clear_async_context(context);
+        dispatch_tracked_event(&self.get_namespace(context)?, event)
+    }
 }
 
-fn dispatch_call(dispatch: &Object<'_>, call_id: u64, method: &str, arguments: &str) -> Result<bool> {
-    let context = RawContext::from(dispatch.ctx());
-    let Some(parameters) = parse_plain_json(context, arguments) else {
-        return call_export(dispatch, "handleUnparsedCall", (call_id, method, arguments));
-    };
-    let arguments = [context.create_number(call_id as f64), context.create_string(method)?, parameters];
-    call_raw_export(dispatch, "handleCall", arguments)
-}
-
-/// Runs one turn, and returns whether the instance is then idle.
-pub(crate) fn dispatch_event(dispatch: &Object<'_>, event: Event<'_>) -> Result<bool> {
+#[inline(never)]
+fn dispatch_tracked_event(dispatch: &Object<'_>, event: Event<'_>) -> Result<bool> {
     match event {
-        Event::Call { call_id, method, arguments } => dispatch_call(dispatch, call_id.0, method, arguments),
+        Event::Call { call_id, method, arguments } => {
+            call_export(dispatch, "handleUnparsedCall", (call_id.0, method, arguments))
+        }
         Event::Alarm { call_id, retry_count } => {
             call_export(dispatch, "handleAlarm", (call_id.0, retry_count))
         }

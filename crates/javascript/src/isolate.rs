@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pindb_runtime::{Answer, EntityError, Event, Turn};
-use rquickjs::{Object, Persistent};
+use rquickjs::Object;
 
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
-use crate::dispatch::{call_export, close_session, create_session, dispatch_event, enter_session};
+use crate::dispatch::{Dispatcher, call_export};
 use crate::engine::Engine;
 use crate::host::{self, Activity, FetchClient};
 use crate::module_table::ModuleTable;
@@ -41,13 +41,13 @@ impl Program {
 }
 
 pub(crate) struct Isolate {
-    /// The exports of `builtins/dispatch.ts`. Declared first, because it must be dropped before the context.
-    dispatch: Persistent<Object<'static>>,
+    /// Declared first, because it must be dropped before the context.
+    dispatcher: Dispatcher,
     engine: Engine,
     /// The size of the heap before the first event.
     pub startup_bytes: usize,
-    /// The instance that ran last.
-    current_instance_id: u64,
+    /// Whether the latest turn has failed, and may have left its state in the built-ins.
+    was_turn_aborted: bool,
     /// The instances whose sessions the next turn closes.
     pub closed_instance_ids: Vec<u64>,
     /// The instances for which the last turn has caused promise jobs, also if it then failed.
@@ -85,17 +85,17 @@ impl Isolate {
     /// Creates an isolate with the built-in API and `env`'s variables, but none of the application's modules.
     fn create_empty(program: &Program) -> Result<Self, EntityError> {
         let engine = Engine::new(&program.modules, &program.config)?;
-        let dispatch = engine.enter(begin_startup(), |ctx| {
+        let dispatcher = engine.enter(begin_startup(), |ctx| {
             host::install_functions(ctx, program)?;
             let dispatch = host::import_module(ctx, DISPATCH_MODULE)?;
             call_export::<()>(&dispatch, "setVariables", (program.variables_json.as_str(),))?;
-            Ok(Persistent::save(ctx, dispatch))
+            Ok(Dispatcher::new(&dispatch)?)
         })?;
         Ok(Self {
-            dispatch,
+            dispatcher,
             engine,
             startup_bytes: 0,
-            current_instance_id: 0,
+            was_turn_aborted: false,
             closed_instance_ids: Vec::new(),
             woken_instance_ids: Vec::new(),
             has_other_busy_instances: false,
@@ -125,7 +125,7 @@ impl Isolate {
             evaluation.finish::<()>()?;
             let arguments = (module.get::<_, Object>("exports")?, program.bindings.clone());
             let classes_json =
-                call_export(&isolate.dispatch.clone().restore(ctx)?, "registerClasses", arguments)?;
+                call_export(&isolate.dispatcher.get_namespace(ctx.into())?, "registerClasses", arguments)?;
             // Jobs that top-level code left behind must not run in an entity's turn.
             while host::run_job(ctx.into())? {}
             Ok(classes_json)
@@ -144,25 +144,26 @@ impl Isolate {
         turn: &mut dyn Turn,
     ) -> Result<Vec<Answer>, EntityError> {
         let new_key = (!std::mem::replace(&mut instance.has_session, true)).then(|| turn.get_key().clone());
-        let is_current = std::mem::replace(&mut self.current_instance_id, instance.id) == instance.id;
+        let was_idle = !instance.is_busy;
         (self.is_in_turn, instance.is_busy) = (true, true);
         instance.had_busy_neighbors = self.has_other_busy_instances;
         self.engine.set_interrupts_delayed(self.has_other_busy_instances);
         let mut woken_instance_ids = Vec::new();
-        let result = self.engine.enter(Activity::Turn(turn), |ctx| {
-            let dispatch = self.dispatch.clone().restore(ctx)?;
-            self.closed_instance_ids.iter().try_for_each(|&closed_id| close_session(&dispatch, closed_id))?;
-            // Another instance's turn may have collected this one's garbage, so `heap_bytes` can be too high.
-            let neighbor_bytes = self.get_growth_bytes().saturating_sub(instance.heap_bytes);
-            self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
-            match &new_key {
-                Some(key) => create_session(&dispatch, instance.id, key)?,
-                None if is_current => {}
-                None => enter_session(&dispatch, instance.id)?,
+        let get_growth_bytes = || self.engine.usage.get_byte_count().saturating_sub(self.startup_bytes);
+        let result = self.engine.enter(Activity::Turn { instance_id: instance.id, turn }, |ctx| {
+            let (context, dispatcher) = (ctx.into(), &mut self.dispatcher);
+            if self.was_turn_aborted {
+                call_export::<()>(&dispatcher.get_namespace(context)?, "clearTurn", ())?;
             }
-            host::clear_async_context(ctx.into());
-            let is_idle = dispatch_event(&dispatch, event);
-            instance.heap_bytes = self.get_growth_bytes().saturating_sub(neighbor_bytes);
+            self.closed_instance_ids
+                .iter()
+                .try_for_each(|&closed_id| dispatcher.close_session(context, closed_id))?;
+            // Another instance's turn may have collected this one's garbage, so `heap_bytes` can be too high.
+            let neighbor_bytes = get_growth_bytes().saturating_sub(instance.heap_bytes);
+            self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
+            dispatcher.enter_session(context, instance.id, new_key.as_ref())?;
+            let is_idle = dispatcher.dispatch_event(context, event, was_idle);
+            instance.heap_bytes = get_growth_bytes().saturating_sub(neighbor_bytes);
             let output = host::take_turn_output(ctx);
             instance.has_discarded_code |= output.has_discarded_code;
             woken_instance_ids = output.woken_instance_ids;
@@ -170,7 +171,8 @@ impl Isolate {
         });
         (self.is_in_turn, self.woken_instance_ids) = (false, woken_instance_ids);
         self.closed_instance_ids.clear();
-        let has_passed_heap_limit = result.is_err() && self.engine.usage.check_limit().is_err();
+        self.was_turn_aborted = result.is_err();
+        let has_passed_heap_limit = result.is_err() && self.engine.usage.is_exhausted();
         self.engine.usage.end_turn();
         if has_passed_heap_limit && !(self.has_other_busy_instances && self.try_free_instance(instance.id)) {
             self.engine.usage.mark_corrupt();
@@ -184,12 +186,12 @@ impl Isolate {
     }
 
     /// Frees an instance's memory at once, without ending the isolate. Returns whether that succeeded.
-    fn try_free_instance(&self, instance_id: u64) -> bool {
+    fn try_free_instance(&mut self, instance_id: u64) -> bool {
         if self.is_corrupt() {
             return false;
         }
         let result = self.engine.enter(begin_startup(), |ctx| {
-            close_session(&self.dispatch.clone().restore(ctx)?, instance_id).map(|()| ctx.run_gc())
+            Ok(self.dispatcher.close_session(ctx.into(), instance_id).map(|()| ctx.run_gc())?)
         });
         result.is_ok()
     }

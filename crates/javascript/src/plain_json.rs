@@ -5,13 +5,35 @@ use std::fmt;
 use pindb_runtime::decode_base64;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
-use crate::raw::{OwnedValue, RawContext};
+use crate::raw::{OwnedValue, RawContext, ValueList};
 
 const MAX_SAFE_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
 
-/// Returns `None` for JSON that needs the general parser in `builtins/json.ts`.
-pub(crate) fn parse_plain_json<'js>(context: RawContext<'js>, json: &str) -> Option<OwnedValue<'js>> {
-    ValueBuilder(context).deserialize(&mut serde_json::Deserializer::from_str(json)).ok()
+/// Appends the elements of the array `json` to `arguments`. Returns false for JSON that needs the general parser in
+/// `builtins/json.ts`.
+pub(crate) fn parse_plain_arguments<'js>(
+    context: RawContext<'js>,
+    json: &str,
+    arguments: &mut ValueList<'js>,
+) -> bool {
+    serde_json::Deserializer::from_str(json).deserialize_seq(ArgumentsBuilder(context, arguments)).is_ok()
+}
+
+struct ArgumentsBuilder<'a, 'js>(RawContext<'js>, &'a mut ValueList<'js>);
+
+impl<'de> Visitor<'de> for ArgumentsBuilder<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
+        while let Some(element) = elements.next_element_seed(ValueBuilder(self.0))? {
+            self.1.try_push(element).ok_or_else(|| A::Error::custom("too many arguments"))?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -46,4 +46,35 @@ unsafe extern "C" {
 
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
+
+    /// Does what `then` does with the two `callbacks`, but derives no promise, and so ignores their exceptions. Returns -1
+    /// if it throws.
+    pub fn JS_AddPromiseReactions(
+        context: *mut JSContext,
+        promise: JSValue,
+        callbacks: &[JSValue; 2],
+    ) -> c_int;
+
+    /// Makes `Date` read the Unix time from `get_time_ms`.
+    pub fn JS_SetClock(context: *mut JSContext, get_time_ms: extern "C" fn() -> i64);
+
+    /// Returns the characters of `value` and sets `length`, if `value` is a flat string with one byte per character.
+    /// Otherwise it returns null.
+    pub fn JS_GetLatin1Bytes(value: JSValue, length: &mut usize) -> *const u8;
+
+    /// `object` must be an object.
+    pub fn JS_GetReferenceCount(object: JSValue) -> c_int;
+
+    /// Returns whether `value` is an ordinary object that inherits directly from `Object.prototype`.
+    pub fn JS_IsPlainObject(context: *mut JSContext, value: JSValue) -> bool;
+
+    /// Writes the key and the value of each enumerable string property of a plain object to `output`, and returns the
+    /// number of values written. Returns -1, and writes nothing, if `value` is no plain object, has a getter, an integer
+    /// key or `toJSON`, or may need more than `capacity` values.
+    pub fn JS_GetJsonProperties(
+        context: *mut JSContext,
+        value: JSValue,
+        output: *mut JSValue,
+        capacity: c_int,
+    ) -> c_int;
 }

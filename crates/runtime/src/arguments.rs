@@ -34,7 +34,8 @@ pub(crate) fn parse_arguments(arguments: &[u8]) -> Result<&str, CallError> {
     }
     serde_json::from_str::<Vec<IgnoredAny>>(text).map_err(|error| create_error(&error))?;
     // The search is vectorized, and spares a large string or blob the exact scan.
-    let has_many_brackets = memchr::memchr2_iter(b'[', b'{', arguments).nth(MAX_NESTING_DEPTH).is_some();
+    let has_many_brackets = text.len() > 2 * MAX_NESTING_DEPTH
+        && memchr::memchr2_iter(b'[', b'{', arguments).nth(MAX_NESTING_DEPTH).is_some();
     if has_many_brackets && is_nested_too_deeply(text) {
         return Err(create_error(&format_args!("it is nested more than {MAX_NESTING_DEPTH} levels deep")));
     }

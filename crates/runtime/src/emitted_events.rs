@@ -2,7 +2,6 @@
 
 use pindb_protocol::ProtocolVersion;
 use pindb_protocol::commit_events::MAX_EVENT_BYTES;
-use serde_json::value::RawValue;
 
 use crate::store::Store;
 use crate::{EntityError, ErrorCode};
@@ -32,12 +31,12 @@ impl Store<'_> {
         (self.slot.get_host().get_cluster_version)() >= ProtocolVersion::V2
     }
 
-    pub fn add_event(&mut self, event: &RawValue) -> Result<(), EntityError> {
+    pub fn add_event(&mut self, json: &str) -> Result<(), EntityError> {
         if !self.can_emit_events() {
             let message = "events cannot be emitted until every node of the cluster is upgraded";
             return Err(EntityError::new(message).with_code(ErrorCode::Unavailable));
         }
-        let (events, json) = (&mut self.transaction.events, event.get());
+        let events = &mut self.transaction.events;
         let separator = if events.is_empty() { "" } else { "," };
         let byte_count = events.len() + separator.len() + json.len();
         if byte_count > MAX_EVENT_BYTES {

@@ -200,7 +200,12 @@ pub trait Turn {
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>);
 
     /// Adds an event for the change feed to the open transaction, which then commits even if it changes no row.
-    fn emit_event(&mut self, event: &serde_json::value::RawValue) -> Result<(), EntityError>;
+    fn emit_event(&mut self, event: &serde_json::value::RawValue) -> Result<(), EntityError> {
+        self.emit_unchecked_event(event.get())
+    }
+
+    /// [`Turn::emit_event`] for a caller that guarantees that `json` is one valid JSON value.
+    fn emit_unchecked_event(&mut self, json: &str) -> Result<(), EntityError>;
 
     /// False while the cluster has a node that is too old to read events.
     fn can_emit_events(&self) -> bool;

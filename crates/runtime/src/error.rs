@@ -24,6 +24,7 @@ pub struct EntityError {
 }
 
 impl EntityError {
+    #[cold]
     pub fn new(message: impl Into<String>) -> Self {
         // Text that quotes a user's input must not pass for an exception's fields.
         let message = message.into().replace(EXCEPTION_PREFIX, "\nexception: ");
@@ -52,6 +53,7 @@ impl fmt::Display for EntityError {
 }
 
 impl<E: std::error::Error> From<E> for EntityError {
+    #[cold]
     fn from(error: E) -> Self {
         Self::new(error.to_string())
     }
@@ -154,6 +156,7 @@ pub struct CallError {
 impl CallError {
     pub(crate) const RETRY_AFTER_MS: u64 = 100;
 
+    #[cold]
     pub fn overloaded(message: &str) -> Self {
         Self::not_applied(ErrorCode::Overloaded, message).with_retry_after_ms(Self::RETRY_AFTER_MS)
     }
@@ -180,14 +183,17 @@ impl CallError {
         }
     }
 
+    #[cold]
     pub fn unknown_class(name: &str) -> Self {
         Self::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
     }
 
+    #[cold]
     pub fn not_applied(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), outcome: Outcome::NotApplied, retry_after_ms: None }
     }
 
+    #[cold]
     pub fn unknown(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { outcome: Outcome::Unknown, ..Self::not_applied(code, message) }
     }
@@ -230,6 +236,7 @@ impl CallError {
 }
 
 impl From<EntityError> for CallError {
+    #[cold]
     fn from(error: EntityError) -> Self {
         let retry_after_ms = (error.code == ErrorCode::Overloaded).then_some(Self::RETRY_AFTER_MS);
         Self { retry_after_ms, ..Self::not_applied(error.code, error.message) }
@@ -237,6 +244,7 @@ impl From<EntityError> for CallError {
 }
 
 impl From<rusqlite::Error> for CallError {
+    #[cold]
     fn from(error: rusqlite::Error) -> Self {
         let is_forbidden = error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly);
         Self::not_applied(
@@ -247,6 +255,7 @@ impl From<rusqlite::Error> for CallError {
 }
 
 impl From<StorageError> for CallError {
+    #[cold]
     fn from(error: StorageError) -> Self {
         let code = match error {
             StorageError::DatabaseTooLarge { .. } | StorageError::CommitTooLarge { .. } => {
@@ -262,6 +271,7 @@ impl From<StorageError> for CallError {
 }
 
 impl From<RestoreError> for CallError {
+    #[cold]
     fn from(error: RestoreError) -> Self {
         let code = match error {
             RestoreError::Unavailable(_) | RestoreError::Invalid(_) => ErrorCode::Unavailable,

@@ -19,7 +19,8 @@ const QUEUED: u8 = 0;
 const STARTED: u8 = 1;
 const FINISHED: u8 = 2;
 
-pub(crate) fn compute_handler_id(class: &str, handler_name: &str) -> u64 {
+/// Identifies one method or other kind of event of one class.
+pub fn compute_handler_id(class: &str, handler_name: &str) -> u64 {
     xxh3_64_with_seed(handler_name.as_bytes(), xxh3_64(class.as_bytes()))
 }
 

@@ -62,6 +62,7 @@ pub use call_timings::{CallTimings, TimingReport};
 pub use config::HostConfig;
 pub use entity::*;
 pub use error::{CallError, EntityError, ErrorCode, Outcome};
+pub use handlers::compute_handler_id;
 pub use host::Router;
 pub use idempotency::Fingerprint;
 pub use interrupt::Interrupt;

@@ -451,9 +451,9 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
-    fn emit_event(&mut self, event: &serde_json::value::RawValue) -> Result<(), EntityError> {
+    fn emit_unchecked_event(&mut self, json: &str) -> Result<(), EntityError> {
         self.check_effect("emit an event")?;
-        self.store.add_event(event)
+        self.store.add_event(json)
     }
 
     fn can_emit_events(&self) -> bool {

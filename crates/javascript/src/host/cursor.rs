@@ -1,20 +1,14 @@
 //! The result of `sql.exec`: buffered rows, and the methods that `builtins/sql.ts` puts on its prototype.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
 
 use rquickjs::atom::PredefinedAtom;
 use rquickjs::qjs;
 
 use super::HostObject;
-use crate::raw::{Call, HeapVec, OwnedValue, RawAtom, RawContext, RawResult, RawValue, Thrown};
+use crate::raw::{Call, HeapVec, NativeClass, OwnedValue, RawAtom, RawContext, RawResult, RawValue};
 
-/// Every runtime registers its classes in the same order.
-static CLASS_ID: OnceLock<qjs::JSClassID> = OnceLock::new();
-
-fn get_class_id() -> qjs::JSClassID {
-    *CLASS_ID.get().expect("the class is registered before any code runs")
-}
+static CURSOR_CLASS: NativeClass = NativeClass::new();
 
 /// The values cannot refer to other objects, so the garbage collector need not visit them.
 struct Cursor {
@@ -33,20 +27,16 @@ pub(super) struct CursorBuilder<'js> {
 
 impl<'js> CursorBuilder<'js> {
     pub fn new(prototype: RawValue<'js>) -> RawResult<Self> {
-        let context = prototype.context;
-        // SAFETY: the function returns an owned reference. The object owns the box, and `self` keeps the object.
-        unsafe {
-            let object = qjs::JS_NewObjectProtoClass(context.as_ptr(), prototype.as_raw(), get_class_id());
-            let object = context.take_result(object)?;
-            let cursor = Box::into_raw(Box::new(Cursor {
+        let (object, cursor) = CURSOR_CLASS.create_object(prototype, || {
+            Box::into_raw(Box::new(Cursor {
                 column_names: HeapVec::new(),
                 values: HeapVec::new(),
                 value_index: Cell::new(0),
                 written_row_count: 0,
-            }));
-            qjs::JS_SetOpaque(object.borrow().as_raw(), cursor.cast());
-            Ok(Self { object, cursor: &mut *cursor })
-        }
+            }))
+        })?;
+        // SAFETY: the object owns the box, and `self` keeps the object.
+        Ok(Self { object, cursor: unsafe { &mut *cursor } })
     }
 
     pub fn push_value(&mut self, value: OwnedValue<'_>) -> RawResult<()> {
@@ -68,7 +58,7 @@ impl<'js> CursorBuilder<'js> {
 unsafe extern "C" fn free_cursor(runtime: *mut qjs::JSRuntime, object: qjs::JSValue) {
     // SAFETY: `CursorBuilder::new` gave each object of the class a box, and QuickJS finalizes an object once.
     unsafe {
-        let cursor = Box::from_raw(qjs::JS_GetOpaque(object, get_class_id()).cast::<Cursor>());
+        let cursor = Box::from_raw(qjs::JS_GetOpaque(object, CURSOR_CLASS.get_id()).cast::<Cursor>());
         cursor.values[cursor.value_index.get()..]
             .iter()
             .for_each(|value| qjs::JS_FreeValueRT(runtime, *value));
@@ -80,13 +70,8 @@ unsafe extern "C" fn free_cursor(runtime: *mut qjs::JSRuntime, object: qjs::JSVa
 
 impl Cursor {
     fn from_call<'a>(call: &Call<'a>) -> RawResult<&'a Self> {
-        // SAFETY: the function checks the class of `this`, which is alive during the call.
-        let cursor = unsafe {
-            qjs::JS_GetOpaque2(call.context.as_ptr(), call.this.as_raw(), get_class_id())
-                .cast::<Self>()
-                .as_ref()
-        };
-        cursor.ok_or(Thrown)
+        // SAFETY: `this` owns the cursor, and is alive during the call.
+        Ok(unsafe { CURSOR_CLASS.get_pointer(call.this)?.as_ref() })
     }
 
     fn list_column_names(&self) -> impl Iterator<Item = RawAtom<'_>> {
@@ -114,21 +99,7 @@ impl Cursor {
 }
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> rquickjs::Result<()> {
-    // SAFETY: the runtime is alive, all-zero is a valid definition, and QuickJS copies it.
-    let status = unsafe {
-        let runtime = qjs::JS_GetRuntime(host.get_context().as_ptr());
-        let class_id = qjs::JS_NewClassID(runtime, &mut 0);
-        assert_eq!(*CLASS_ID.get_or_init(|| class_id), class_id);
-        let definition = qjs::JSClassDef {
-            class_name: c"SqlCursor".as_ptr(),
-            finalizer: Some(free_cursor),
-            ..std::mem::zeroed()
-        };
-        qjs::JS_NewClass(runtime, class_id, &definition)
-    };
-    if status < 0 {
-        return Err(rquickjs::Error::Allocation);
-    }
+    CURSOR_CLASS.register(host.get_context(), c"SqlCursor", Some(free_cursor))?;
     host.define_native(c"createSingleWriteCursor", create_single_write_cursor)?;
     host.define_native(c"readNextRow", read_next_row)?;
     host.define_native(c"readRawRow", read_raw_row)?;

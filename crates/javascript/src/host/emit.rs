@@ -15,13 +15,13 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 }
 
 fn create_emit_event<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    call.context.create_function(c"emitEvent", [call.get_argument(0), call.get_argument(1)], emit_event)
+    call.context.create_function(c"emitEvent", [call.get_argument(0)], emit_event)
 }
 
-fn emit_event<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
-    let [object_prototype, general_encoder] = call.captures;
-    let json = format_json(call.get_argument(0), object_prototype, general_encoder)?;
-    with_raw_turn(call.context, |turn| turn.emit_event(serde_json::from_slice(&json)?))?;
+fn emit_event<'a>(call: &Call<'a, 1>) -> RawResult<OwnedValue<'a>> {
+    let [general_encoder] = call.captures;
+    let json = format_json(call.get_argument(0), general_encoder)?;
+    with_raw_turn(call.context, |turn| turn.emit_unchecked_event(str::from_utf8(&json)?))?;
     count_writes(1);
     Ok(call.context.create_undefined())
 }

@@ -1,6 +1,6 @@
 //! Alarms, timers, entity calls and logging.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use pindb_protocol::EntityKey;
 use pindb_runtime::{CallId, OperationId, Turn};
@@ -24,7 +24,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         count_writes(1);
         use_turn(&ctx, |turn| turn.set_alarm_time_ms(time_ms.map(|time_ms| time_ms as u64)))
     })?;
-    host.define_native(c"getTime", get_time)?;
+    // SAFETY: the context is alive.
+    unsafe { pindb_quickjs::JS_SetClock(host.get_context().as_ptr(), get_time_ms) };
 
     host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
         count_outgoing_message(method.len() + json.len());
@@ -56,9 +57,10 @@ fn get_read_only_call<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     })
 }
 
-fn get_time<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+/// In a turn `Date` reads cluster time, as alarms and SQL do, instead of the machine's clock.
+extern "C" fn get_time_ms() -> i64 {
     let time_ms = with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten();
-    Ok(convert_optional_integer(call.context, time_ms))
+    time_ms.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64) as i64
 }
 
 fn convert_optional_integer(context: RawContext<'_>, integer: Option<u64>) -> OwnedValue<'_> {

@@ -16,6 +16,12 @@ pub(super) struct UnhandledRejections {
     rejection_count: usize,
 }
 
+impl UnhandledRejections {
+    pub fn is_empty(&self) -> bool {
+        self.by_promise_address.is_empty()
+    }
+}
+
 struct Rejection {
     index: usize,
     /// The reason, the async context of the code that rejected the promise, and the promise.
@@ -23,6 +29,7 @@ struct Rejection {
 }
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define_native(c"getAsyncContext", get_async_context)?;
     host.define_native(c"setAsyncContext", set_async_context)?;
     host.define_native(c"getNextAsyncContext", get_next_async_context)?;
     host.define_native(c"getEnqueuedJobCount", get_enqueued_job_count)?;
@@ -34,6 +41,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             Ok(Value::from_raw(ctx, array.into_raw()))
         }
     })?;
+    host.define_native(c"addPromiseReactions", add_promise_reactions)?;
     host.define_native(c"runJob", run_next_job)?;
     host.define_native(c"takeJob", take_job)?;
     host.define("requestTurn", |instance_id: u64| {
@@ -48,6 +56,11 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
+}
+
+fn get_async_context<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    // SAFETY: the function returns an owned reference.
+    unsafe { call.context.take_result(patched::JS_GetAsyncContext(call.context.as_ptr())) }
 }
 
 fn set_async_context<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
@@ -70,6 +83,15 @@ fn get_next_async_context<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 fn get_enqueued_job_count<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     // SAFETY: the context is alive.
     Ok(call.context.create_number(unsafe { patched::JS_GetEnqueuedJobCount(call.context.as_ptr()) } as f64))
+}
+
+fn add_promise_reactions<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let [promise, callbacks @ ..] = [0, 1, 2].map(|index| call.get_argument(index).as_raw());
+    // SAFETY: the context and the arguments are alive.
+    match unsafe { patched::JS_AddPromiseReactions(call.context.as_ptr(), promise, &callbacks) } {
+        ..0 => Err(Thrown),
+        _ => Ok(call.context.create_undefined()),
+    }
 }
 
 fn run_next_job<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
@@ -137,7 +159,7 @@ pub(crate) fn track_rejection<'js>(ctx: Ctx<'js>, promise: Value<'js>, reason: V
 }
 
 fn has_unhandled_rejections<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    let is_empty = with_scope(|scope| scope.rejections.by_promise_address.is_empty());
+    let is_empty = with_scope(|scope| scope.rejections.is_empty());
     Ok(call.context.create_boolean(is_empty == Some(false)))
 }
 

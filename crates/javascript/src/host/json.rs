@@ -5,26 +5,21 @@ use pindb_runtime::{write_json_blob, write_json_string};
 use rquickjs::Exception;
 use rquickjs::atom::PredefinedAtom;
 
-use crate::raw::{Kind, RawResult, RawValue, Thrown};
+use crate::raw::{Kind, RawResult, RawValue, Thrown, ValueList};
 
 /// Deeper values go to the general encoder, which also detects cycles.
 const MAX_DEPTH: usize = 16;
 /// The output is outside the isolate's heap, and so needs a limit of its own.
 const MAX_OUTPUT_BYTES: usize = 256 << 20;
 
-pub(super) fn format_json(
-    value: RawValue<'_>,
-    object_prototype: RawValue<'_>,
-    general_encoder: RawValue<'_>,
-) -> RawResult<Vec<u8>> {
-    let mut writer = JsonWriter { output: Vec::with_capacity(128), object_prototype, general_encoder };
+pub(super) fn format_json(value: RawValue<'_>, general_encoder: RawValue<'_>) -> RawResult<Vec<u8>> {
+    let mut writer = JsonWriter { output: Vec::with_capacity(128), general_encoder };
     writer.write_value_or_null(value, 0)?;
     Ok(writer.output)
 }
 
 struct JsonWriter<'a> {
     output: Vec<u8>,
-    object_prototype: RawValue<'a>,
     general_encoder: RawValue<'a>,
 }
 
@@ -51,7 +46,8 @@ impl JsonWriter<'_> {
                 write_json_string(&mut self.output, text)
             }
             Kind::Object if value.is_array() && has_default_json()? => self.write_array(value, depth)?,
-            Kind::Object if value.is_direct_instance(self.object_prototype)? && has_default_json()? => {
+            Kind::Object if depth < MAX_DEPTH && self.try_write_small_object(value, depth)? => {}
+            Kind::Object if value.is_plain_object() && has_default_json()? => {
                 self.write_object(value, depth)?
             }
             // SAFETY: no JavaScript runs between `get_buffer_bytes` and the end of the arm.
@@ -59,7 +55,7 @@ impl JsonWriter<'_> {
                 write_json_blob(&mut self.output, value.get_buffer_bytes()?)
             },
             _ => {
-                let json = self.general_encoder.call(value.context.create_undefined().borrow(), [value])?;
+                let json = self.general_encoder.call([value])?;
                 if matches!(json.borrow().get_kind(), Kind::Undefined) {
                     return Ok(false);
                 }
@@ -96,22 +92,43 @@ impl JsonWriter<'_> {
         Ok(())
     }
 
+    fn try_write_small_object(&mut self, object: RawValue<'_>, depth: usize) -> RawResult<bool> {
+        let mut properties = ValueList::new(object.context);
+        if !properties.try_push_properties(object) {
+            return Ok(false);
+        }
+        self.output.push(b'{');
+        let mut values = properties.iter();
+        while let (Some(key), Some(value)) = (values.next(), values.next()) {
+            self.write_property(key, value, depth)?;
+        }
+        self.output.push(b'}');
+        Ok(true)
+    }
+
     fn write_object(&mut self, object: RawValue<'_>, depth: usize) -> RawResult<()> {
         self.output.push(b'{');
-        let empty_length = self.output.len();
         object.visit_keys(|key| {
-            let previous_length = self.output.len();
-            if previous_length > empty_length {
-                self.output.push(b',');
-            }
-            self.write_value(key.to_string(object.context)?.borrow(), depth)?;
-            self.output.push(b':');
-            if !self.write_value(object.get_property(key)?.borrow(), depth + 1)? {
-                self.output.truncate(previous_length);
-            }
-            Ok(())
+            self.write_property(
+                key.to_string(object.context)?.borrow(),
+                object.get_property(key)?.borrow(),
+                depth,
+            )
         })?;
         self.output.push(b'}');
+        Ok(())
+    }
+
+    fn write_property(&mut self, key: RawValue<'_>, value: RawValue<'_>, depth: usize) -> RawResult<()> {
+        let previous_length = self.output.len();
+        if self.output.last() != Some(&b'{') {
+            self.output.push(b',');
+        }
+        self.write_value(key, depth)?;
+        self.output.push(b':');
+        if !self.write_value(value, depth + 1)? {
+            self.output.truncate(previous_length);
+        }
         Ok(())
     }
 }

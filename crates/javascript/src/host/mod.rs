@@ -2,6 +2,7 @@
 
 mod crypto;
 mod cursor;
+mod direct_call;
 mod emit;
 mod encoding;
 mod entity;
@@ -24,6 +25,7 @@ use std::ffi::CStr;
 use rquickjs::function::IntoJsFunc;
 use rquickjs::{Ctx, Function, Object, Result, TypedArray, Value};
 
+pub(crate) use self::direct_call::DirectCall;
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::jobs::{clear_async_context, run_job, track_rejection};
 pub(crate) use self::modules::{declare_importer, import_module};
@@ -36,6 +38,7 @@ pub(crate) fn install_functions(ctx: &Ctx<'_>, program: &Program) -> Result<()> 
     let host = HostObject(Object::new(ctx.clone())?);
     crypto::install_functions(&host)?;
     cursor::install_functions(&host)?;
+    direct_call::install_functions(&host)?;
     emit::install_functions(&host)?;
     encoding::install_functions(&host)?;
     entity::install_functions(&host)?;

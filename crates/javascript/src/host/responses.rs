@@ -35,20 +35,20 @@ pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
 }
 
 fn create_queue_result<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    call.context.create_function(c"queueResult", [call.get_argument(0), call.get_argument(1)], queue_result)
+    call.context.create_function(c"queueResult", [call.get_argument(0)], queue_result)
 }
 
-fn queue_result<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
-    let [object_prototype, general_encoder] = call.captures;
+fn queue_result<'a>(call: &Call<'a, 1>) -> RawResult<OwnedValue<'a>> {
+    let [general_encoder] = call.captures;
     let Kind::Number(call_id) = call.get_argument(0).get_kind() else {
         unreachable!("a call id is a number")
     };
-    let json = format_json(call.get_argument(1), object_prototype, general_encoder)?;
+    let json = format_json(call.get_argument(1), general_encoder)?;
     queue_json(call_id as u64, json);
     Ok(call.context.create_undefined())
 }
 
-fn queue_json(call_id: u64, json: Vec<u8>) {
+pub(super) fn queue_json(call_id: u64, json: Vec<u8>) {
     queue_answer(Answer { call_id: CallId(call_id), result: Ok(json.into()), has_queued_work: false });
 }
 

@@ -9,6 +9,7 @@ use pindb_runtime::{EntityError, ErrorCode, Turn};
 use rquickjs::function::Opt;
 use rquickjs::{Ctx, Result};
 
+use super::direct_call::DirectPhase;
 use super::jobs::UnhandledRejections;
 use super::responses::TurnOutput;
 use super::writes::count_writes;
@@ -34,12 +35,13 @@ pub(super) struct Scope<'a> {
     pub output: TurnOutput,
     pub write_count: usize,
     pub rejections: UnhandledRejections,
+    pub direct_call: Option<DirectPhase>,
     panic_payload: Option<Box<dyn Any + Send>>,
 }
 
 pub(crate) enum Activity<'a> {
     Startup { deadline: Instant },
-    Turn(&'a mut dyn Turn),
+    Turn { instance_id: u64, turn: &'a mut dyn Turn },
 }
 
 /// Sets `CURRENT_SCOPE` when it is dropped, also during a panic.
@@ -52,8 +54,15 @@ impl Drop for RestoreGuard {
 }
 
 impl<'a> Scope<'a> {
+    pub fn get_instance_id(&self) -> Option<u64> {
+        match self.activity {
+            Activity::Turn { instance_id, .. } => Some(instance_id),
+            Activity::Startup { .. } => None,
+        }
+    }
+
     pub fn has_failed(&mut self) -> bool {
-        if self.failure.is_none() {
+        if self.failure.is_none() && self.heap_usage.is_exhausted() {
             self.failure = self.heap_usage.check_limit().err();
         }
         self.failure.is_some()
@@ -61,7 +70,7 @@ impl<'a> Scope<'a> {
 
     pub fn get_turn(&mut self) -> Option<&mut (dyn Turn + 'a)> {
         match (self.has_failed(), &mut self.activity) {
-            (false, Activity::Turn(turn)) => Some(*turn),
+            (false, Activity::Turn { turn, .. }) => Some(*turn),
             _ => None,
         }
     }
@@ -81,15 +90,17 @@ pub(crate) fn run_in_scope<'a, T>(
         output: TurnOutput::default(),
         write_count: 0,
         rejections: UnhandledRejections::default(),
+        direct_call: None,
         panic_payload: None,
     };
     let guard = RestoreGuard(CURRENT_SCOPE.replace(Some(NonNull::from(&mut scope).cast())));
     let result = body();
     drop(guard);
-    if let Some(payload) = scope.panic_payload {
+    if let Some(payload) = scope.panic_payload.take() {
         std::panic::resume_unwind(payload);
     }
-    scope.failure.map_or_else(|| heap_usage.check_limit(), Err).and(result)
+    scope.has_failed();
+    scope.failure.map_or(result, Err)
 }
 
 /// Returns `None` outside [`run_in_scope`] and inside another `with_scope`.
@@ -174,7 +185,7 @@ pub(crate) fn should_stop() -> bool {
             Activity::Startup { deadline } if Instant::now() > *deadline => {
                 "top-level code exceeded its time limit"
             }
-            Activity::Turn(turn) if turn.get_interrupt().should_stop() => {
+            Activity::Turn { turn, .. } if turn.get_interrupt().should_stop() => {
                 "the code exceeded its CPU time limit"
             }
             _ => return false,

@@ -10,27 +10,56 @@ use rusqlite::types::{Null, ValueRef};
 
 use super::HostObject;
 use super::cursor::CursorBuilder;
-use super::scope::{with_raw_turn, with_turn};
+use super::scope::{with_raw_turn, with_scope};
+use super::transaction::throw_other_instance_error;
 use super::writes::count_writes;
-use crate::raw::{Call, Kind, OwnedValue, RawResult, RawValue, Thrown};
+use crate::raw::{Call, Kind, NativeClass, OwnedValue, RawResult, RawValue, Thrown};
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
-pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> rquickjs::Result<()> {
-    host.define("getDatabaseSize", |ctx: rquickjs::Ctx<'js>| {
-        with_turn(&ctx, |turn| Ok(turn.get_session()?.get_size_bytes()))
-    })?;
+/// In place of a pointer, an object holds twice the id of its instance, plus `Query::binds_integers`.
+static STORAGE_CLASS: NativeClass = NativeClass::new();
+
+pub(super) fn install_functions(host: &HostObject<'_>) -> rquickjs::Result<()> {
+    STORAGE_CLASS.register(host.get_context(), c"SqlStorage", None)?;
+    host.define_native(c"createSqlStorage", create_storage)?;
+    host.define_native(c"getDatabaseSize", get_database_size)?;
     host.define_native(c"createExec", create_exec)
+}
+
+fn create_storage<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let (Kind::Number(instance_id), Kind::Boolean(binds_integers)) =
+        (call.get_argument(1).get_kind(), call.get_argument(2).get_kind())
+    else {
+        unreachable!("the arguments are a prototype, an id and a boolean")
+    };
+    let bits = (instance_id as usize) << 1 | usize::from(binds_integers);
+    Ok(STORAGE_CLASS.create_object(call.get_argument(0), || std::ptr::without_provenance_mut::<u8>(bits))?.0)
+}
+
+/// Throws unless `storage` belongs to the running instance. Returns `Query::binds_integers`.
+fn enter_storage(storage: RawValue<'_>) -> RawResult<bool> {
+    let bits = STORAGE_CLASS.get_pointer::<u8>(storage)?.addr().get();
+    if with_scope(|scope| scope.get_instance_id()).flatten() != Some(bits as u64 >> 1) {
+        return Err(throw_other_instance_error(storage.context));
+    }
+    Ok(bits & 1 == 1)
+}
+
+fn get_database_size<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    enter_storage(call.this)?;
+    with_raw_turn(call.context, |turn| {
+        Ok(call.context.create_number(turn.get_session()?.get_size_bytes() as f64))
+    })
 }
 
 fn create_exec<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     call.context.create_function(c"exec", std::array::from_fn(|index| call.get_argument(index)), execute_sql)
 }
 
-fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
-    let [enter_storage, cursor_prototype, single_write_cursor] = call.captures;
-    let binds_integers =
-        matches!(enter_storage.call(call.this, [])?.borrow().get_kind(), Kind::Boolean(true));
+fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
+    let [cursor_prototype, single_write_cursor] = call.captures;
+    let binds_integers = enter_storage(call.this)?;
     let sql = call.get_argument(0);
     let text = matches!(sql.get_kind(), Kind::String).then(|| sql.to_text()).transpose()?;
     let Some(sql) = text.as_ref().and_then(|text| text.to_str()) else {
@@ -59,7 +88,7 @@ fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
 
 struct Query<'a, 'js> {
     /// Its arguments are the SQL and then the values.
-    call: &'a Call<'js, 3>,
+    call: &'a Call<'js, 2>,
     cursor_prototype: RawValue<'js>,
     /// A cursor without rows has no state, so all statements that write one row share this one.
     single_write_cursor: RawValue<'js>,
@@ -72,12 +101,12 @@ struct Query<'a, 'js> {
 impl<'js> Query<'_, 'js> {
     /// Runs each statement of `sql`. The values and the result belong to the last one.
     fn execute(&self, session: &Session, mut sql: &str) -> Result<OwnedValue<'js>, EntityError> {
-        if sql.contains('\0') {
+        if memchr::memchr(0, sql.as_bytes()).is_some() {
             return Err(EntityError::new("the SQL contains a NUL character; pass such text as a binding"));
         }
         let value_count = self.call.get_argument_count() - 1;
         while let Some((mut statement, remainder)) = session.prepare_first(sql)? {
-            if split_first_statement(remainder).is_none() {
+            if remainder.is_empty() || split_first_statement(remainder).is_none() {
                 return self.run_statement(session, &mut statement, value_count);
             }
             if statement.parameter_count() > 0 {
@@ -182,6 +211,7 @@ impl<'js> Query<'_, 'js> {
     }
 }
 
+#[inline(never)]
 fn bind_big_integer_or_blob(
     statement: &mut Statement<'_>,
     number: usize,

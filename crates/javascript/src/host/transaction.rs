@@ -7,8 +7,21 @@ use rquickjs::{Ctx, Result};
 use super::HostObject;
 use super::entity::use_turn;
 use super::scope::{abort_instance, with_scope, with_turn};
+use crate::raw::{Call, OwnedValue, RawContext, RawResult, Thrown};
+
+pub(super) fn throw_other_instance_error(context: RawContext<'_>) -> Thrown {
+    context.throw_error(
+        "this object belongs to another entity, or to an instance that no longer exists; \
+         do not keep `ctx` in a module-level variable",
+    )
+}
+
+fn reject_other_instance<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    Err(throw_other_instance_error(call.context))
+}
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define_native(c"rejectOtherInstance", reject_other_instance)?;
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
     host.define("startSync", |ctx: Ctx<'js>| with_turn(&ctx, |turn| Ok(turn.start_sync()?.0)))?;
     host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{Entity, EntityError, Event, Turn};
+use pindb_runtime::{Entity, EntityError, Event, Turn, compute_handler_id};
 
 use super::table::{InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
 use super::{DeferredActions, IsolatePool, create_neighbor_error, remove_entry};
@@ -124,9 +124,19 @@ impl Instance {
         waker: &Waker,
         now: Instant,
     ) -> Poll<Result<(), EntityError>> {
-        let (pool, open_count) = (&self.pool, table.count_open_isolates(0));
+        let pool = &self.pool;
+        if !pool.budget.has_space(HeapUse::NewInstance, 0) {
+            return Poll::Ready(Err(pool.budget.create_error()));
+        }
+        if has_awaited == Some(false)
+            && let Some(isolate_id) = table.find_last_choice(now)
+        {
+            self.join_isolate(table, isolate_id, waker, now);
+            return Poll::Ready(Ok(()));
+        }
+        let open_count = table.count_open_isolates(0);
         let can_grow = pool.can_grow(open_count);
-        if !pool.budget.has_space(HeapUse::NewInstance, 0) || (open_count == 0 && !can_grow) {
+        if open_count == 0 && !can_grow {
             return Poll::Ready(Err(pool.budget.create_error()));
         }
         let sharing =
@@ -137,12 +147,8 @@ impl Instance {
             } else {
                 Sharing::None
             };
-        let thread_id = std::thread::current().id();
-        self.isolate_id = table.choose_isolate(sharing, thread_id, now);
-        if let Some(entry) = self.find_entry(table) {
-            entry.instances.insert(self.state.id, InstanceEntry { waker: waker.clone(), needs_turn: false });
-            entry.thread_id = Some(thread_id);
-            self.take_isolate(entry, now);
+        if let Some(isolate_id) = table.choose_isolate(sharing, now) {
+            self.join_isolate(table, isolate_id, waker, now);
             return Poll::Ready(Ok(()));
         }
         table.creation_error.take().map_or(Ok(()), Err)?;
@@ -154,17 +160,24 @@ impl Instance {
         Poll::Pending
     }
 
+    fn join_isolate(&mut self, table: &mut IsolateTable, isolate_id: u64, waker: &Waker, now: Instant) {
+        self.isolate_id = Some(isolate_id);
+        let entry = self.find_entry(table).expect("the table has just chosen the isolate");
+        entry.instances.insert(self.state.id, InstanceEntry { waker: waker.clone(), needs_turn: false });
+        self.take_isolate(entry, now);
+    }
+
     /// Leaves the wait queues, and passes on a wake-up that this instance may have received.
     fn stop_waiting(&mut self, table: &mut IsolateTable, actions: &mut DeferredActions) {
         if !std::mem::take(&mut self.is_waiting) {
             return;
         }
         table.waiters.remove(self.state.id);
-        actions.wakers.extend(table.waiters.pop_waker());
+        table.waiters.wake_next(&mut actions.wakers);
         if let Some(entry) = self.find_entry(table) {
             entry.waiters.remove(self.state.id);
             if entry.isolate.is_some() {
-                actions.wakers.extend(entry.waiters.pop_waker());
+                entry.waiters.wake_next(&mut actions.wakers);
             }
         }
     }
@@ -229,7 +242,7 @@ impl Entity for Instance {
     fn poll_reserve(&mut self, handler_name: &str, waker: &Waker) -> Poll<Result<(), EntityError>> {
         let pool = self.pool.clone();
         self.handler_hash = (!self.state.is_busy && !handler_name.is_empty())
-            .then(|| pool.hasher.hash_one((self.key.class(), handler_name)));
+            .then(|| compute_handler_id(self.key.class(), handler_name));
         let (now, mut actions, mut table) = (Instant::now(), DeferredActions::default(), pool.table.lock());
         pool.sweep_entries(&mut table, now, &mut actions);
         let result = match self.state.is_busy {

@@ -59,7 +59,9 @@ struct DeferredActions {
 
 impl Drop for DeferredActions {
     fn drop(&mut self) {
-        self.wakers.drain(..).for_each(Waker::wake);
+        if !self.wakers.is_empty() {
+            self.wakers.drain(..).for_each(Waker::wake);
+        }
     }
 }
 
@@ -110,7 +112,7 @@ impl IsolatePool {
         let (mut actions, mut table) = (DeferredActions::default(), self.table.lock());
         table.is_creating = false;
         table.creation_error = result.map(|(isolate, _)| table.insert_isolate(isolate)).err();
-        actions.wakers.extend(table.waiters.pop_waker());
+        table.waiters.wake_next(&mut actions.wakers);
     }
 
     fn should_retire(&self, entry: &IsolateEntry, now: Instant) -> bool {
@@ -130,12 +132,12 @@ impl IsolatePool {
             if entry.isolate.is_none() {
                 return;
             }
-            actions.wakers.extend(entry.waiters.pop_waker());
+            entry.waiters.wake_next(&mut actions.wakers);
             if entry.is_retired && entry.busy_count == 0 {
                 remove_entry(table, isolate_id, actions);
             }
         }
-        actions.wakers.extend(table.waiters.pop_waker());
+        table.waiters.wake_next(&mut actions.wakers);
     }
 
     /// Retires the isolates for which that has become due, and drops those that the pool can do without.

@@ -1,5 +1,6 @@
 //! The pool's record of its isolates, and the choice of one for a new instance.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::task::Waker;
@@ -12,6 +13,19 @@ use crate::isolate::Isolate;
 
 /// An isolate in which an instance handled another event this recently may belong to a hot entity.
 const HOT_DURATION: Duration = Duration::from_millis(10);
+
+/// The isolate in which a thread last placed an instance.
+#[derive(Clone, Copy)]
+struct Placement {
+    isolate_id: u64,
+    thread_id: ThreadId,
+    /// The isolate's instances before that one.
+    instance_count: usize,
+}
+
+thread_local! {
+    static LAST_PLACEMENT: Cell<Option<Placement>> = const { Cell::new(None) };
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Priority {
@@ -43,7 +57,15 @@ impl WaitQueue {
         self.wakers.remove(&instance_id);
     }
 
-    pub fn pop_waker(&mut self) -> Option<Waker> {
+    #[inline]
+    pub fn wake_next(&mut self, wakers: &mut Vec<Waker>) {
+        if self.instance_ids.iter().any(|instance_ids| !instance_ids.is_empty()) {
+            wakers.extend(self.pop_waker());
+        }
+    }
+
+    #[cold]
+    fn pop_waker(&mut self) -> Option<Waker> {
         std::iter::from_fn(|| self.instance_ids.iter_mut().find_map(VecDeque::pop_front))
             .find_map(|id| self.wakers.remove(&id))
     }
@@ -80,6 +102,10 @@ pub(super) struct IsolateEntry {
 }
 
 impl IsolateEntry {
+    fn is_available(&self) -> bool {
+        self.isolate.is_some() && !self.is_retired
+    }
+
     pub fn request_turn(&mut self, instance_id: u64) -> Option<Waker> {
         let instance = self.instances.get_mut(&instance_id)?;
         instance.needs_turn = true;
@@ -106,7 +132,7 @@ pub(super) struct IsolateTable {
     pub creation_error: Option<EntityError>,
     /// By a hash of the class and handler names: whether a first turn has ever left work in progress. A handler that
     /// has never finished a turn is absent.
-    pub has_awaited_by_handler: HashMap<u64, bool>,
+    pub has_awaited_by_handler: BTreeMap<u64, bool>,
     /// The key hashes of entities whose code had to be interrupted.
     pub interrupted_entities: HashSet<u64>,
     pub sweep_time: Option<Instant>,
@@ -139,26 +165,40 @@ impl IsolateTable {
         self.entries.values().filter(|entry| !entry.is_retired && entry.busy_count >= min_busy_count).count()
     }
 
+    /// Returns the id of the isolate that this thread chose last, if that choice is still as good as it was. Calls
+    /// whose instances are dropped at once then stay in one isolate per thread, which its core has cached.
+    pub fn find_last_choice(&self, now: Instant) -> Option<u64> {
+        let Placement { isolate_id, thread_id, instance_count } = LAST_PLACEMENT.get()?;
+        let entry = self.entries.get(&isolate_id)?;
+        let is_unchanged = entry.thread_id == Some(thread_id) && entry.instances.len() <= instance_count;
+        (is_unchanged
+            && entry.is_available()
+            && entry.busy_count == 0
+            && entry.reuse_time <= now.checked_sub(HOT_DURATION))
+        .then_some(isolate_id)
+    }
+
     /// Returns the id of the best free isolate that `sharing` permits.
-    pub fn choose_isolate(&self, sharing: Sharing, thread_id: ThreadId, now: Instant) -> Option<u64> {
+    pub fn choose_isolate(&mut self, sharing: Sharing, now: Instant) -> Option<u64> {
+        let thread_id = std::thread::current().id();
         let is_permitted = |entry: &IsolateEntry| match sharing {
             Sharing::None => entry.instances.is_empty(),
             Sharing::WithIdleInstances => entry.busy_count == 0,
             Sharing::WithBusyInstances => true,
         };
         let hot_since = now.checked_sub(HOT_DURATION);
-        (self.entries.iter())
-            .filter(|(_, entry)| entry.isolate.is_some() && !entry.is_retired && is_permitted(entry))
+        let (&isolate_id, entry) = (self.entries.iter_mut())
+            .filter(|(_, entry)| entry.is_available() && is_permitted(entry))
             .min_by_key(|(_, entry)| {
+                let has_other_thread = entry.thread_id.is_some_and(|other_id| other_id != thread_id);
+                let is_hot = entry.reuse_time > hot_since
+                    || (has_other_thread && Some(entry.reservation_time) > hot_since);
                 // Busy instances are spread evenly over the isolates that have some, and leave the others alone.
-                let load = (entry.busy_count == 0, entry.reuse_time > hot_since, entry.busy_count);
-                (
-                    load,
-                    entry.instances.len(),
-                    entry.thread_id != Some(thread_id),
-                    Reverse(entry.reservation_time),
-                )
-            })
-            .map(|(isolate_id, _)| *isolate_id)
+                let load = (entry.busy_count == 0, is_hot, entry.busy_count);
+                (load, entry.instances.len(), has_other_thread, Reverse(entry.reservation_time))
+            })?;
+        entry.thread_id = Some(thread_id);
+        LAST_PLACEMENT.set(Some(Placement { isolate_id, thread_id, instance_count: entry.instances.len() }));
+        Some(isolate_id)
     }
 }

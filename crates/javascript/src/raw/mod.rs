@@ -6,15 +6,20 @@
 mod function;
 mod heap_vec;
 mod value;
+mod value_list;
 
+use std::ffi::CStr;
 use std::marker::PhantomData;
 use std::ptr::NonNull;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rquickjs::{Ctx, Exception, qjs};
 
 pub(crate) use self::function::{Call, NativeFunction};
 pub(crate) use self::heap_vec::HeapVec;
-pub(crate) use self::value::{Kind, OwnedValue, RawValue};
+pub(crate) use self::value::{Kind, OwnedValue, RawValue, StoredValue};
+pub(crate) use self::value_list::ValueList;
 
 /// An exception is pending in the context.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +66,11 @@ impl<'js> RawContext<'js> {
     pub unsafe fn take_result(self, value: qjs::JSValue) -> RawResult<OwnedValue<'js>> {
         // SAFETY: see above.
         unsafe { if qjs::JS_IsException(value) { Err(Thrown) } else { Ok(OwnedValue::new(self, value)) } }
+    }
+
+    pub fn take_exception(self, _: Thrown) -> OwnedValue<'js> {
+        // SAFETY: the function returns an owned reference.
+        unsafe { OwnedValue::new(self, qjs::JS_GetException(self.as_ptr())) }
     }
 
     /// `value` has no reference count.
@@ -133,6 +143,69 @@ impl<'js> RawContext<'js> {
             },
         };
         if atom == qjs::JS_ATOM_NULL { Err(Thrown) } else { Ok(OwnedAtom { context: self, atom }) }
+    }
+}
+
+/// A class whose objects hold a pointer. Every runtime registers the classes in the same order, and so gives them the
+/// same ids.
+pub(crate) struct NativeClass(AtomicU32);
+
+impl NativeClass {
+    pub const fn new() -> Self {
+        Self(AtomicU32::new(0))
+    }
+
+    pub fn get_id(&self) -> qjs::JSClassID {
+        self.0.load(Relaxed)
+    }
+
+    pub fn register(
+        &self,
+        context: RawContext<'_>,
+        name: &CStr,
+        finalizer: qjs::JSClassFinalizer,
+    ) -> rquickjs::Result<()> {
+        // SAFETY: the runtime is alive, all-zero is a valid definition, and QuickJS copies it.
+        let status = unsafe {
+            let runtime = qjs::JS_GetRuntime(context.as_ptr());
+            let class_id = qjs::JS_NewClassID(runtime, &mut 0);
+            assert!([0, class_id].contains(&self.0.swap(class_id, Relaxed)));
+            qjs::JS_NewClass(
+                runtime,
+                class_id,
+                &qjs::JSClassDef { class_name: name.as_ptr(), finalizer, ..std::mem::zeroed() },
+            )
+        };
+        if status < 0 { Err(rquickjs::Error::Allocation) } else { Ok(()) }
+    }
+
+    /// Calls `create_pointer` only if the object could be allocated.
+    pub fn create_object<'js, T>(
+        &self,
+        prototype: RawValue<'js>,
+        create_pointer: impl FnOnce() -> *mut T,
+    ) -> RawResult<(OwnedValue<'js>, *mut T)> {
+        let context = prototype.context;
+        // SAFETY: the prototype is alive, and the function returns an owned reference.
+        unsafe {
+            let object = context.take_result(qjs::JS_NewObjectProtoClass(
+                context.as_ptr(),
+                prototype.as_raw(),
+                self.get_id(),
+            ))?;
+            let pointer = create_pointer();
+            qjs::JS_SetOpaque(object.borrow().as_raw(), pointer.cast());
+            Ok((object, pointer))
+        }
+    }
+
+    /// Throws unless `object` has this class.
+    pub fn get_pointer<T>(&self, object: RawValue<'_>) -> RawResult<NonNull<T>> {
+        // SAFETY: the value is alive.
+        NonNull::new(
+            unsafe { qjs::JS_GetOpaque2(object.context.as_ptr(), object.as_raw(), self.get_id()) }.cast(),
+        )
+        .ok_or(Thrown)
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use rquickjs::qjs;
 
-use super::{RawAtom, RawContext, RawResult, Thrown};
+use super::{RawAtom, RawContext, RawResult, Thrown, ValueList};
 
 pub(crate) enum Kind {
     Undefined,
@@ -66,13 +66,26 @@ impl<'a> RawValue<'a> {
     #[inline]
     pub fn to_text(self) -> RawResult<Text<'a>> {
         let mut length = 0;
+        // SAFETY: the value is alive for `'a`, and a pointer that is not null refers to `length` bytes of it.
+        unsafe {
+            let start = pindb_quickjs::JS_GetLatin1Bytes(self.value, &mut length);
+            if !start.is_null() && std::slice::from_raw_parts(start, length).is_ascii() {
+                return Ok(Text { owner: None, start: start.cast(), length });
+            }
+        }
+        self.encode_text()
+    }
+
+    #[inline(never)]
+    fn encode_text(self) -> RawResult<Text<'a>> {
+        let mut length = 0;
         // SAFETY: the value is alive.
         let start =
             unsafe { qjs::JS_ToCStringLen2(self.context.as_ptr(), &raw mut length, self.value, false) };
         if start.is_null() {
             return Err(Thrown);
         }
-        Ok(Text { context: self.context, start, length: length as usize })
+        Ok(Text { owner: Some(self.context), start, length: length as usize })
     }
 
     pub fn is_array(self) -> bool {
@@ -98,17 +111,10 @@ impl<'a> RawValue<'a> {
         }
     }
 
-    /// Whether this has the class of `prototype`, which is an ordinary object, and inherits directly from it.
-    pub fn is_direct_instance(self, prototype: RawValue<'_>) -> RawResult<bool> {
-        // SAFETY: both values are alive, and `JS_GetPrototype` returns an owned reference.
-        unsafe {
-            if qjs::JS_GetClassID(self.value) != qjs::JS_GetClassID(prototype.value) {
-                return Ok(false);
-            }
-            let actual = self.context.take_result(qjs::JS_GetPrototype(self.context.as_ptr(), self.value))?;
-            Ok(qjs::JS_IsObject(actual.0.value)
-                && qjs::JS_VALUE_GET_PTR(actual.0.value) == qjs::JS_VALUE_GET_PTR(prototype.value))
-        }
+    /// Whether this is an ordinary object that inherits directly from `Object.prototype`.
+    pub fn is_plain_object(self) -> bool {
+        // SAFETY: the value is alive.
+        unsafe { pindb_quickjs::JS_IsPlainObject(self.context.as_ptr(), self.value) }
     }
 
     pub fn has_property(self, key: RawAtom<'_>) -> RawResult<bool> {
@@ -164,22 +170,42 @@ impl<'a> RawValue<'a> {
         }
     }
 
-    pub fn call<const N: usize>(
-        self,
-        this: RawValue<'_>,
-        arguments: [RawValue<'_>; N],
-    ) -> RawResult<OwnedValue<'a>> {
-        let (context, mut arguments) = (self.context.as_ptr(), arguments.map(RawValue::as_raw));
-        // SAFETY: all values are alive and only borrowed, and the function returns an owned reference.
+    pub fn is_function(self) -> bool {
+        // SAFETY: the value is alive.
+        unsafe { qjs::JS_IsFunction(self.context.as_ptr(), self.value) }
+    }
+
+    pub fn call<const N: usize>(self, arguments: [RawValue<'_>; N]) -> RawResult<OwnedValue<'a>> {
+        // SAFETY: the arguments are alive.
+        unsafe { self.call_raw(qjs::JS_UNDEFINED, &arguments.map(RawValue::as_raw)) }
+    }
+
+    /// # Safety
+    /// `this` and `arguments` must be alive.
+    unsafe fn call_raw(self, this: qjs::JSValue, arguments: &[qjs::JSValue]) -> RawResult<OwnedValue<'a>> {
+        let (context, count) = (self.context.as_ptr(), arguments.len() as i32);
+        // SAFETY: `JS_Call` copies the arguments that the function may assign to, and returns an owned reference.
         unsafe {
             self.context.take_result(qjs::JS_Call(
                 context,
                 self.value,
-                this.value,
-                N as i32,
-                arguments.as_mut_ptr(),
+                this,
+                count,
+                arguments.as_ptr().cast_mut(),
             ))
         }
+    }
+}
+
+impl<'js> RawContext<'js> {
+    pub fn call_method(
+        self,
+        method: RawValue<'_>,
+        this: RawValue<'_>,
+        arguments: &ValueList<'_>,
+    ) -> RawResult<OwnedValue<'js>> {
+        // SAFETY: all values are alive during the call.
+        unsafe { RawValue::new(self, method.value).call_raw(this.value, arguments.as_raw()) }
     }
 }
 
@@ -217,9 +243,37 @@ impl Drop for OwnedValue<'_> {
     }
 }
 
+/// A reference that outlasts a turn. It must be dropped before its runtime, by the thread that has the runtime.
+pub(crate) struct StoredValue {
+    runtime: *mut qjs::JSRuntime,
+    value: qjs::JSValue,
+}
+
+impl StoredValue {
+    /// `context` must be that of the value. Each runtime has only one.
+    pub fn borrow<'a>(&'a self, context: RawContext<'a>) -> RawValue<'a> {
+        RawValue { context, value: self.value }
+    }
+}
+
+impl From<OwnedValue<'_>> for StoredValue {
+    fn from(value: OwnedValue<'_>) -> Self {
+        // SAFETY: the context is alive.
+        Self { runtime: unsafe { qjs::JS_GetRuntime(value.0.context.as_ptr()) }, value: value.into_raw() }
+    }
+}
+
+impl Drop for StoredValue {
+    fn drop(&mut self) {
+        // SAFETY: this owns one reference, and see the type.
+        unsafe { qjs::JS_FreeValueRT(self.runtime, self.value) }
+    }
+}
+
 /// The bytes of a string. Those of an ASCII string are not copied.
 pub(crate) struct Text<'js> {
-    context: RawContext<'js>,
+    /// `None` for the borrowed bytes of an ASCII string.
+    owner: Option<RawContext<'js>>,
     start: *const std::ffi::c_char,
     length: usize,
 }
@@ -228,7 +282,7 @@ impl Text<'_> {
     /// Returns `None` if the string has an unpaired surrogate.
     #[inline]
     pub fn to_str(&self) -> Option<&str> {
-        if self.is_ascii() {
+        if self.owner.is_none() {
             // SAFETY: ASCII is UTF-8.
             Some(unsafe { str::from_utf8_unchecked(self) })
         } else {
@@ -248,7 +302,9 @@ impl Deref for Text<'_> {
 
 impl Drop for Text<'_> {
     fn drop(&mut self) {
-        // SAFETY: `JS_ToCStringLen2` returned the pointer.
-        unsafe { qjs::JS_FreeCString(self.context.as_ptr(), self.start) }
+        if let Some(context) = self.owner {
+            // SAFETY: `JS_ToCStringLen2` returned the pointer.
+            unsafe { qjs::JS_FreeCString(context.as_ptr(), self.start) }
+        }
     }
 }

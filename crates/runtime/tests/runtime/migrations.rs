@@ -140,7 +140,9 @@ async fn an_inspection_does_not_interrupt_a_migration_that_has_the_cpu_limit_of_
     host.run_sql("Counter", "a", "CREATE TABLE other (id)").await.unwrap();
     host.runtime.set_application(create_application(create_counter_class().with_migration(ENDLESS_QUERY)));
     let [migration, inspection] = [Operation::Migrate, Operation::Inspect].map(|operation| {
-        host.runtime.execute(Request { timeout_ms: Some(60_000), ..Request::new(create_key("a"), operation) })
+        let mut request = Request::new(create_key("a"), operation);
+        request.timeout_ms = Some(60_000);
+        host.runtime.execute(request)
     });
     let error = tokio::join!(biased; migration, inspection).0.unwrap_err();
     assert!(error.message.contains("CPU time limit of 1500 ms"), "{error}");
