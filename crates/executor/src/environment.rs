@@ -1,11 +1,15 @@
-//! Clocks and randomness, injected so that a simulation can replay a seed exactly.
+//! Clocks, randomness and CPU load, injected so that a simulation can replay a seed exactly.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::Timer;
+use crate::{CpuMeter, Timer};
+
+/// The kernel counts idle time in units of 10 ms, so a shorter interval would give imprecise shares.
+const MIN_CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 
 pub trait Environment: Send + Sync + 'static {
     /// Time since an arbitrary origin, on a clock that counts pauses of the process and the machine.
@@ -25,12 +29,25 @@ pub trait Environment: Send + Sync + 'static {
     fn create_timer(&self) -> Timer {
         Timer::default()
     }
+
+    /// The recent idle share of the cores on which the process may run.
+    fn get_idle_cpu_percent(&self) -> u8 {
+        100
+    }
 }
 
 /// The operating system's clocks and randomness.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct SystemEnvironment {
     wall_clock_offset_ms: AtomicI64,
+    cpu_sample: Mutex<CpuSample>,
+}
+
+#[derive(Default)]
+struct CpuSample {
+    meter: Option<CpuMeter>,
+    expiry_time: Duration,
+    idle_percent: u8,
 }
 
 impl SystemEnvironment {
@@ -63,5 +80,20 @@ impl Environment for SystemEnvironment {
     fn create_timer(&self) -> Timer {
         // Without a free file descriptor, sleeps are merely less precise.
         Timer::new_precise().unwrap_or_default()
+    }
+
+    fn get_idle_cpu_percent(&self) -> u8 {
+        let (mut sample, now) = (self.cpu_sample.lock(), self.get_monotonic_time());
+        if sample.expiry_time <= now {
+            let usage = sample.meter.as_mut().and_then(CpuMeter::measure_usage);
+            let idle_share =
+                usage.map_or(1.0, |usage| usage.idle_cores / (usage.idle_cores + usage.busy_cores));
+            *sample = CpuSample {
+                meter: sample.meter.take().or_else(CpuMeter::start),
+                expiry_time: now + MIN_CPU_SAMPLE_INTERVAL,
+                idle_percent: (100.0 * idle_share) as u8,
+            };
+        }
+        sample.idle_percent
     }
 }

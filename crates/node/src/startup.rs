@@ -173,7 +173,7 @@ pub(crate) async fn start_node(
         host: runtime.clone().map(|runtime| runtime as Arc<dyn PartitionHost>),
         relay,
         config: config.cluster.clone(),
-        log_config: config.log.limit_batch_rate(pindb_executor::count_cores()),
+        log_config: config.log.clone(),
     });
     context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers));
     let (node, routes) = Node::start(NodeOptions {

@@ -135,6 +135,10 @@ pub enum RelayResponse {
     Capacity {
         capacity_bytes: u64,
     },
+    /// The idle share of the relay's CPU. It follows some leases, once the cluster has protocol version 2.
+    CpuLoad {
+        idle_cpu_percent: u8,
+    },
 }
 
 impl WriterMessage {

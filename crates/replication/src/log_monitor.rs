@@ -51,6 +51,8 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
         offsets_ms.push_front(measure_clock_offset_ms(&*log.context.environment));
         log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
         log.writer.lock().set_cluster_version(log.context.network.accepted_peers().get_cluster_version());
+        let idle_cpu_percent = log.context.environment.get_idle_cpu_percent();
+        log.writer.lock().set_idle_cpu_percent(idle_cpu_percent);
         let status = log.writer.lock().get_status();
         sampled_batch.publish_lag(&status, log.context.environment.get_monotonic_time());
         metrics::gauge!("pindb_log_queued_bytes").set(status.queued_bytes as f64);

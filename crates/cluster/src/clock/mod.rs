@@ -94,4 +94,8 @@ impl Environment for ClusterClock {
     fn create_timer(&self) -> Timer {
         self.local.create_timer()
     }
+
+    fn get_idle_cpu_percent(&self) -> u8 {
+        self.local.get_idle_cpu_percent()
+    }
 }

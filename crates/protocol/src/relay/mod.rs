@@ -19,6 +19,8 @@ use crate::{
 pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
 /// One in this many heartbeats is also answered with the relay's capacity.
 const CAPACITY_REPORT_ROUNDS: u64 = 20;
+/// One in this many heartbeats of a log with unarchived batches is also answered with the relay's CPU load.
+const CPU_LOAD_REPORT_ROUNDS: u64 = 5;
 /// The capacity divided by this is never offered as credit. It takes the batches that writers admitted on earlier
 /// credit, and the tails of logs that this relay joins.
 const RESERVE_DIVISOR: u64 = 8;
@@ -91,6 +93,7 @@ pub struct RelayCore {
     unsynced_bytes: u64,
     free_bytes: u64,
     capacity_bytes: Option<u64>,
+    idle_cpu_percent: Option<u8>,
     /// The number of logs that share the free space.
     active_log_count: u64,
     has_disk_failed: bool,
@@ -112,6 +115,7 @@ impl RelayCore {
             unsynced_bytes: 0,
             free_bytes: 0,
             capacity_bytes: None,
+            idle_cpu_percent: None,
             active_log_count: 0,
             has_disk_failed: false,
             check_time: now,
@@ -160,6 +164,11 @@ impl RelayCore {
         self.capacity_bytes = Some(capacity_bytes);
     }
 
+    /// Sets the idle share of the CPU, which is then reported to writers. They all need protocol version 2.
+    pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
+        self.idle_cpu_percent = Some(idle_cpu_percent);
+    }
+
     /// Stops acknowledging for good, after a failed write or sync or a corrupt read (R2).
     pub fn handle_disk_failure(&mut self) {
         self.has_disk_failed = true;
@@ -183,6 +192,8 @@ impl RelayCore {
                 if self.admit_writer(now, sender, log_id, &boot_ids, archived_index) {
                     let log = self.open_log(now, log_id);
                     log.lease_time = log.lease_time.max(now);
+                    let is_cpu_load_due = log.received_index > log.archived_index
+                        && round.number.is_multiple_of(CPU_LOAD_REPORT_ROUNDS);
                     let detector = &mut log.detector;
                     detector.handle_heartbeat(is_object_store_unreachable);
                     let is_capacity_due =
@@ -201,6 +212,9 @@ impl RelayCore {
                     if is_capacity_due && let Some(disk_bytes) = self.capacity_bytes {
                         let capacity_bytes = disk_bytes / self.active_log_count.max(1);
                         self.reply(&sender.node_id, log_id, RelayResponse::Capacity { capacity_bytes });
+                    }
+                    if is_cpu_load_due && let Some(idle_cpu_percent) = self.idle_cpu_percent {
+                        self.reply(&sender.node_id, log_id, RelayResponse::CpuLoad { idle_cpu_percent });
                     }
                 }
             }

@@ -2,9 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A batch's packets cost a virtual machine about 0.7 ms of CPU time, so this rate takes about a sixth of each core.
-const MAX_BATCHES_PER_CORE_SECOND: u64 = 250;
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LogWriterConfig {
@@ -22,9 +19,9 @@ pub struct LogWriterConfig {
     pub relay_stall_timeout_ms: u64,
     /// How often the writer looks for better relays. A relay that is shutting down waits for that.
     pub relay_selection_interval_ms: u64,
-    /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once. Hosts with few cores use a longer time.
+    /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
-    /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, but by at most this.
+    /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, divided by the idle share of the CPU, but by at most this.
     pub max_batch_interval_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,
@@ -79,14 +76,6 @@ impl Default for LogWriterConfig {
 pub struct InvalidLogConfig(&'static str);
 
 impl LogWriterConfig {
-    /// Raises `batch_interval_us` so that batches take a bounded share of a host with `core_count` cores.
-    #[must_use]
-    pub fn limit_batch_rate(&self, core_count: usize) -> Self {
-        let interval_us = 1_000_000 / (MAX_BATCHES_PER_CORE_SECOND * core_count as u64);
-        let batch_interval_us = self.batch_interval_us.max(interval_us.min(self.max_batch_interval_us));
-        Self { batch_interval_us, ..self.clone() }
-    }
-
     /// The value for the log's manifest, which must not be less than the lease period (R9).
     pub fn get_failure_timeout_ms(&self) -> u64 {
         self.failure_timeout_ms.max(self.lease_period_ms)

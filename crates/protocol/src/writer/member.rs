@@ -26,6 +26,8 @@ pub(super) struct Member {
     pub credit_end_offset: u64,
     /// The relay's credit for this log if no log had unarchived data.
     pub capacity_bytes: u64,
+    /// The idle share of the CPU that the relay last reported.
+    pub idle_cpu_percent: u8,
     pub granted_round: HeartbeatRound,
     /// The generation that the relay's failure detector uses.
     pub known_generation: Generation,
@@ -52,6 +54,7 @@ impl Member {
             durable_index: archived_index,
             credit_end_offset: u64::MAX,
             capacity_bytes: u64::MAX,
+            idle_cpu_percent: 100,
             granted_round: HeartbeatRound::default(),
             known_generation: Generation(0),
             next_catch_up_time: Duration::ZERO,

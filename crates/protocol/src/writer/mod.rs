@@ -197,6 +197,9 @@ impl<T> LogWriter<T> {
             (RelayResponse::Capacity { capacity_bytes }, Some(member)) => {
                 member.capacity_bytes = capacity_bytes
             }
+            (RelayResponse::CpuLoad { idle_cpu_percent }, Some(member)) => {
+                member.idle_cpu_percent = idle_cpu_percent
+            }
             (RelayResponse::NotMember, Some(member)) => member.mark_unresponsive(),
             (RelayResponse::NotMember, None) => {
                 let predecessors =
@@ -241,6 +244,14 @@ impl<T> LogWriter<T> {
     /// Sets the version that every node understands, since any node may have to decode the log in a recovery.
     pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
         self.queue.is_compression_enabled = version >= ProtocolVersion::V2;
+    }
+
+    /// Reports the idle share of the host's CPU. Until the next call, batches are paced by that share or, if it is
+    /// lower, by the mean of the shares that the relays have reported.
+    pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
+        let members = &self.membership.members;
+        let relay_sum: usize = members.iter().map(|member| usize::from(member.idle_cpu_percent)).sum();
+        self.pacer.set_idle_cpu_percent(idle_cpu_percent.min((relay_sum / members.len()) as u8));
     }
 
     /// While this is set, relays that can read the log's manifest for some time recover the log.

@@ -1,16 +1,18 @@
 //! When the next batch is due.
 //!
 //! A batch costs five messages, five syncs and five acknowledgements, whatever its size. Batches are therefore spaced
-//! by a fixed fraction of the latency that their commits have anyway: the quorum's round trip, and the time for which
-//! their calls were queued. Both grow when the host, the network or the relays are short of capacity, and batches then
-//! become fewer. See journal/log-batching.md.
+//! by a fraction of the latency that their commits have anyway: the quorum's round trip, and the time for which their
+//! calls were queued. The fraction is inversely proportional to the idle share of the CPU, because the CPU time of a
+//! batch delays other work more as that share falls. See journal/log-batching.md.
 
 use std::time::Duration;
 
 use super::LogWriterConfig;
 
-/// Waiting for a batch adds at most one part in this many to a commit's latency.
+/// On idle machines, waiting for a batch adds at most one part in this many to a commit's latency.
 const LATENCY_DIVISOR: u32 = 12;
+/// A lower idle share counts as this one, so that waiting for a batch never adds more than a third to a latency.
+const MIN_IDLE_CPU_PERCENT: u8 = 25;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
 const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The estimate of the round trip rises by a sample's excess divided by this, so that one stall hardly moves it.
@@ -26,6 +28,7 @@ pub(super) struct Pacer {
     /// The shortest queue time among the commits since the last batch.
     min_queue_time: Option<Duration>,
     last_batch_time: Option<Duration>,
+    idle_cpu_percent: u8,
 }
 
 impl Pacer {
@@ -33,8 +36,13 @@ impl Pacer {
         Self {
             min_interval: Duration::from_micros(config.batch_interval_us),
             max_interval: Duration::from_micros(config.max_batch_interval_us),
+            idle_cpu_percent: 100,
             ..Self::default()
         }
+    }
+
+    pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
+        self.idle_cpu_percent = idle_cpu_percent.clamp(MIN_IDLE_CPU_PERCENT, 100);
     }
 
     /// `queue_time` is how long the commit's request waited for its entity.
@@ -60,8 +68,10 @@ impl Pacer {
         let interval = match (is_full, is_idle) {
             (true, true) => Duration::ZERO,
             (true, false) => MIN_FULL_BATCH_INTERVAL,
-            (false, _) => ((self.round_trip + self.min_queue_time.unwrap_or_default()) / LATENCY_DIVISOR)
-                .min(self.max_interval),
+            (false, _) => {
+                let latency = self.round_trip + self.min_queue_time.unwrap_or_default();
+                (latency * 100 / (LATENCY_DIVISOR * u32::from(self.idle_cpu_percent))).min(self.max_interval)
+            }
         };
         let min_interval = if is_idle { Duration::ZERO } else { self.min_interval };
         self.last_batch_time.map_or(Duration::ZERO, |time| time + interval.max(min_interval))

@@ -237,14 +237,29 @@ fn batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recov
 }
 
 #[test]
-fn batch_rate_is_limited_by_the_core_count_and_an_idle_log_sends_at_once() {
-    for (core_count, expected_batch_count) in [(1, 250), (2, 500), (32, 1000)] {
-        let mut harness =
-            Harness::start_with_config(5, LogWriterConfig::default().limit_batch_rate(core_count));
-        harness.try_append("cold", 900).unwrap();
-        harness.run_for(ms(20));
+fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_once() {
+    for (host_percent, relay_percents, expected_batch_count) in [
+        (100, [100; 5], 1000),
+        (50, [100; 5], 583),
+        (100, [10, 30, 50, 70, 90], 583),
+        (30, [50; 5], 350),
+        (0, [0; 5], 292),
+    ] {
+        let mut harness = Harness::start(5);
+        for (relay, percent) in harness.relays.iter_mut().zip(relay_percents) {
+            relay.core.set_idle_cpu_percent(percent);
+        }
+        for _ in 0..2 {
+            harness.try_append("cold", 900).unwrap();
+            harness.run_for(ms(600));
+            harness.writer.set_idle_cpu_percent(host_percent);
+        }
         assert_eq!(harness.get_max_latency("cold"), get_floor());
         harness.run_load(ms(1000));
-        assert!(harness.writer.get_status().last_index.0.abs_diff(expected_batch_count) <= 2);
+        let batch_count = harness.writer.get_status().last_index.0 - 2;
+        assert!(
+            batch_count.abs_diff(expected_batch_count) <= 2,
+            "{batch_count} batches at idle shares of {host_percent} and {relay_percents:?}"
+        );
     }
 }
