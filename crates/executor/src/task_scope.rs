@@ -20,6 +20,7 @@ pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
 pub struct TaskScope {
     runtime: Handle,
     lease_runtime: Handle,
+    relay_runtime: Handle,
     call_loops: Arc<Mutex<Cycle<std::vec::IntoIter<Handle>>>>,
     background_runtime: Handle,
     cancellation: CancellationToken,
@@ -34,6 +35,7 @@ impl TaskScope {
         Self {
             runtime: Handle::current(),
             lease_runtime: Handle::current(),
+            relay_runtime: Handle::current(),
             call_loops: Arc::new(Mutex::new(vec![Handle::current()].into_iter().cycle())),
             background_runtime: Handle::current(),
             cancellation: CancellationToken::new(),
@@ -56,6 +58,17 @@ impl TaskScope {
     #[must_use]
     pub fn to_lease_scope(&self) -> Self {
         self.to_runtime_scope(self.lease_runtime.clone())
+    }
+
+    /// Gives the relay a thread that receives, syncs and acknowledges appends, so that they never change threads.
+    pub fn with_relay_thread(self) -> std::io::Result<Self> {
+        Ok(Self { relay_runtime: start_runtime_thread("relay", &self)?, ..self })
+    }
+
+    /// The same scope, spawning on the relay thread if there is one. Its tasks wait while the relay's disk is busy.
+    #[must_use]
+    pub fn to_relay_scope(&self) -> Self {
+        self.to_runtime_scope(self.relay_runtime.clone())
     }
 
     /// Sets the event loops that serve connections with calls. `event_loops` must not be empty.

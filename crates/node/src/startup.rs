@@ -41,8 +41,11 @@ pub(crate) async fn start_node(
     let mut event_loops = scheduler.list_event_loops();
     // The first loop serves replication. If there are others, a flood of calls cannot delay it.
     let call_loops = event_loops.split_off(usize::from(event_loops.len() > 1));
-    let tasks =
-        TaskScope::new().with_call_loops(call_loops).with_lease_thread()?.with_background_threads()?;
+    let tasks = TaskScope::new()
+        .with_call_loops(call_loops)
+        .with_lease_thread()?
+        .with_relay_thread()?
+        .with_background_threads()?;
     let metrics = install_recorder(&tasks)?;
     let crash_reporter = CrashReporter::install_handler()?;
     let system_environment = Arc::new(SystemEnvironment::default());

@@ -99,13 +99,13 @@ impl DiskLog {
         receiver.await.map_err(|_| io::Error::other("the relay was stopped while it read its disk"))?
     }
 
-    /// Starts to write. Call it once.
+    /// Starts to write. Call it once. The flusher runs on the relay thread, which it blocks during each sync.
     pub fn start_workers(self: &Arc<Self>, listener: Arc<dyn DiskLogListener>) -> io::Result<()> {
         let (log, flusher_listener) = (self.clone(), listener.clone());
         let flusher = async move {
             log.report_failure(run_flusher(&log, &*flusher_listener).await, &*flusher_listener)
         };
-        self.allocator.disk.spawn_worker("relay-flusher", &self.tasks, Box::pin(flusher))?;
+        self.tasks.to_relay_scope().spawn(flusher);
         let log = self.clone();
         let allocator = async move { log.report_failure(log.allocator.run(&log).await, &*listener) };
         self.allocator.disk.spawn_worker("relay-allocator", &self.tasks, Box::pin(allocator))

@@ -1,6 +1,7 @@
 //! Connects [`RelayCore`] to the network, the disk log and the archive.
 //!
-//! An append changes threads once: the connection's task queues it, and the flusher sends its acknowledgement.
+//! The relay thread reads an append, syncs it and sends its acknowledgement. Appends that arrive during a sync wait in
+//! their sockets and share the next one. Heartbeats and seals use the lease thread, so they never wait for the disk.
 
 use std::collections::BTreeMap;
 use std::io;

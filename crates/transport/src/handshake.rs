@@ -20,7 +20,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -43,6 +43,8 @@ const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// TCP's retransmission backoff would keep a connection silent long after a partition has healed.
 const UNACKNOWLEDGED_DATA_TIMEOUT_MS: u32 = 4_000;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+/// Without a buffer, rustls reads 4 KiB per system call.
+const TLS_READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// Which connections are encrypted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,13 @@ pub(crate) struct Hello {
 #[error("the peer refused this process: {0}")]
 pub(crate) struct RefusedByPeer(pub Refusal);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Incoming,
+    Outgoing,
+}
+
+type Socket = BufReader<TcpStream>;
 pub(crate) type Reader = Pin<Box<dyn AsyncRead + Send>>;
 pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
 
@@ -131,7 +140,8 @@ impl Handshaker {
 
     pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
         let connection = timeout(HANDSHAKE_TIMEOUT, async {
-            let (mut socket, tasks) = self.prepare_socket(TcpStream::connect(address).await?, lane)?;
+            let (mut socket, tasks) =
+                self.prepare_socket(TcpStream::connect(address).await?, lane, Direction::Outgoing)?;
             socket.write_u8(lane as u8).await?;
             let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
             self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), lane, tasks).await
@@ -147,32 +157,41 @@ impl Handshaker {
     pub async fn accept(&self, mut socket: TcpStream) -> io::Result<Connection> {
         timeout(HANDSHAKE_TIMEOUT, async {
             let lane = LANES.get(usize::from(socket.read_u8().await?)).ok_or(io::ErrorKind::InvalidData)?;
-            let (socket, tasks) = self.prepare_socket(socket, *lane)?;
+            let (socket, tasks) = self.prepare_socket(socket, *lane, Direction::Incoming)?;
             self.exchange_hellos(self.acceptor.accept(socket).await?.into(), *lane, tasks).await
         })
         .await?
     }
 
-    fn prepare_socket(&self, socket: TcpStream, lane: Lane) -> io::Result<(TcpStream, TaskScope)> {
+    fn prepare_socket(
+        &self,
+        socket: TcpStream,
+        lane: Lane,
+        direction: Direction,
+    ) -> io::Result<(Socket, TaskScope)> {
         let tasks = match lane {
             Lane::Lease => self.tasks.to_lease_scope(),
             Lane::Calls => self.tasks.select_call_scope(),
+            Lane::Log if direction == Direction::Incoming => self.tasks.to_relay_scope(),
             Lane::Control | Lane::Log | Lane::Bulk => self.tasks.clone(),
         };
         let socket = configure_socket(socket)?.into_std()?;
         let _guard = tasks.get_runtime().enter();
-        Ok((TcpStream::from_std(socket)?, tasks.clone()))
+        // Every read bypasses a buffer of one byte.
+        let buffer_bytes = if matches!(lane, Lane::Log | Lane::Bulk) { TLS_READ_BUFFER_BYTES } else { 1 };
+        Ok((BufReader::with_capacity(buffer_bytes, TcpStream::from_std(socket)?), tasks.clone()))
     }
 
     /// The server writes last and never sends unprompted, so neither side's TLS layer can read
     /// ahead into bytes of the bare socket.
     async fn exchange_hellos(
         &self,
-        mut stream: TlsStream<TcpStream>,
+        mut stream: TlsStream<Socket>,
         lane: Lane,
         tasks: TaskScope,
     ) -> io::Result<Connection> {
-        let requires_encryption = self.tls_mode.requires_encryption(stream.get_ref().0.peer_addr()?.ip());
+        let requires_encryption =
+            self.tls_mode.requires_encryption(stream.get_ref().0.get_ref().peer_addr()?.ip());
         let hello =
             Hello { instance: self.instance.clone(), address: self.address.clone(), requires_encryption };
         if matches!(stream, TlsStream::Client(_)) {
@@ -190,8 +209,8 @@ impl Handshaker {
             return Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
         }
         let (reader, writer) = match stream {
-            TlsStream::Client(stream) => stream.into_inner().0.into_split(),
-            TlsStream::Server(stream) => stream.into_inner().0.into_split(),
+            TlsStream::Client(stream) => stream.into_inner().0.into_inner().into_split(),
+            TlsStream::Server(stream) => stream.into_inner().0.into_inner().into_split(),
         };
         Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks })
     }
@@ -199,7 +218,7 @@ impl Handshaker {
     /// Runs once this side has the peer's `Hello`. The server sends its own here.
     async fn exchange_acceptance(
         &self,
-        stream: &mut TlsStream<TcpStream>,
+        stream: &mut TlsStream<Socket>,
         hello: &Hello,
         peer: &NodeInstance,
     ) -> io::Result<()> {
@@ -234,14 +253,14 @@ fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-async fn write_message(stream: &mut TlsStream<TcpStream>, message: &impl Serialize) -> io::Result<()> {
+async fn write_message(stream: &mut TlsStream<Socket>, message: &impl Serialize) -> io::Result<()> {
     let encoded = encode_versioned(TRANSPORT_VERSION, message);
     let length = u16::try_from(encoded.len()).map_err(io::Error::other)?;
     stream.write_all(&[&length.to_be_bytes()[..], &encoded].concat()).await?;
     stream.flush().await
 }
 
-async fn read_message<T: DeserializeOwned>(stream: &mut TlsStream<TcpStream>) -> io::Result<T> {
+async fn read_message<T: DeserializeOwned>(stream: &mut TlsStream<Socket>) -> io::Result<T> {
     let mut encoded = vec![0; usize::from(stream.read_u16().await?)];
     stream.read_exact(&mut encoded).await?;
     decode_versioned(TRANSPORT_VERSION, &encoded)
