@@ -6,12 +6,11 @@ import {
   currentSession,
   enqueueJob,
   getContext,
-  type Handler,
   trackDirectCall,
 } from "./context.ts";
 import type { Gate } from "./gate.ts";
-import { host } from "./host.ts";
-import type { Timers } from "./timers.ts";
+import { host, loadModule } from "./host.ts";
+import type { Timer } from "./timers.ts";
 import type { WebSocketRegistry } from "./web-socket.ts";
 
 export type Instance = Record<string, ((...parameters: unknown[]) => unknown) | undefined>;
@@ -33,7 +32,8 @@ export interface Session {
   unansweredCallCount: number;
   /** The unfinished entity calls, timers and tasks, by operation id. */
   operations?: Map<number, Operation>;
-  timers?: Timers;
+  /** Ordered by due time, and then by start. */
+  timers?: Timer[];
   webSockets?: WebSocketRegistry;
   /** The jobs that the turns of other sessions have caused, through a promise in a module-level variable. */
   postponedJobs?: [context: Context, job: () => void][];
@@ -50,8 +50,9 @@ export interface Session {
 /** It runs outside any handler's context, so it may only settle a promise or enqueue a job. */
 type CompletionCallback = (value: unknown, error: Error | undefined) => void;
 
-interface Operation {
-  handler: Handler;
+export interface Operation {
+  /** That of the code that started the operation. */
+  context: Context;
   onCompleted: CompletionCallback;
 }
 
@@ -64,6 +65,7 @@ export function closeSession(session: Session): void {
 /** Hands the work of a closed session to a job. Discarding that rejects the promises that other sessions await. */
 function discardWork(session: Session): void {
   const work = [session.operations, session.postponedJobs, session.timers];
+  if (session.timers) loadModule("timers").forgetTimerIds(session.timers);
   session.operations = session.postponedJobs = session.timers = undefined;
   enqueueJob(createContext(session), () => work);
 }
@@ -81,17 +83,16 @@ export function getSession(): Session {
   return currentSession;
 }
 
-export function watchOperation(
-  operationId: number,
-  onCompleted: CompletionCallback,
-  handler = getContext().handler,
-): void {
-  (getSession().operations ??= new Map()).set(operationId, { handler, onCompleted });
+export function watchOperation(operationId: number, operation: Operation): void {
+  (getSession().operations ??= new Map()).set(operationId, operation);
 }
 
 export function waitForOperation<T>(operationId: number): Promise<T> {
   return new Promise((resolve, reject) => {
-    watchOperation(operationId, (value, error) => (error ? reject(error) : resolve(value as T)));
+    watchOperation(operationId, {
+      context: getContext(),
+      onCompleted: (value, error) => (error ? reject(error) : resolve(value as T)),
+    });
   });
 }
 

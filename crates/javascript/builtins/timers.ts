@@ -1,33 +1,27 @@
 // Timers. They live in an instance's memory, so only an alarm survives a failover.
 
-import { type Context, currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
+import { currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
 import { host } from "./host.ts";
-import { cancelOperation, getSession, watchOperation } from "./session.ts";
+import { cancelOperation, getSession, type Operation, watchOperation } from "./session.ts";
 
 type Callback = (...parameters: unknown[]) => unknown;
 
-interface Timer {
+/** The callback belongs to the handler that started the timer. */
+export interface Timer extends Operation {
   id: number;
-  /** The callback belongs to the handler that started the timer. */
-  context: Context;
   callback: Callback;
-  parameters: unknown[];
-  delayMs: number;
-  repeats: boolean;
+  parameters: unknown[] | undefined;
+  /** Set if the timer repeats. */
+  intervalMs: number | undefined;
   dueTimeMs: number;
   operationId: number;
-}
-
-/** An instance's pending timers. */
-export interface Timers {
-  byId: Map<number, Timer>;
-  /** Ordered by due time, and then by start. */
-  queue: Timer[];
 }
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
 const RESOLVE_FUNCTION_CLASS_ID = host.getClassId(Promise.withResolvers().resolve);
 
+/** The pending timers of all sessions. */
+const timersById = new Map<number, Timer>();
 let lastTimerId = 0;
 const clock = { turnId: -1, timeMs: 0 };
 
@@ -42,42 +36,43 @@ function findQueueIndex(queue: Timer[], dueTimeMs: number): number {
   return low;
 }
 
-function scheduleTimer(timer: Timer): void {
-  const timers: Timers = (getSession().timers ??= { byId: new Map(), queue: [] });
+function scheduleTimer(timer: Timer, delayMs: number): void {
+  const queue = (getSession().timers ??= []);
   // As on workerd, the timers of one turn count from the same instant, so their delays alone decide their order.
   if (clock.turnId !== currentTurnId)
     Object.assign(clock, { turnId: currentTurnId, timeMs: performance.now() });
-  assignOperation(timer, host.startTimer(timer.delayMs));
-  timer.dueTimeMs = clock.timeMs + timer.delayMs;
-  timers.byId.set(timer.id, timer);
-  timers.queue.splice(findQueueIndex(timers.queue, timer.dueTimeMs), 0, timer);
+  assignOperation(timer, host.startTimer(delayMs));
+  timer.dueTimeMs = clock.timeMs + delayMs;
+  queue.splice(findQueueIndex(queue, timer.dueTimeMs), 0, timer);
+  timersById.set(timer.id, timer);
 }
 
-function removeTimer({ byId, queue }: Timers, timer: Timer): void {
-  byId.delete(timer.id);
+function removeTimer(timer: Timer): void {
+  const queue = getSession().timers as Timer[];
+  timersById.delete(timer.id);
   queue.splice(queue.indexOf(timer), 1);
 }
 
-/** The runtime completes operations in any order. Each completion fires the first timer, which is due too. */
-function assignOperation(timer: Timer, operationId: number): void {
-  timer.operationId = operationId;
-  const onCompleted = (): void => {
-    const timers = getSession().timers as Timers;
-    const firstTimer = timers.queue[0];
-    if (firstTimer !== timer) assignOperation(timer, firstTimer.operationId);
-    removeTimer(timers, firstTimer);
-    fireTimer(firstTimer);
-  };
-  watchOperation(operationId, onCompleted, timer.context.handler);
+export function forgetTimerIds(timers: Timer[]): void {
+  for (const { id } of timers) timersById.delete(id);
 }
 
-function fireTimer(timer: Timer): void {
-  const { context, callback, parameters, repeats } = timer;
+function assignOperation(timer: Timer, operationId: number): void {
+  timer.operationId = operationId;
+  watchOperation(operationId, timer);
+}
+
+/** The runtime completes operations in any order. Each completion fires the first timer, which is due too. */
+function fireFirstTimer(this: Timer): void {
+  const [timer] = getSession().timers as Timer[];
+  if (timer !== this) assignOperation(this, timer.operationId);
+  removeTimer(timer);
+  const { context, callback, parameters = [], intervalMs } = timer;
   // Resolving a promise runs no code of the timer's handler, and other handlers may share that promise.
-  if (!repeats && host.getClassId(callback) === RESOLVE_FUNCTION_CLASS_ID)
+  if (intervalMs === undefined && host.getClassId(callback) === RESOLVE_FUNCTION_CLASS_ID)
     return void callback(...parameters);
   enqueueJob(context, () => {
-    if (repeats) scheduleTimer(timer);
+    if (intervalMs !== undefined) scheduleTimer(timer, intervalMs);
     callback(...parameters);
   });
 }
@@ -86,16 +81,17 @@ function startTimer(callback: Callback, delay: unknown, parameters: unknown[], r
   if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
   getSession();
   const delayMs = Math.min(Math.max(Number(delay) || 0, repeats ? 1 : 0), MAX_DELAY_MS);
-  scheduleTimer({
+  const timer = {
     id: ++lastTimerId,
     context: getContext(),
+    onCompleted: fireFirstTimer,
     callback,
-    parameters,
-    delayMs,
-    repeats,
+    parameters: parameters.length > 0 ? parameters : undefined,
+    intervalMs: repeats ? delayMs : undefined,
     dueTimeMs: 0,
     operationId: 0,
-  });
+  };
+  scheduleTimer(timer, delayMs);
   return lastTimerId;
 }
 
@@ -108,10 +104,9 @@ export function setInterval(callback: Callback, delayMs?: number, ...parameters:
 }
 
 export function clearTimeout(timerId: number): void {
-  const timers = currentSession?.timers;
-  const timer = timers?.byId.get(timerId);
-  if (!timers || !timer) return;
-  removeTimer(timers, timer);
+  const timer = timersById.get(timerId);
+  if (timer === undefined || timer.context.handler.session !== currentSession) return;
+  removeTimer(timer);
   cancelOperation(timer.operationId);
 }
 

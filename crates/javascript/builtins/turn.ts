@@ -83,7 +83,10 @@ function runJobs(session: Session): void {
 /** Ends the instance, and returns true, if only cancelled handlers have work left. */
 function endInstanceIfIdle(session: Session): boolean {
   const { operations } = session;
-  if (session.unansweredCallCount > 0 || operations?.values().some(({ handler }) => !handler.isCancelled))
+  if (
+    session.unansweredCallCount > 0 ||
+    operations?.values().some(({ context }) => !context.handler.isCancelled)
+  )
     return false;
   if (operations?.size) recordDiscardedCode(session);
   host.endInstance();

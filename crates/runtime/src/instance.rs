@@ -90,12 +90,12 @@ pub(crate) struct RunningAlarm {
 /// The runtime's record of an instance's work in progress.
 #[derive(Default)]
 pub(crate) struct Activity {
-    /// Boxed, because a node of the map has space for eleven values.
+    /// Calls and operations are boxed, because a node of a map has space for eleven values.
     pub calls: BTreeMap<CallId, Box<PendingCall>>,
     /// The calls with idempotency keys that outlived their first turn.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
     pub unstored_results: UnstoredResults,
-    pub operations: BTreeMap<OperationId, PendingOperation>,
+    pub operations: BTreeMap<OperationId, Box<PendingOperation>>,
     /// The number of transactions that committed or sent something. Any turn can continue any unanswered call,
     /// so a call is known to have had no effect only if this did not change while it ran.
     pub effect_count: u64,

@@ -93,7 +93,7 @@ impl EntityState {
                 abort_handle: AbortHandle::new_pair().0,
                 kind: OperationKind::Timer,
             };
-            activity.operations.insert(operation_id, operation);
+            activity.operations.insert(operation_id, Box::new(operation));
             slot.enqueue(Job::Completion(operation_id, OperationOutput::Timer));
         }
     }

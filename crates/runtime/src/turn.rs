@@ -295,12 +295,12 @@ impl<'a> ActiveTurn<'a> {
         let (abort_handle, registration) = AbortHandle::new_pair();
         self.activity.operations.insert(
             operation_id,
-            PendingOperation {
+            Box::new(PendingOperation {
                 call_depth: self.call_depth,
                 read_only_call_id: self.read_only_call_id,
                 abort_handle,
                 kind,
-            },
+            }),
         );
         let task = async move {
             if let Ok(output) = Abortable::new(operation, registration).await {

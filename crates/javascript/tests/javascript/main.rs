@@ -3,6 +3,7 @@
 mod call_order;
 mod concurrent_calls;
 mod crashes;
+mod direct_calls;
 mod durable_methods;
 mod durable_objects;
 mod limits;
