@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use pindb_client::Method;
@@ -164,6 +165,27 @@ async fn node_waits_for_the_port_and_the_lock_of_its_killed_predecessor() {
     }
     assert!(!cluster.has_exited("node-1"));
     cluster.wait_until_ready("node-1").await;
+}
+
+#[tokio::test]
+async fn exit_process_holds_only_unlinked_files_and_ends_with_its_node() {
+    let cluster = TestCluster::start(&["--nodes", "5"]).await;
+    let read_status = |directory: &Path| std::fs::read_to_string(directory.join("stat")).unwrap_or_default();
+    let expected_status = format!("(pindb-exit) S {} ", cluster.get_node("node-1").pid);
+    let directory = wait_until("the exit process sleeps", async || {
+        let mut directories = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+        directories.find(|directory| read_status(directory).contains(&expected_status))
+    })
+    .await;
+    let list_open_files = || -> Vec<String> {
+        let entries = std::fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
+        entries.flat_map(|entry| entry.path().read_link()).map(|path| path.display().to_string()).collect()
+    };
+    let (unlinked, others): (Vec<_>, Vec<_>) =
+        list_open_files().into_iter().partition(|path| path.ends_with("(deleted)"));
+    assert!(!unlinked.is_empty() && others.len() == 1 && others[0].starts_with("pipe:"), "{others:?}");
+    cluster.stop_process("node-1", Signal::KILL).await;
+    wait_until("the exit process ends", async || list_open_files().is_empty().then_some(())).await;
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod config_loader;
 mod crash_handler;
 mod data_directory;
 mod disk_budget;
+mod exit_process;
 mod faults;
 mod fork;
 mod identity;

@@ -50,6 +50,9 @@ async fn serve_until_signal(
         started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
+    if let Err(error) = crate::exit_process::start_exit_process() {
+        tracing::warn!(%error, "cannot start the pindb-exit process, so a crash will be detected later");
+    }
     tokio::select! {
         () = wait_for_signal() => {}
         () = node.cluster.wait_until_superseded() => bail!("another process has started as node {}", node.context.instance.node_id),
