@@ -171,7 +171,7 @@ impl CallRouter {
     }
 
     pub async fn wait_until_owner_is_replaced(&self, key: &EntityKey, route: &Route) {
-        self.cluster.wait_until_route_changes(key, route).await;
+        self.cluster.wait_until_route_changes(key, route, Instant::now()).await;
         tokio::time::sleep(REPLY_GRACE_PERIOD).await;
     }
 
@@ -181,7 +181,8 @@ impl CallRouter {
         stale_route: &Route,
         deadline: Instant,
     ) -> Result<Route, CallError> {
-        match tokio::time::timeout_at(deadline, self.cluster.refresh_route(key, stale_route)).await {
+        match tokio::time::timeout_at(deadline, self.cluster.refresh_route(key, stale_route, deadline)).await
+        {
             Ok(Ok(route)) if Instant::now() < deadline => Ok(route),
             Ok(Err(error)) => Err(CallError::not_applied(ErrorCode::BadRequest, error.to_string())),
             _ => Err(CallError::not_applied(
@@ -239,7 +240,7 @@ impl CallRouter {
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
             if request.idempotency_key.is_some() || request.operation.is_read_only() {
-                self.cluster.wait_until_route_changes(&request.key, route).await;
+                self.cluster.wait_until_route_changes(&request.key, route, deadline).await;
             } else {
                 self.wait_until_owner_is_replaced(&request.key, route).await;
             }

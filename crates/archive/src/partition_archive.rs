@@ -99,7 +99,7 @@ impl Archive {
         self.shared.view_changed.notified().await;
     }
 
-    fn record_phase(&self, phase: &'static str, partition: PartitionId, start_time: Duration) {
+    pub(crate) fn record_phase(&self, phase: &'static str, partition: PartitionId, start_time: Duration) {
         let duration = self.get_monotonic_time().saturating_sub(start_time);
         metrics::histogram!("pindb_archive_restore_phase_seconds", "phase" => phase).record(duration);
         tracing::debug!(phase, %partition, ?duration, "a phase of a partition's restore has ended");
@@ -177,7 +177,9 @@ impl PartitionSource for PartitionArchive {
     }
 
     fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool {
-        self.reader.is_entity_on_disk(key, max_content_bytes)
+        // Prepared pages expire unless a prefetch or a call takes them.
+        !self.prepared_restores.lock().contains_key(key)
+            && self.reader.is_entity_on_disk(key, max_content_bytes)
     }
 
     fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {

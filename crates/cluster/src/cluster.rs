@@ -28,9 +28,10 @@ use crate::placement::capacity::Reservations;
 use crate::placement::partition_sizes::ReportedSizes;
 use crate::placement::rebalance::run_rebalancer;
 use crate::retry::retry_until_success;
+use crate::route_waiters::RouteWaiters;
 use crate::routing::RecentLookups;
 use crate::service::register_service;
-use crate::standby::follower::{Followers, expire_followers};
+use crate::standby::follower::{Followers, maintain_followers};
 use crate::status::update_gauges;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
@@ -62,6 +63,7 @@ pub struct Cluster {
     pub(crate) reported_sizes: ReportedSizes,
     pub(crate) reservations: Mutex<Reservations>,
     pub(crate) recent_lookups: RecentLookups,
+    pub(crate) route_waiters: RouteWaiters,
     pub(crate) is_shutting_down: AtomicBool,
 }
 
@@ -83,10 +85,12 @@ impl Cluster {
             reported_sizes: ReportedSizes::default(),
             reservations: Mutex::default(),
             recent_lookups: RecentLookups::default(),
+            route_waiters: RouteWaiters::default(),
             is_shutting_down: AtomicBool::new(false),
         });
         register_service(&cluster);
         cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay));
+        cluster.membership.context.tasks.spawn(cluster.clone().wake_route_waiters());
         cluster.membership.context.tasks.spawn(cluster.clone().stop_when_superseded());
         cluster
     }
@@ -144,7 +148,7 @@ impl Cluster {
                 run_host(cluster, host, previous).await
             });
         }
-        tasks.spawn(expire_followers(self.clone()));
+        tasks.spawn(maintain_followers(self.clone()));
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));
         self.reload_stored_facts().await;

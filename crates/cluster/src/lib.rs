@@ -19,6 +19,7 @@ mod ownership;
 mod partition_directory;
 mod placement;
 mod retry;
+mod route_waiters;
 mod routing;
 mod routing_table;
 mod service;

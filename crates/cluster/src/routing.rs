@@ -61,7 +61,7 @@ impl Cluster {
         Some(directory.routes().find_entry(key.placement_group(), key.partition_hash())?.partition)
     }
 
-    fn find_route(&self, directory: &Directory, key: &EntityKey) -> Route {
+    pub(crate) fn find_route(&self, directory: &Directory, key: &EntityKey) -> Route {
         let entry = directory.routes().find_entry(key.placement_group(), key.partition_hash());
         match entry.and_then(|entry| Some((directory.get_owner(&entry)?, entry.epoch))) {
             Some((owner, epoch)) if owner.instance == self.membership.context.instance => {
@@ -74,17 +74,13 @@ impl Cluster {
         }
     }
 
-    /// Returns once the route in memory differs from `stale`.
-    pub async fn wait_until_route_changes(&self, key: &EntityKey, stale: &Route) {
-        let check = |directory: &Directory| (self.find_route(directory, key) != *stale).then_some(());
-        self.membership.wait_for_directory(check).await;
-    }
-
-    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms.
+    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms. `deadline` only
+    /// orders the calls that wait.
     pub async fn refresh_route(
         self: &Arc<Self>,
         key: &EntityKey,
         stale: &Route,
+        deadline: tokio::time::Instant,
     ) -> Result<Route, RouteError> {
         let (group, hash) = (key.placement_group(), key.partition_hash());
         let entry = self.membership.read_directory().routes().find_entry(group, hash);
@@ -95,7 +91,8 @@ impl Cluster {
             }
             _ => {}
         }
-        let _ = tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale)).await;
+        let _ =
+            tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale, deadline)).await;
         Ok(self.get_route(key))
     }
 

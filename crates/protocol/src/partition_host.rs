@@ -132,6 +132,11 @@ pub trait PartitionHost: Send + Sync + 'static {
 
     fn get_partition_loads(&self) -> Vec<PartitionLoad>;
 
+    /// Tells the host, every few seconds, that a failover may give it `entity_count` more entities at any moment.
+    fn prepare_for_takeover(&self, _entity_count: usize) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// All zero if the host does not measure it.
     fn get_cpu_usage(&self) -> CpuUsage {
         CpuUsage::default()

@@ -17,7 +17,7 @@ use pindb_transport::{Lane, NodeContext, Service};
 use tokio::sync::Semaphore;
 
 /// Segments are read one at a time, and encoded and uploaded in parallel.
-pub(crate) const SEGMENT_BYTES: usize = 4 << 20;
+pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 24;
 const MAX_REMOTE_BYTES: u64 = 1 << 20;
 const REMOTE_READ_TIMEOUT: Duration = Duration::from_millis(120);
@@ -74,6 +74,7 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
     previous: Option<PreparedTail>,
     read_batches: impl Fn(BatchIndex) -> F,
 ) -> Vec<SegmentReference> {
+    let _guard = archive.expedite_requests();
     let (log_id, mut last_index) = (manifest.log_id, manifest.archived_index);
     let mut segments = match previous {
         Some(previous) => previous.0.await.to_vec(),

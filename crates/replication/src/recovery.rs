@@ -91,7 +91,7 @@ pub(crate) async fn run_recovery(
         return Ok(manifest);
     }
     let (log_id, get_time) = (manifest.log_id, || context.environment.get_monotonic_time());
-    let start_time = get_time();
+    let (start_time, _guard) = (get_time(), archive.expedite_requests());
     let writer = manifest.writer.node_id.clone();
     tracing::info!(%log_id, %writer, "recovering a log");
     let mut decisions = OperatorDecisions::default();

@@ -30,6 +30,10 @@ pub(crate) const BUSY_JOB_COUNT: usize = 8;
 const MIN_PREFETCH_IDLE_CORES: f64 = 2.0;
 const MAX_PREFETCH_PAUSE: Duration = Duration::from_secs(3);
 const PREFETCH_PAUSE_STEP: Duration = Duration::from_millis(100);
+/// The pages that a typical entity's first call brings into the cache.
+const PREFAULTED_BYTES_PER_ENTITY: u64 = 64 << 10;
+/// First calls take a few seconds to fill this much.
+const MAX_PREFAULTED_BYTES: u64 = 384 << 20;
 
 /// Host-wide bounds on activation that no request waits for.
 pub(crate) struct BackgroundActivation {
@@ -70,11 +74,20 @@ pub(crate) enum Restore {
     Prefetched(CachedCopy, OwnedSemaphorePermit),
 }
 
-/// Fills the cache with a new partition's databases while it has room, at a low CPU priority.
+/// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
+/// left out.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
     tokio::time::sleep(partition.owned.source.get_prefetch_delay()).await;
     _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
     partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
+}
+
+/// Keeps resident memory free for the first calls to `entity_count` entities. In a virtual machine, the first touch
+/// of a page costs more than restoring it does (journal/standbys.md).
+pub(crate) async fn prefault_cache(host: Arc<Host>, entity_count: usize) {
+    let byte_count = (entity_count as u64 * PREFAULTED_BYTES_PER_ENTITY).min(MAX_PREFAULTED_BYTES);
+    let storage = host.storage.clone();
+    host.tasks.to_background_scope().run_blocking(move || storage.prefault_memory(byte_count)).await;
 }
 
 fn is_competing_with_calls(host: &Host) -> bool {
@@ -86,12 +99,15 @@ fn is_competing_with_calls(host: &Host) -> bool {
 async fn install_entities(partition: Arc<Partition>) {
     let (host, filtered_partition) = (&partition.host, partition.clone());
     let is_needed = move |key: &EntityKey| {
-        let slot = filtered_partition.get_slot(key);
-        slot.is_ok_and(|slot| slot.state.try_lock().is_none_or(|state| state.stored.is_none()))
+        let is_uncached = |slot: Arc<Slot>| slot.state.try_lock().is_none_or(|state| state.stored.is_none());
+        !filtered_partition.owned.source.is_entity_on_disk(key, u64::MAX)
+            && filtered_partition.get_slot(key).is_ok_and(is_uncached)
     };
     let mut entities = partition.owned.source.prefetch_entities(Arc::new(is_needed));
     let pause_end_time = Instant::now() + MAX_PREFETCH_PAUSE;
-    while host.storage.get_excess_bytes() == 0 {
+    // Beyond this, idle databases would be dropped as fast as they are installed.
+    let max_memory_bytes = (host.config.get_cache_mib() << 20) * 2 / 3;
+    while host.storage.get_excess_bytes() == 0 && host.storage.get_usage().memory_bytes < max_memory_bytes {
         while Instant::now() < pause_end_time && is_competing_with_calls(host) {
             tokio::time::sleep(PREFETCH_PAUSE_STEP).await;
         }

@@ -270,6 +270,10 @@ impl PartitionHost for Runtime {
         self.list_open_partitions().iter().map(|partition| partition.load.lock().clone()).collect()
     }
 
+    fn prepare_for_takeover(&self, entity_count: usize) -> BoxFuture<'static, ()> {
+        activation::prefault_cache(self.host.clone(), entity_count).boxed()
+    }
+
     fn get_cpu_usage(&self) -> CpuUsage {
         *self.host.cpu_usage.lock()
     }

@@ -59,6 +59,11 @@ impl Storage {
         self.0.cache.get_excess_bytes()
     }
 
+    /// Makes up to `byte_count` of the cache's unused memory resident, so that filling it causes no page faults. This blocks.
+    pub fn prefault_memory(&self, byte_count: u64) {
+        self.0.cache.prefault_memory(byte_count);
+    }
+
     pub fn get_usage(&self) -> StorageUsage {
         self.0.cache.get_usage()
     }

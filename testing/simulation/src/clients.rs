@@ -83,7 +83,10 @@ impl World {
         };
         if matches!(result, Err(CallError::NotOwner | CallError::Unknown)) {
             let key = key.clone();
-            entry.context.tasks.spawn(async move { cluster.refresh_route(&key, &route).await });
+            entry
+                .context
+                .tasks
+                .spawn(async move { cluster.refresh_route(&key, &route, tokio::time::Instant::now()).await });
         }
         result
     }

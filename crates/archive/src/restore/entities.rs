@@ -1,6 +1,5 @@
 //! Restores entities at their latest archived sequence.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
@@ -8,32 +7,47 @@ use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, Rest
 use super::commit_pages::CommitPages;
 use super::page_source::ArchivedPages;
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
-use super::reader::PartitionReader;
+use super::reader::{ArchivedEntity, PartitionReader};
 use super::replay::Replay;
+use super::run::BlockAddress;
 use crate::error::Result;
 use crate::format::block::CHUNK_PAGES;
 
 use crate::store::read_cache::ReadMode;
 
 const READ_AHEAD_CHUNKS: usize = 8;
-/// A larger database is paged in on demand.
+/// A larger database is paged in on demand, even from the object store.
 pub(crate) const MAX_COMPLETE_PAGES: u32 = (8 << 20) / PAGE_BYTES as u32;
-/// Decoding this much takes about as long as one slice of an entity worker.
+/// Decoding this much takes about as long as one slice of an entity worker. A larger database is paged in on demand
+/// if the disk cache has it.
 const MAX_SYNCHRONOUS_BYTES: u64 = 512 << 10;
 
 pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
     metadata.page_count <= MAX_COMPLETE_PAGES
 }
 
-/// The chunks that a restore reads at once.
-pub(crate) fn select_chunks(metadata: &EntityMetadata) -> RangeInclusive<u32> {
-    0..=if is_restored_completely(metadata) { metadata.page_count.saturating_sub(1) / CHUNK_PAGES } else { 0 }
+fn is_small(metadata: &EntityMetadata) -> bool {
+    u64::from(metadata.page_count) * PAGE_BYTES as u64 <= MAX_SYNCHRONOUS_BYTES
+}
+
+fn is_quick_to_decode(query: &PieceQuery) -> bool {
+    query.blocks.iter().map(|block| u64::from(block.content_bytes)).sum::<u64>() <= MAX_SYNCHRONOUS_BYTES
+}
+
+/// What the restore of one entity reads.
+pub(crate) struct RestorePlan {
+    /// Selects all chunks of a database that is restored completely, and otherwise only the first.
+    pub query: PieceQuery,
+    metadata: EntityMetadata,
+    is_complete: bool,
+    /// Whether the disk cache has every block of the entity.
+    pub is_on_disk: bool,
 }
 
 /// Entities whose blocks are fetched and not yet decoded.
 pub(crate) struct FetchedEntities {
     pub blocks: BlockSet,
-    pub entities: Vec<(PieceQuery, EntityMetadata)>,
+    pub entities: Vec<RestorePlan>,
 }
 
 impl PartitionReader {
@@ -45,45 +59,51 @@ impl PartitionReader {
     ) -> Result<Vec<Result<RestoredEntity>>> {
         let FetchedEntities { mut blocks, entities } = self.fetch_entities(keys, mode).await?;
         let reader = self.clone();
-        let build_entity = move |(query, metadata)| reader.build_entity(&mut blocks, query, metadata, mode);
+        let build_entity = move |plan| reader.build_entity(&mut blocks, plan, mode);
         Ok(self.archive.run_decoder(move || entities.into_iter().map(build_entity).collect()).await)
     }
 
-    /// Restores a small entity on the calling thread, if none of its blocks needs I/O.
+    /// Restores an entity on the calling thread, if that decodes few bytes and none of them needs I/O.
     pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
-        let (query, metadata) = self.plan_restores(std::slice::from_ref(key)).pop()?;
-        let content_bytes: u64 = query.blocks.iter().map(|block| u64::from(block.content_bytes)).sum();
-        if content_bytes.max(u64::from(metadata.page_count) * PAGE_BYTES as u64) > MAX_SYNCHRONOUS_BYTES {
+        let plan = self.plan_restore(key);
+        if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small(&plan.metadata) {
             return None;
         }
-        let mut blocks = self.archive.get_cached_blocks(&query.blocks)?;
-        Some(self.build_entity(&mut blocks, query, metadata, ReadMode::Direct))
+        let mut blocks = self.archive.get_cached_blocks(&plan.query.blocks)?;
+        Some(self.build_entity(&mut blocks, plan, ReadMode::Direct))
     }
 
     pub async fn fetch_entities(&self, keys: &[EntityKey], mode: ReadMode) -> Result<FetchedEntities> {
         self.read_with_reload(|| async {
-            let entities = self.plan_restores(keys);
-            let addresses = collect_addresses(entities.iter().map(|entity| &entity.0));
+            let entities = Vec::from_iter(keys.iter().map(|key| self.plan_restore(key)));
+            let addresses = collect_addresses(entities.iter().map(|plan| &plan.query));
             Ok(FetchedEntities { blocks: self.archive.fetch_blocks(addresses, mode).await?, entities })
         })
         .await
     }
 
-    pub fn plan_restores(&self, keys: &[EntityKey]) -> Vec<(PieceQuery, EntityMetadata)> {
-        let (view, expected): (_, Vec<_>) = {
-            let state = self.state.read();
-            (state.view.clone(), keys.iter().map(|key| state.get_entity(key).metadata).collect())
-        };
-        let plan_restore =
-            |(key, metadata)| (PieceQuery::new(key, select_chunks(&metadata), view.iterate_runs()), metadata);
-        std::iter::zip(keys, expected).map(plan_restore).collect()
+    pub fn plan_restore(&self, key: &EntityKey) -> RestorePlan {
+        let (view, ArchivedEntity { metadata, .. }) = self.state.read().get_view_and_entity(key);
+        let all_chunks = 0..=metadata.page_count.saturating_sub(1) / CHUNK_PAGES;
+        let mut query = PieceQuery::new(key, all_chunks, view.iterate_runs());
+        let is_on_disk = !self.is_snapshot && query.blocks.iter().all(BlockAddress::is_on_disk);
+        let mut is_complete = is_small(&metadata);
+        if !is_complete {
+            let first_chunk = PieceQuery::new(key, 0..=0, view.iterate_runs());
+            // The deltas from segments would stay in memory, outside the page cache's budget.
+            is_complete =
+                is_restored_completely(&metadata) && !(is_on_disk && is_quick_to_decode(&first_chunk));
+            if !is_complete {
+                query = first_chunk;
+            }
+        }
+        RestorePlan { query, metadata, is_complete, is_on_disk }
     }
 
     pub fn build_entity(
         self: &Arc<Self>,
         blocks: &mut BlockSet,
-        query: PieceQuery,
-        metadata: EntityMetadata,
+        RestorePlan { query, metadata, is_complete, is_on_disk }: RestorePlan,
         mode: ReadMode,
     ) -> Result<RestoredEntity> {
         let mut replay = Replay::new(&query.key, Sequence(0));
@@ -93,7 +113,7 @@ impl PartitionReader {
         replay.check_metadata(&metadata)?;
         let key = query.key;
         metrics::counter!("pindb_archive_restored_entities_total").increment(1);
-        if is_restored_completely(&metadata) {
+        if is_complete {
             return Ok(RestoredEntity {
                 key,
                 metadata,
@@ -120,7 +140,8 @@ impl PartitionReader {
         if readable_sequence < metadata.sequence {
             state.overlays.insert(key.clone(), (metadata.sequence, overlay));
         }
-        let source = ArchivedPages::follow_partition(self.clone(), key.clone(), metadata.page_count);
+        let source =
+            ArchivedPages::follow_partition(self.clone(), key.clone(), metadata.page_count, is_on_disk);
         Ok(RestoredEntity { key, metadata, pages: RestoredPages::OnDemand(Arc::new(source)) })
     }
 

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pindb_protocol::page_delta::compute_page_checksum;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PageSource, RestoreError};
 
-use super::pieces::{IntactPieces, PieceQuery, collect_addresses};
+use super::pieces::{BlockSet, IntactPieces, PieceQuery, collect_addresses};
 use super::reader::PartitionReader;
 use super::replay::{ChunkDeltas, build_pages, check_totals};
 use super::run::Run;
@@ -26,6 +26,8 @@ pub(crate) struct ArchivedPages {
     key: EntityKey,
     page_count: u32,
     basis: Basis,
+    /// Whether the disk cache had all blocks of the database at its restore.
+    is_on_disk: bool,
 }
 
 #[derive(Clone)]
@@ -37,8 +39,13 @@ enum Basis {
 }
 
 impl ArchivedPages {
-    pub fn follow_partition(reader: Arc<PartitionReader>, key: EntityKey, page_count: u32) -> Self {
-        Self { archive: reader.archive.clone(), key, page_count, basis: Basis::Current(reader) }
+    pub fn follow_partition(
+        reader: Arc<PartitionReader>,
+        key: EntityKey,
+        page_count: u32,
+        is_on_disk: bool,
+    ) -> Self {
+        Self { archive: reader.archive.clone(), key, page_count, basis: Basis::Current(reader), is_on_disk }
     }
 
     pub fn pin_layers(
@@ -48,7 +55,13 @@ impl ArchivedPages {
         layers: Vec<Run>,
         overlay: ChunkDeltas,
     ) -> Self {
-        Self { archive, key, page_count, basis: Basis::Pinned(Arc::new((layers, overlay))) }
+        Self {
+            archive,
+            key,
+            page_count,
+            basis: Basis::Pinned(Arc::new((layers, overlay))),
+            is_on_disk: false,
+        }
     }
 
     /// The query for the chunk's deltas in layers, and the deltas to apply after those.
@@ -68,40 +81,55 @@ impl ArchivedPages {
         }
     }
 
-    async fn read_chunk(&self, chunk_index: u32) -> Result<Vec<(u32, Bytes)>> {
-        let (query, overlay) = self.plan_read(chunk_index);
-        let mut blocks = self.archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
-        let first_page = chunk_index * CHUNK_PAGES;
-        let range = first_page..first_page.saturating_add(CHUNK_PAGES).min(self.page_count);
-        let decode_chunk = move || {
-            let IntactPieces { damage, pieces } = blocks.take_intact_pieces(&query);
-            let pages = build_pages(
-                &query.key,
-                pieces.iter().map(|piece| &piece.data).chain(&overlay),
-                range.clone(),
-            );
-            if let Some(damage) = damage
-                && !pages.as_ref().is_ok_and(|pages| pages.checksums.iter().all(Option::is_some))
-            {
-                return Err(damage);
-            }
-            let pages = pages?;
-            let present_pages = range
-                .zip(pages.content.chunks(PAGE_BYTES))
-                .zip(pages.checksums)
-                .filter(|(_, checksum)| checksum.is_some());
-            Ok(present_pages
-                .map(|((page_index, page), _)| (page_index, pages.content.slice_ref(page)))
-                .collect())
-        };
+    /// Returns the pages of the chunk that `query` and `overlay`, a result of `plan_read`, are for. This is CPU-bound.
+    fn decode_chunk(
+        &self,
+        mut blocks: BlockSet,
+        query: &PieceQuery,
+        overlay: Option<Bytes>,
+    ) -> Result<Vec<(u32, Bytes)>> {
         metrics::counter!("pindb_archive_chunk_reads_total").increment(1);
+        let first_page = query.chunks.start() * CHUNK_PAGES;
+        let range = first_page..first_page.saturating_add(CHUNK_PAGES).min(self.page_count);
+        let IntactPieces { damage, pieces } = blocks.take_intact_pieces(query);
+        let pages =
+            build_pages(&self.key, pieces.iter().map(|piece| &piece.data).chain(&overlay), range.clone());
+        if let Some(damage) = damage
+            && !pages.as_ref().is_ok_and(|pages| pages.checksums.iter().all(Option::is_some))
+        {
+            return Err(damage);
+        }
+        let pages = pages?;
+        let present_pages = range
+            .zip(pages.content.chunks(PAGE_BYTES))
+            .zip(pages.checksums)
+            .filter(|(_, checksum)| checksum.is_some());
+        Ok(present_pages.map(|((page_index, page), _)| (page_index, pages.content.slice_ref(page))).collect())
+    }
+
+    async fn read_chunk(&self, chunk_index: u32) -> Result<Vec<(u32, Bytes)>> {
+        let ((query, overlay), source) = (self.plan_read(chunk_index), self.clone());
+        let blocks = self.archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
         // A call waits for this, so it does not queue behind the restores of other entities.
-        self.archive.shared.tasks.run_blocking(decode_chunk).await
+        self.archive.shared.tasks.run_blocking(move || source.decode_chunk(blocks, &query, overlay)).await
+    }
+
+    /// Reads the chunk of `page_index` on the calling thread. Returns `None` if that needs I/O, or fails.
+    fn read_cached_chunk(&self, page_index: u32) -> Option<Vec<(u32, Bytes)>> {
+        let (query, overlay) = self.plan_read(page_index / CHUNK_PAGES);
+        let pages =
+            self.decode_chunk(self.archive.get_cached_blocks(&query.blocks)?, &query, overlay).ok()?;
+        pages.iter().any(|&(index, _)| index == page_index).then_some(pages)
     }
 }
 
 impl PageSource for ArchivedPages {
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
+        if self.is_on_disk
+            && let Some(pages) = self.read_cached_chunk(page_index)
+        {
+            return Box::pin(std::future::ready(Ok(pages)));
+        }
         let source = self.clone();
         let read = self.archive.spawn_operation(limit_restore_time(async move {
             let read_chunk = || source.read_chunk(page_index / CHUNK_PAGES);
@@ -115,6 +143,10 @@ impl PageSource for ArchivedPages {
             Ok(pages)
         }));
         Box::pin(read.err_into())
+    }
+
+    fn is_local(&self) -> bool {
+        self.is_on_disk
     }
 }
 

@@ -66,11 +66,11 @@ impl PartitionReader {
                     Err(error) => return stream::iter([Err(error)]).left_stream(),
                 };
                 let (reader, is_needed) = (self.clone(), is_still_needed.clone());
-                let entities = entities.into_iter().filter(move |(query, _)| is_needed(&query.key));
-                let entities = entities.map(move |(query, metadata)| {
+                let entities = entities.into_iter().filter(move |plan| is_needed(&plan.query.key));
+                let entities = entities.map(move |plan| {
                     // The closure owns the permit until the group's entities are consumed.
                     _ = &permit;
-                    reader.build_entity(&mut blocks, query, metadata, ReadMode::Prefetch)
+                    reader.build_entity(&mut blocks, plan, ReadMode::Prefetch)
                 });
                 stream::iter(entities).right_stream()
             })
@@ -121,7 +121,7 @@ impl PartitionReader {
             let busy = collect_extents(
                 busy_keys.iter().map(|key| PieceQuery::new(key, 0..=u32::MAX, view.iterate_runs())),
             );
-            let restored = collect_extents(self.plan_restores(&keys).into_iter().map(|(query, _)| query));
+            let restored = collect_extents(keys.iter().map(|key| self.plan_restore(key).query));
             ExtentPlan { restored: restored.difference(&busy).cloned().collect(), busy }
         };
         archive.run_decoder(plan).await

@@ -72,6 +72,10 @@ impl PartitionStandby {
         self.is_seeded.load(Relaxed)
     }
 
+    pub fn count_entities(&self) -> usize {
+        self.index.read().entities.len()
+    }
+
     /// The number of busy entities whose pages are ready.
     pub fn count_prepared_entities(&self) -> usize {
         self.prepared_entities.lock().values().filter(|(entity, _)| entity.is_seeded.load(Relaxed)).count()
@@ -222,13 +226,20 @@ impl PartitionStandby {
         }
         let range = view.manifest.body.get_replay_ranges().last();
         let Some(range) = range.filter(|range| range.log_id == predicted_log.log_id) else { return Ok(()) };
+        let (start_time, _guard) = (archive.get_monotonic_time(), archive.expedite_requests());
         let loaded_index = view.ranges[&range.epoch].log.archived_index;
         let segments = predicted_log.segments.iter().filter(|segment| segment.last_batch > loaded_index);
         let downloads = segments.map(|segment| async move {
             let (runs, _) = Box::pin(archive.load_log_runs(&range, segment, &view.log_runs)).await?;
-            download_log_runs(archive, &runs).await
+            download_log_runs(archive, &runs).await?;
+            for (entity, _) in self.prepared_entities.lock().values() {
+                runs.iter().for_each(|run| entity.start_merging(archive, run));
+            }
+            Ok::<_, ArchiveError>(())
         });
-        try_join_all(downloads).await.map(drop)
+        try_join_all(downloads).await?;
+        archive.record_phase("tail", self.partition, start_time);
+        Ok(())
     }
 }
 

@@ -1,19 +1,22 @@
 //! Keeps the pages of one busy entity at the latest recorded commit, so that a takeover replays only the log's tail.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::ZERO_PAGE;
 use pindb_protocol::partition_manifest::LogPosition;
-use pindb_protocol::{EntityKey, EntityMetadata};
+use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
 
 use super::page_file::PageFile;
 use crate::Archive;
 use crate::disk_cache::convert_disk_error;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{CHUNK_PAGES, Piece};
+use crate::format::segment::SectionHeader;
 use crate::restore::pieces::{PieceQuery, collect_addresses};
 use crate::restore::reader::ArchivedEntity;
 use crate::restore::replay::{Replay, check_totals};
@@ -34,6 +37,15 @@ pub(super) struct PreparedEntity {
     /// Whether `pages` has held the whole database at some commit.
     pub is_seeded: AtomicBool,
     progress: tokio::sync::Mutex<Progress>,
+    /// The runs of a predicted tail. A catch-up uses one only in place of a recorded run with the same batches (S2).
+    predicted_runs: Mutex<BTreeMap<SectionHeader, BoxFuture<'static, Result<MergedCommits>>>>,
+}
+
+/// The commits after `base_sequence` up to the one with `metadata`.
+struct MergedCommits {
+    base_sequence: Sequence,
+    metadata: EntityMetadata,
+    chunk_deltas: Vec<(u32, Bytes)>,
 }
 
 #[derive(Default)]
@@ -48,18 +60,62 @@ fn get_start_position(run: &LogRun) -> LogPosition {
     LogPosition { epoch: run.header.epoch, batch: run.header.first_batch }
 }
 
+fn get_end_position(run: &LogRun) -> LogPosition {
+    LogPosition { epoch: run.header.epoch, batch: run.header.last_batch.next() }
+}
+
 impl PreparedEntity {
     pub fn new(key: EntityKey, pages: PageFile) -> Self {
         let pages = Arc::new(Mutex::new(pages));
-        Self { key, pages, is_seeded: AtomicBool::new(false), progress: Default::default() }
+        Self {
+            key,
+            pages,
+            is_seeded: AtomicBool::new(false),
+            progress: Default::default(),
+            predicted_runs: Mutex::default(),
+        }
+    }
+
+    /// Starts to decode and merge the entity's commits in a run that is not recorded yet. A hot entity has many thousands
+    /// of them, which would otherwise delay its takeover. The pages do not change.
+    pub fn start_merging(&self, archive: &Archive, LogRun { header, run }: &LogRun) {
+        let (key, query) = (self.key.clone(), PieceQuery::new(&self.key, 0..=0, [run]));
+        let mut split_commits = run.summary.started_commits.iter().chain(&run.summary.finished_commits);
+        if !(1..=BLOCKS_PER_STEP).contains(&query.blocks.len()) || split_commits.any(|commit| commit.0 == key)
+        {
+            return;
+        }
+        let task_archive = archive.clone();
+        let merge = async move {
+            let pieces = read_pieces(&task_archive, query).await?;
+            let first_sequence = pieces.first().map_or(0, |piece| piece.metadata.sequence.0);
+            let base_sequence = Sequence(first_sequence.saturating_sub(1));
+            let (replay, chunk_deltas) =
+                merge_commits(&task_archive, Replay::new(&key, base_sequence), pieces).await?;
+            Ok(MergedCommits { base_sequence, metadata: replay.metadata, chunk_deltas })
+        };
+        self.predicted_runs.lock().entry(*header).or_insert_with(|| archive.spawn_operation(merge));
     }
 
     /// Advances the pages to `target`, the entity's index entry in `view`, and checks that they match its sequence,
     /// page count and checksum (S3). The future may be dropped at any point, and a later call continues its work.
     pub async fn catch_up(&self, archive: &Archive, view: &View, target: ArchivedEntity) -> Result<()> {
         let mut progress = self.progress.lock().await;
+        let mut predicted_runs = std::mem::take(&mut *self.predicted_runs.lock());
         if progress.metadata.sequence < target.layer_sequence {
             progress.metadata = self.apply_layers(archive, view, progress.metadata).await?;
+        }
+        for run in &view.log_runs {
+            if let Some(merge) = predicted_runs.remove(&run.header)
+                && let Ok(MergedCommits { base_sequence, metadata, chunk_deltas }) = merge.await
+                && base_sequence == progress.metadata.sequence
+            {
+                self.pages
+                    .lock()
+                    .add_deltas(chunk_deltas, metadata.page_count)
+                    .map_err(convert_disk_error)?;
+                *progress = Progress { metadata, position: get_end_position(run) };
+            }
         }
         if progress.metadata.sequence < target.metadata.sequence {
             self.apply_log_runs(archive, view, &mut progress).await?;
@@ -120,12 +176,8 @@ impl PreparedEntity {
             }
             let query = PieceQuery { key: key.clone(), chunks: 0..=0, blocks: blocks.into() };
             let pieces = read_pieces(archive, query).await?;
-            let merge_commits = move || {
-                replay.add_pieces(pieces)?;
-                replay.take_chunk_deltas().map(|deltas| (replay, deltas))
-            };
             let deltas;
-            (replay, deltas) = archive.get_client().tasks.run_blocking(merge_commits).await?;
+            (replay, deltas) = merge_commits(archive, replay, pieces).await?;
             self.pages.lock().add_deltas(deltas, replay.metadata.page_count).map_err(convert_disk_error)?;
             progress.metadata = replay.metadata;
         }
@@ -134,9 +186,7 @@ impl PreparedEntity {
         let next_commit = (key.clone(), progress.metadata.sequence.next());
         let starting_run =
             runs.iter().rfind(|log_run| log_run.run.summary.started_commits.contains(&next_commit));
-        let end = runs
-            .last()
-            .map(|last| LogPosition { epoch: last.header.epoch, batch: last.header.last_batch.next() });
+        let end = runs.last().map(get_end_position);
         progress.position = starting_run.map(get_start_position).or(end).unwrap_or(progress.position);
         Ok(())
     }
@@ -153,6 +203,19 @@ impl PreparedEntity {
         };
         archive.get_client().tasks.run_blocking(write_chunks).await.map_err(convert_disk_error)
     }
+}
+
+/// Adds `pieces` to `replay`, and returns it with the merged deltas of their complete commits.
+async fn merge_commits(
+    archive: &Archive,
+    mut replay: Replay,
+    pieces: Vec<Piece>,
+) -> Result<(Replay, Vec<(u32, Bytes)>)> {
+    let merge = move || {
+        replay.add_pieces(pieces)?;
+        replay.take_chunk_deltas().map(|deltas| (replay, deltas))
+    };
+    archive.get_client().tasks.run_blocking(merge).await
 }
 
 async fn read_pieces(archive: &Archive, query: PieceQuery) -> Result<Vec<Piece>> {

@@ -61,6 +61,7 @@ async fn restore_prepared_entity(
 ) -> Result<RestoredEntity> {
     let (archive, key, file) = (reader.archive.clone(), entity.key.clone(), entity.pages.clone());
     let (view, target) = reader.state.read().get_view_and_entity(&key);
+    let start_time = archive.get_monotonic_time();
     if !Mutation::S3TrustPreparedPages.is_active() {
         entity.catch_up(&archive, &view, target).await?;
     }
@@ -71,6 +72,7 @@ async fn restore_prepared_entity(
         let source = PreparedPages { reader, key: key.clone(), file, archived_pages: Arc::default() };
         RestoredPages::OnDemand(Arc::new(source))
     };
+    archive.record_phase("prepared_pages", view.manifest.body.partition, start_time);
     metrics::counter!("pindb_standby_prepared_restores_total").increment(1);
     Ok(RestoredEntity { key, metadata: target.metadata, pages })
 }

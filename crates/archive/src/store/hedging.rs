@@ -12,7 +12,9 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
-const MAX_EARLY_READS: usize = 2;
+/// The start times of the reads beside a slow conditional put, in halves of the hedge delay.
+const EARLY_READ_TIMES: &[u32] = &[2, 6];
+const EXPEDITED_EARLY_READ_TIMES: &[u32] = &[2, 3, 4, 5, 7];
 const MAX_TOKENS: u64 = 256;
 const MAX_RETRIES: u32 = 5;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
@@ -174,9 +176,17 @@ impl Archive {
     /// Runs `check` a few times while a conditional put is slow, and returns only if it yields true. A duplicate
     /// cannot shorten the wait for a put that was applied already, since it fails and needs a read as well.
     pub(crate) async fn wait_for_applied_put<F: Future<Output = bool>>(&self, check: impl Fn() -> F) {
-        for _ in 0..MAX_EARLY_READS {
-            tokio::time::sleep(self.shared.put_latency.get_hedge_delay(1)).await;
-            if self.try_pay_for_duplicate() && check().await {
+        let (delay, check) = (self.shared.put_latency.get_hedge_delay(1), &check);
+        let start_times = if self.is_expedited() { EXPEDITED_EARLY_READ_TIMES } else { EARLY_READ_TIMES };
+        let mut checks = FuturesUnordered::new();
+        for &start_time in start_times {
+            checks.push(async move {
+                tokio::time::sleep(delay * start_time / 2).await;
+                self.try_pay_for_duplicate() && check().await
+            });
+        }
+        while let Some(is_applied) = checks.next().await {
+            if is_applied {
                 return;
             }
         }

@@ -235,10 +235,11 @@ impl Archive {
             matches!(self.fetch_manifest(path).await, Ok(Some(current)) if current.envelope.get_nonce(version) == Some(nonce))
         };
         loop {
+            let mut early_reads = std::pin::pin!(self.wait_for_applied_put(is_applied));
             let result = tokio::select! {
                 biased;
                 result = self.send_put(path, &payload, mode.clone()) => result,
-                () = self.wait_for_applied_put(is_applied) => return Ok(PutOutcome::Applied),
+                () = &mut early_reads => return Ok(PutOutcome::Applied),
             };
             let error = match result {
                 Ok(precondition) => {
@@ -248,7 +249,12 @@ impl Archive {
                 Err(_) if Mutation::R11AssumeFailedPutApplied.is_active() => return Ok(PutOutcome::Applied),
                 Err(error) => error,
             };
-            match self.fetch_manifest(path).await {
+            let current = tokio::select! {
+                biased;
+                current = self.fetch_manifest(path) => current,
+                () = early_reads => return Ok(PutOutcome::Applied),
+            };
+            match current {
                 Ok(Some(current)) if current.envelope.version >= envelope.version => {
                     let later_count = current.envelope.version - version;
                     return match current.envelope.get_nonce(version) {

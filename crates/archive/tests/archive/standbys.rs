@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pindb_archive::{CacheDisk, CacheFile, CatchUpMode, DiskAccess, LocalCacheDisk, PartitionStandby};
 use pindb_protocol::partition_manifest::PartitionChange;
-use pindb_protocol::{BatchIndex, EntityKey, Generation, LogChange, RestoredPages};
+use pindb_protocol::{BatchIndex, EntityKey, Generation, LogChange, PartitionSource, RestoredPages};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -169,6 +170,29 @@ async fn a_takeover_reads_nothing_after_irregular_and_interrupted_catch_ups() {
         assert!(matches!(pages, RestoredPages::OnDemand(source) if source.is_local()), "seed {seed}");
         assert_eq!(store.state.lock().get_count, 0, "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_medium_database_on_the_disk_is_paged_in_on_the_calling_thread_and_survives_the_disk() {
+    let (mut fixture, key) = (Fixture::new(1).await, create_key(4));
+    fixture.owner.append_commit(&mut fixture.model, &key, 1000);
+    fixture.write_every_entity().await;
+    sleep_seconds(30).await;
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    fixture.owner.append_commit(&mut fixture.model, &key, 1001);
+    let (store, is_corrupt) = (fixture.store.clone(), fixture.disk.is_corrupt.clone());
+    let (host, model, _directory) = fixture.take_over().await;
+    let source = &host.partitions[&ROOT_PARTITION].1;
+    assert!(source.is_entity_on_disk(&key, u64::MAX));
+    let entity = source.restore_cached_entity(&key).unwrap().unwrap();
+    let RestoredPages::OnDemand(pages) = &entity.pages else { panic!("the whole database was restored") };
+    assert!(pages.is_local() && pages.read_pages(1000).now_or_never().unwrap().is_ok());
+    model.assert_current(&entity).await;
+    assert_eq!(store.state.lock().get_count, 0);
+
+    is_corrupt.store(true, Relaxed);
+    model.assert_current(&entity).await;
+    assert!(store.state.lock().get_count > 0 && !source.is_entity_on_disk(&key, u64::MAX));
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,7 +21,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// An unchanged update is repeated this often. That costs the standby no request to the object store.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
 /// A partition with data gets its standby this long after its claim, so that seeding does not slow a failover down.
-const SEEDING_DELAY: Duration = Duration::from_secs(5);
+const SEEDING_DELAY: Duration = Duration::from_secs(2);
 /// A standby that has been behind for longer is not ready.
 const MAX_READY_LAG: Duration = Duration::from_secs(30);
 /// A standby prepares the pages of an entity with this fraction of `cluster.hot_entity_calls_per_second`.

@@ -179,11 +179,17 @@ async fn run_follower(
     }
 }
 
-/// Drops the copies that no owner needs any more. That of a failed owner stays until the partition has a new one.
-pub(crate) async fn expire_followers(cluster: Arc<Cluster>) {
+/// Keeps the host ready for the entities of its copies, and drops the copies that no owner needs any more. That of a
+/// failed owner stays until the partition has a new one.
+pub(crate) async fn maintain_followers(cluster: Arc<Cluster>) {
     let membership = &cluster.membership;
     loop {
         membership.sleep_with_jitter(UNASSIGNED_LIFETIME / 6).await;
+        let entity_count: usize =
+            cluster.followers.0.lock().values().map(|follower| follower.standby.count_entities()).sum();
+        if let Some(owned) = cluster.get_owned_log().filter(|_| entity_count > 0) {
+            owned.host.prepare_for_takeover(entity_count).await;
+        }
         let (directory, now) = (membership.read_directory(), membership.get_time());
         let is_assigned = |partition: PartitionId| {
             let entry = directory.routes().find_entry(partition.group, partition.first_hash);

@@ -21,8 +21,9 @@ const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(30);
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(600);
 /// If more standbys than this are overloaded, the cluster probably is, and moving data would add to that.
 const MAX_AVOIDED_HOSTS: usize = 2;
-/// A partition with a hot entity counts as this many, since that entity leaves its successor little time for first calls.
-const HOT_WEIGHT_FACTOR: f64 = 3.0;
+/// A partition with a hot entity weighs this multiple of one standby's even share. Its standby therefore gets no other
+/// partition, and has all its CPU time for the entity's backlog.
+const HOT_WEIGHT_FACTOR: f64 = 1.5;
 /// A partition counts as hot for this long, so that a changing call rate does not move data back and forth.
 const HOT_PERIOD: Duration = Duration::from_secs(300);
 
@@ -72,8 +73,13 @@ impl StandbySelection {
         let pinned: BTreeMap<_, _> = partitions.iter().filter_map(find_pinned).collect();
         let unpinned = partitions.iter().filter(|partition| !pinned.contains_key(partition));
         let weigh_partition = |partition: &PartitionId| {
-            let factor = if self.hot_times.contains_key(partition) { HOT_WEIGHT_FACTOR } else { 1.0 };
-            (*partition, factor * compute_share(partition))
+            let mut weight = compute_share(partition);
+            if self.hot_times.contains_key(partition) {
+                let group = partitions.iter().filter(|other| other.group == partition.group);
+                let even_share = group.map(compute_share).sum::<f64>() / self.hosts.len().max(1) as f64;
+                weight = HOT_WEIGHT_FACTOR * even_share.max(weight);
+            }
+            (*partition, weight)
         };
         self.standbys = spread_partitions(&self.hosts, &self.standbys, unpinned.map(weigh_partition));
         self.separate_hot_entities(directory, hot_partitions);

@@ -98,15 +98,9 @@ impl PartitionSource for MemorySource {
         &self,
         is_needed: EntityFilter,
     ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
+        let mut keys = Vec::from_iter(self.0.lock().entities.keys().cloned());
+        keys.retain(|key| is_needed(key));
         let state = self.0.lock();
-        stream::iter(
-            state
-                .entities
-                .keys()
-                .filter(|key| is_needed(key))
-                .map(|key| state.restore(key))
-                .collect::<Vec<_>>(),
-        )
-        .boxed()
+        stream::iter(Vec::from_iter(keys.iter().map(|key| state.restore(key)))).boxed()
     }
 }

@@ -45,6 +45,29 @@ fn map_slab() -> &'static mut [Page] {
     }
 }
 
+/// Returns `BATCH_FRAMES` frames that were never used, and makes them resident.
+fn create_batch() -> &'static mut [Page] {
+    let mut pool = POOL.lock();
+    if pool.unused_frames.is_empty() {
+        pool.unused_frames = map_slab();
+    }
+    let frames = pool.unused_frames.split_off_mut(..BATCH_FRAMES).expect("a slab holds whole batches");
+    drop(pool);
+    // One system call costs less than a page fault for each frame. After a failure, they fault as usual.
+    // SAFETY: The range is mapped, and this advice changes no content.
+    unsafe { libc::madvise(frames.as_mut_ptr().cast(), size_of_val(frames), libc::MADV_POPULATE_WRITE) };
+    frames
+}
+
+/// Grows the pool until it has `free_count` free frames.
+pub(super) fn prefault_frames(free_count: usize) {
+    let missing_count = free_count.saturating_sub(POOL.lock().free_frames.len());
+    for _ in 0..missing_count / BATCH_FRAMES {
+        let frames = create_batch();
+        POOL.lock().free_frames.extend(frames);
+    }
+}
+
 impl ThreadFrames {
     fn pop_frame(&mut self) -> FreeFrame {
         if self.0.is_empty() {
@@ -58,19 +81,9 @@ impl ThreadFrames {
         let mut pool = POOL.lock();
         let kept_count = pool.free_frames.len().saturating_sub(BATCH_FRAMES);
         self.0.extend(pool.free_frames.drain(kept_count..));
+        drop(pool);
         if self.0.is_empty() {
-            if pool.unused_frames.is_empty() {
-                pool.unused_frames = map_slab();
-            }
-            let frames =
-                pool.unused_frames.split_off_mut(..BATCH_FRAMES).expect("a slab holds whole batches");
-            drop(pool);
-            // One system call costs less than a page fault for each frame. After a failure, they fault as usual.
-            // SAFETY: The range is mapped, and this advice changes no content.
-            unsafe {
-                libc::madvise(frames.as_mut_ptr().cast(), size_of_val(frames), libc::MADV_POPULATE_WRITE)
-            };
-            self.0.extend(frames);
+            self.0.extend(create_batch());
         }
     }
 

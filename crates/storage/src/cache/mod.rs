@@ -90,6 +90,11 @@ impl Cache {
         }
     }
 
+    pub fn prefault_memory(&self, byte_count: u64) {
+        let unused_bytes = convert_to_bytes(-self.count_pages_above(14));
+        frame::prefault_frames(byte_count.min(unused_bytes) as usize / PAGE_BYTES);
+    }
+
     pub fn get_excess_bytes(&self) -> u64 {
         let unspillable_pages = if self.spill.is_failing() { self.count_pages_above(12) } else { 0 };
         convert_to_bytes(self.spill.count_pages_above(14)) + convert_to_bytes(unspillable_pages)

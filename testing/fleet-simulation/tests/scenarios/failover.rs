@@ -286,7 +286,9 @@ fn calls_that_wait_for_a_restarting_cluster_share_their_reads() {
         fleet.take_usage();
         for (site, exists) in [(fleet.get_site(1), true), ("nowhere".into(), false)] {
             let key = EntityKey::new("Flight", &format!("site:{site}:1")).unwrap();
-            let calls = (0..CALL_COUNT).map(|_| fleet.get_cluster(0).refresh_route(&key, &Route::Unknown));
+            let calls = (0..CALL_COUNT).map(|_| {
+                fleet.get_cluster(0).refresh_route(&key, &Route::Unknown, tokio::time::Instant::now())
+            });
             assert!(futures::future::join_all(calls).await.iter().all(|result| result.is_ok() == exists));
         }
         let request_count = fleet.take_usage()[0].store_request_count;

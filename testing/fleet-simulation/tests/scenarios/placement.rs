@@ -201,7 +201,8 @@ fn versions_reach_every_node() {
 fn unknown_home_site_is_an_error() {
     run_scenario(4, 1, async |fleet| {
         let key = EntityKey::new("Flight", "site:nowhere:1").unwrap();
-        let result = fleet.get_cluster(0).refresh_route(&key, &Route::Unknown).await;
+        let result =
+            fleet.get_cluster(0).refresh_route(&key, &Route::Unknown, tokio::time::Instant::now()).await;
         assert_eq!(result, Err(RouteError::UnknownSite { site: "nowhere".into() }));
     });
 }

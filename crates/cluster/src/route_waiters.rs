@@ -1,0 +1,113 @@
+//! The calls that wait for an entity's route to change.
+//!
+//! In a failover, thousands of calls wait while the directory changes dozens of times. One task checks their routes
+//! after each change, which costs far less than waking the task of each call.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use pindb_protocol::EntityKey;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::{Cluster, Route};
+
+/// The call's deadline, and a unique number.
+type WaiterId = (Instant, u64);
+
+struct Waiter {
+    key: EntityKey,
+    stale_route: Route,
+    /// Dropping it wakes the call.
+    _wakeup: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+pub(crate) struct RouteWaiters {
+    waiters: Mutex<BTreeMap<WaiterId, Waiter>>,
+    next_number: AtomicU64,
+}
+
+/// Removes the waiter of a call that is cancelled.
+struct WaiterGuard<'a>(&'a RouteWaiters, WaiterId);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.waiters.lock().remove(&self.1);
+    }
+}
+
+impl RouteWaiters {
+    async fn wait_for_change(
+        &self,
+        key: &EntityKey,
+        stale_route: &Route,
+        deadline: Instant,
+        get_route: impl Fn(&EntityKey) -> Route,
+    ) {
+        let guard = WaiterGuard(self, (deadline, self.next_number.fetch_add(1, Ordering::Relaxed)));
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { key: key.clone(), stale_route: stale_route.clone(), _wakeup: sender };
+        self.waiters.lock().insert(guard.1, waiter);
+        // The waiter is listed before this check, so that no change can fall between the two.
+        if get_route(key) == *stale_route {
+            _ = receiver.await;
+        }
+    }
+
+    fn wake_changed(&self, get_route: impl Fn(&EntityKey) -> Route) {
+        self.waiters.lock().retain(|_, waiter| get_route(&waiter.key) == waiter.stale_route);
+    }
+}
+
+impl Cluster {
+    /// Returns once the route in memory differs from `stale_route`. Calls resume in the order of `deadline`, which does
+    /// not end the wait. That restores the order in which a client began them, even if it has resent them in another.
+    pub async fn wait_until_route_changes(&self, key: &EntityKey, stale_route: &Route, deadline: Instant) {
+        self.route_waiters.wait_for_change(key, stale_route, deadline, |key| self.get_route(key)).await;
+    }
+
+    pub(crate) async fn wake_route_waiters(self: Arc<Self>) {
+        self.membership
+            .wait_for_directory(|directory| {
+                self.route_waiters.wake_changed(|key| self.find_route(directory, key));
+                None
+            })
+            .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use pindb_protocol::Epoch;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_calls_with_a_new_route_resume_and_the_earliest_deadline_is_first() {
+        let (waiters, resumed) = (Arc::new(RouteWaiters::default()), Arc::new(Mutex::new(Vec::new())));
+        let tasks = [("moved", 3), ("unchanged", 0), ("moved", 1), ("moved", 2)].map(|(name, seconds)| {
+            let (waiters, resumed) = (waiters.clone(), resumed.clone());
+            let (key, deadline) =
+                (EntityKey::new("Flight", name).unwrap(), Instant::now() + Duration::from_secs(seconds));
+            tokio::spawn(async move {
+                waiters.wait_for_change(&key, &Route::Unknown, deadline, |_| Route::Unknown).await;
+                resumed.lock().push(seconds);
+            })
+        });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        waiters.wake_changed(|key| match key.name() {
+            "moved" => Route::Local { epoch: Epoch(2) },
+            _ => Route::Unknown,
+        });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        assert_eq!(*resumed.lock(), [1, 2, 3]);
+        tasks[1].abort();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        assert!(waiters.waiters.lock().is_empty());
+    }
+}
