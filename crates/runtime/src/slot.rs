@@ -103,8 +103,14 @@ impl Slot {
         let has_new_handler = job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id)
             && inbox.jobs.iter().all(|job| job.get_responder().is_none());
         inbox.jobs.push_back(job);
-        // A busy entity's backlog would grow for as long as thousands of activations take.
-        let has_become_busy = !inbox.has_run && inbox.jobs.len() == BUSY_JOB_COUNT;
+        // A busy entity's backlog would grow for as long as thousands of activations take, and a second client's call
+        // would wait for all activations of the first client.
+        let has_second_client = || {
+            let responder = inbox.jobs.back().and_then(Job::get_responder);
+            inbox.is_scheduled
+                && responder.is_some_and(|responder| responder.flow.client_id != inbox.flow.client_id)
+        };
+        let has_become_busy = !inbox.has_run && (inbox.jobs.len() == BUSY_JOB_COUNT || has_second_client());
         if !std::mem::replace(&mut inbox.is_scheduled, true) {
             inbox.is_slice_due = true;
         } else if !(inbox.is_slice_due && (has_new_handler || has_become_busy)) {
