@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -20,6 +21,9 @@ use crate::groups::read_group;
 use crate::messages::{Claim, Notify, Release, send_message, send_message_back};
 use crate::retry::retry_until_success;
 use crate::routing_table;
+
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_LOCK_RETRIES: u32 = 100;
 
 /// Claims each of `partitions` that is released or on a closed log, in parallel. `requester` is sent the routes.
 pub(crate) fn start_claims(
@@ -45,6 +49,8 @@ pub(crate) fn start_claims(
         } else if let Some(epoch) = owned.get_served_epoch(partition) {
             // The request shows that some node lacks the route.
             batch.announce_route(partition, epoch);
+        } else if batch.release.is_some() || batch.get_closed_log().is_some() {
+            owned.tasks.spawn(batch.clone().claim_when_unlocked(partition));
         }
     }
 }
@@ -130,6 +136,20 @@ impl ClaimBatch {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
         receiver.await == Ok(Ok(()))
+    }
+
+    /// The lock can belong to a claim that a route lookup started, and that gives up because the owner seemed alive.
+    async fn claim_when_unlocked(self: Arc<Self>, partition: PartitionId) {
+        tracing::debug!(%partition, "a claim waits for the partition's lock");
+        for _ in 0..MAX_LOCK_RETRIES {
+            tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+            if let Some(epoch) = self.owned.get_served_epoch(partition) {
+                return self.announce_route(partition, epoch);
+            }
+            if self.owned.lock_for_claim(partition, self.cluster.membership.get_time()) {
+                return self.claim_partition(partition).await;
+            }
+        }
     }
 
     async fn claim_partition(&self, partition: PartitionId) {

@@ -70,7 +70,8 @@ impl StandbyFeed {
             owned.list_partitions_claimed_before(membership.get_time().saturating_sub(SEEDING_DELAY));
         let mut partitions = owned.list_held_partitions();
         partitions.retain(|partition| {
-            settled.contains(partition)
+            // In a congested cluster, partitions soon change their owner again.
+            settled.contains(partition) && !membership.is_congested()
                 || self.assignment.values().flatten().any(|other| other.overlaps(partition))
                 || owned.get_source(*partition).is_some_and(|source| source.count_entities() == 0)
         });
