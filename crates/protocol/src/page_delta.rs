@@ -26,6 +26,7 @@ pub static ZERO_PAGE: Page = [0; PAGE_BYTES];
 const FORMAT_VERSION: u8 = 1;
 const WORD_BYTES: usize = 8;
 const BLOCK_BYTES: usize = 64 * WORD_BYTES;
+const BLOCK_COUNT: usize = PAGE_BYTES / BLOCK_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeltaError {
@@ -225,6 +226,11 @@ impl DeltaBuilder {
         self.encoded.len()
     }
 
+    /// Whether `page_index` follows every page that has been added.
+    pub fn can_add_page(&self, page_index: u32) -> bool {
+        self.previous_index < Some(page_index)
+    }
+
     pub fn finish(self) -> Bytes {
         self.encoded.into()
     }
@@ -299,42 +305,51 @@ fn iterate_bit_runs(mut bits: u64) -> impl Iterator<Item = Range<usize>> {
 
 type Block = [u8; BLOCK_BYTES];
 
+fn get_block(page: &Page, block_index: usize) -> &Block {
+    &page.as_chunks().0[block_index]
+}
+
 fn xor_words(old_block: &Block, new_block: &Block, word_index: usize) -> u64 {
     let read_word = |block: &Block| u64::from_le_bytes(block.as_chunks().0[word_index]);
     read_word(old_block) ^ read_word(new_block)
 }
 
-/// Returns a mask with one bit for each word that differs.
-fn find_changed_words(old_block: &Block, new_block: &Block) -> u64 {
+/// Returns a mask for each block, with one bit for each word that differs.
+fn find_changed_words(old_page: &Page, new_page: &Page) -> [u64; BLOCK_COUNT] {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         // SAFETY: The processor has AVX2.
-        return unsafe { find_changed_words_avx2(old_block, new_block) };
+        return unsafe { find_changed_words_avx2(old_page, new_page) };
     }
-    if old_block == new_block {
-        return 0;
-    }
-    (0..64).fold(0, |mask, index| mask | u64::from(xor_words(old_block, new_block, index) != 0) << index)
+    std::array::from_fn(|block_index| {
+        let (old_block, new_block) = (get_block(old_page, block_index), get_block(new_page, block_index));
+        if old_block == new_block {
+            return 0;
+        }
+        (0..64).fold(0, |mask, index| mask | u64::from(xor_words(old_block, new_block, index) != 0) << index)
+    })
 }
 
+/// No branch depends on the content, so the loads of a cold page overlap.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
-fn find_changed_words_avx2(old_block: &Block, new_block: &Block) -> u64 {
+fn find_changed_words_avx2(old_page: &Page, new_page: &Page) -> [u64; BLOCK_COUNT] {
     use std::arch::x86_64::{
         _mm256_castsi256_pd, _mm256_cmpeq_epi64, _mm256_loadu_si256, _mm256_movemask_pd,
     };
 
-    let mut equal_words = 0;
-    for (index, (old, new)) in
-        old_block.as_chunks::<32>().0.iter().zip(new_block.as_chunks::<32>().0).enumerate()
-    {
-        // SAFETY: Each pointer refers to 32 bytes, and the load needs no alignment.
-        let (old, new) =
-            unsafe { (_mm256_loadu_si256(old.as_ptr().cast()), _mm256_loadu_si256(new.as_ptr().cast())) };
-        equal_words |=
-            (_mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(old, new))) as u64) << (4 * index);
+    let mut masks = [u64::MAX; BLOCK_COUNT];
+    for (block_index, mask) in masks.iter_mut().enumerate() {
+        let get_vectors = |page| get_block(page, block_index).as_chunks::<32>().0;
+        for (index, (old, new)) in get_vectors(old_page).iter().zip(get_vectors(new_page)).enumerate() {
+            // SAFETY: Each pointer refers to 32 bytes, and the load needs no alignment.
+            let (old, new) =
+                unsafe { (_mm256_loadu_si256(old.as_ptr().cast()), _mm256_loadu_si256(new.as_ptr().cast())) };
+            *mask ^=
+                (_mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(old, new))) as u64) << (4 * index);
+        }
     }
-    !equal_words
+    masks
 }
 
 fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
@@ -342,9 +357,9 @@ fn write_differences(encoded: &mut Vec<u8>, old_page: &Page, new_page: &Page) {
     const MAX_BRIDGED_BYTES: usize = 2;
 
     let mut writer = RangeWriter { encoded, page: new_page, previous_end: 0, pending: 0..0 };
-    let blocks = old_page.as_chunks::<BLOCK_BYTES>().0.iter().zip(new_page.as_chunks::<BLOCK_BYTES>().0);
-    for (block_index, (old_block, new_block)) in blocks.enumerate() {
-        for words in iterate_bit_runs(find_changed_words(old_block, new_block)) {
+    for (block_index, changed_words) in find_changed_words(old_page, new_page).into_iter().enumerate() {
+        let (old_block, new_block) = (get_block(old_page, block_index), get_block(new_page, block_index));
+        for words in iterate_bit_runs(changed_words) {
             let (first_index, last_index) = (words.start, words.end - 1);
             let equal_start_bytes =
                 xor_words(old_block, new_block, first_index).trailing_zeros() as usize / 8;

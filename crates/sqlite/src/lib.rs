@@ -1,10 +1,41 @@
 //! SQLite with pindb's patches. Linking this crate replaces the library beneath `rusqlite`; see `build.rs`.
 
-use std::ffi::c_int;
+mod prefetch;
 
-// This puts the patched library before the original one on the linker's command line.
-use libsqlite3_sys as _;
+use std::ffi::{c_char, c_int, c_void};
 
-/// A device characteristic of a database file: its VFS invalidates the page caches of other connections by itself,
-/// and its rollback journal does not outlast the process.
+// This dependency also puts the patched library before the original one on the linker's command line.
+use libsqlite3_sys::sqlite3;
+pub use prefetch::{PrefetchList, prefetch_range};
+
+/// A device characteristic of a database file: its VFS invalidates the page caches of other connections by itself.
+/// Its rollback journal does not outlast the process, and supplies the content of each page whose number it is given.
 pub const SQLITE_IOCAP_PRIVATE: c_int = 0x4000_0000;
+
+unsafe extern "C" {
+    /// Makes the connection append to `list`, which must outlive it.
+    pub fn sqlite3_set_prefetch_list(connection: *mut sqlite3, list: *const PrefetchList);
+
+    /// Has the effect of `BEGIN`.
+    pub fn sqlite3_begin_deferred(connection: *mut sqlite3) -> c_int;
+
+    /// Passes `context`, and the rowid and blob of the last row up to `max_row_id`, to `reader`. A transaction must be
+    /// open, and `table` must consist of an `INTEGER PRIMARY KEY` and a blob, with no index.
+    pub fn sqlite3_read_blob_row(
+        connection: *mut sqlite3,
+        table: *const c_char,
+        max_row_id: i64,
+        reader: unsafe extern "C" fn(*mut c_void, i64, *const u8, usize),
+        context: *mut c_void,
+    ) -> c_int;
+
+    /// Overwrites `byte_count` bytes at `offset` of the blob in such a table's row `row_id`.
+    pub fn sqlite3_write_blob_row(
+        connection: *mut sqlite3,
+        table: *const c_char,
+        row_id: i64,
+        offset: u32,
+        bytes: *const u8,
+        byte_count: u32,
+    ) -> c_int;
+}

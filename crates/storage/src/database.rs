@@ -19,7 +19,7 @@ use crate::layout::Layout;
 use crate::schema_key::SchemaKey;
 use crate::snapshot::PreservedPages;
 use crate::sqlite::ChangeCounters;
-use crate::transaction::StagedCommit;
+use crate::transaction::{StagedCommit, StagedPages};
 
 /// The number of object store requests that `page_in` keeps in flight for an idle database.
 const MIN_PAGE_IN_CONCURRENCY: usize = 4;
@@ -167,6 +167,10 @@ impl Database {
         self.0.id
     }
 
+    pub(crate) fn get_page_table(&self) -> &Arc<PageTable> {
+        &self.0.pages
+    }
+
     pub(crate) fn get_cache(&self) -> &Arc<Cache> {
         &self.0.pages.cache
     }
@@ -236,7 +240,10 @@ impl Database {
 
     /// Makes a commit visible. This does no I/O and cannot fail.
     pub(crate) fn publish(&self, commit: StagedCommit) -> DatabaseVersion {
-        commit.pages.move_into(&self.0.pages);
+        match commit.pages {
+            StagedPages::Whole(pages) => pages.move_into(&self.0.pages),
+            StagedPages::Deltas(table, deltas) => table.apply_deltas(&deltas),
+        }
         let mut state = self.lock_state();
         if commit.page_count < state.page_count {
             self.0.pages.truncate(commit.page_count);

@@ -7,7 +7,7 @@ use pindb_protocol::page_delta::{Page, compute_page_checksum};
 use crate::cache::{Cache, Frame, Origin, PageTable, copy_to_frame};
 use crate::error::Result;
 
-const MAX_SMALL_PAGES: usize = 64;
+pub(crate) const MAX_SMALL_PAGES: usize = 64;
 
 pub(crate) enum PendingPages {
     /// `(page_index, checksum, frame)` in ascending order. These touch no shared state.
@@ -54,6 +54,10 @@ impl PendingPages {
     pub fn count_large_pages(&self) -> Option<u32> {
         let Self::Large(table) = self else { return None };
         Some(table.count_cached_pages()).filter(|&page_count| page_count as usize > MAX_SMALL_PAGES)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Small(frames) if frames.is_empty())
     }
 
     pub fn contains_page(&self, page_index: u32) -> bool {

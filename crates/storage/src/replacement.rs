@@ -9,7 +9,7 @@ use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_page_che
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, Marker};
 use crate::pending_pages::PendingPages;
-use crate::transaction::{PreparedCommit, StagedCommit};
+use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 use crate::{Database, Snapshot};
 
 pub(crate) struct Replacement {
@@ -68,8 +68,13 @@ impl CommitWriter<'_> {
             builder.add_checksummed_page(page_index, None, page, page_checksum);
             Ok(())
         })?;
-        let staged =
-            StagedCommit { pages: self.pages, page_count, checksum, layout: None, changes_schema: true };
+        let staged = StagedCommit {
+            pages: StagedPages::Whole(self.pages),
+            page_count,
+            checksum,
+            layout: None,
+            changes_schema: true,
+        };
         Ok((PreparedCommit { deltas: builder.finish(), page_count, checksum }, staged))
     }
 }

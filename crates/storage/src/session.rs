@@ -4,6 +4,7 @@ mod connection_state;
 mod foreign_keys;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::ffi::CStr;
 use std::rc::Rc;
 
 use rusqlite::ffi;
@@ -265,7 +266,20 @@ impl Session {
         self.get_usable_connection().map_err(convert_to_sql_error)?.prepare_internal(sql)
     }
 
-    /// Overwrites a part of a blob in a `_pindb_*` table, which costs less than an UPDATE.
+    /// Passes the rowid and the blob of the last row up to `max_row_id` to `reader`. `table` is a `_pindb_*` table that
+    /// consists of an `INTEGER PRIMARY KEY` and a blob. The bound `Send` keeps `reader` from using the session.
+    pub fn read_internal_blob<T: Send>(
+        &self,
+        table: &CStr,
+        max_row_id: i64,
+        mut reader: impl FnMut(i64, &[u8]) -> T + Send,
+    ) -> rusqlite::Result<T> {
+        let (connection, mut result) = (self.get_usable_connection().map_err(convert_to_sql_error)?, None);
+        connection.read_blob(table, max_row_id, &mut |row_id, blob| result = Some(reader(row_id, blob)))?;
+        result.ok_or(rusqlite::Error::QueryReturnedNoRows)
+    }
+
+    /// Overwrites a part of a blob in such a table, which costs less than an UPDATE.
     pub fn write_internal_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
         self.get_usable_connection().map_err(convert_to_sql_error)?.write_blob(location, bytes)
     }

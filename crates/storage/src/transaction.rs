@@ -1,15 +1,26 @@
 //! The database file as one SQLite transaction sees it: pending pages over committed pages.
+//!
+//! A small commit has no pending pages. Each page is encoded as SQLite writes it, and publishing applies the deltas to
+//! the committed pages in place. If a write does not fit that pattern, the deltas so far become pending pages.
+
+mod encoder;
+
+use std::rc::Rc;
 
 use bytes::Bytes;
 use pindb_protocol::PAGE_BYTES;
-use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE};
+use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum, iterate_deltas};
+use pindb_sqlite::PrefetchList;
 
+use self::encoder::CommitEncoder;
 use crate::Database;
-use crate::cache::convert_to_bytes;
+use crate::cache::{PinnedTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
-use crate::layout::{Layout, PAGE_COUNT_OFFSET, SCHEMA_COOKIE_OFFSET, read_header_field};
-use crate::pending_pages::PendingPages;
+use crate::layout::Layout;
+use crate::pending_pages::{MAX_SMALL_PAGES, PendingPages};
 use crate::sqlite::{VirtualFile, split_at_pages};
+
+const INITIAL_DELTA_CAPACITY_BYTES: usize = 1024;
 
 /// The storage fields of a commit's log record.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,9 +30,14 @@ pub struct PreparedCommit {
     pub checksum: u64,
 }
 
+pub(crate) enum StagedPages {
+    Whole(PendingPages),
+    Deltas(PinnedTable, Bytes),
+}
+
 /// What `Database::publish` needs.
 pub(crate) struct StagedCommit {
-    pub pages: PendingPages,
+    pub pages: StagedPages,
     pub page_count: u32,
     pub checksum: u64,
     /// `None` makes the next session read the layout from the pages.
@@ -34,13 +50,83 @@ pub(crate) struct Transaction {
     layout: Layout,
     committed_checksum: u64,
     pending: PendingPages,
+    /// Present while SQLite writes a small commit. `pending` is then empty.
+    small_commit: Option<(CommitEncoder, PinnedTable)>,
     file_page_count: u32,
+    /// One bit for each of the file's first pages that SQLite has read.
+    pub read_page_mask: u32,
+    /// Receives the committed pages that the commit changes, if the connection is likely to stay with this database.
+    pub prefetch_list: Option<Rc<PrefetchList>>,
 }
 
 impl Transaction {
     pub fn new(database: Database, layout: Layout, committed_checksum: u64) -> Self {
-        let file_page_count = layout.file_page_count;
-        Self { database, layout, committed_checksum, pending: PendingPages::default(), file_page_count }
+        Self {
+            database,
+            layout,
+            committed_checksum,
+            pending: PendingPages::default(),
+            small_commit: None,
+            file_page_count: layout.file_page_count,
+            read_page_mask: 0,
+            prefetch_list: None,
+        }
+    }
+
+    /// `page_mask` is from a database with the same schema, whose b-trees have the same root pages.
+    pub fn prefetch_pages(&self, page_mask: u32) {
+        self.database.get_page_table().prefetch_pages(self.layout.file_start, page_mask);
+    }
+
+    /// Called before SQLite writes the commit's pages.
+    pub fn begin_commit(&mut self) {
+        let is_unchanged = self.pending.is_empty() && self.file_page_count == self.layout.file_page_count;
+        if is_unchanged && !self.database.has_snapshots() {
+            let encoder =
+                CommitEncoder::new(self.layout, self.committed_checksum, INITIAL_DELTA_CAPACITY_BYTES);
+            self.small_commit = Some((encoder, PinnedTable::new(self.database.get_page_table())));
+        }
+    }
+
+    /// Returns whether the page has become part of the small commit.
+    fn try_encode_page(&mut self, file_page_index: u32, page: &Page) -> bool {
+        let Some((encoder, table)) = &mut self.small_commit else { return false };
+        let page_index = self.layout.file_start + file_page_index;
+        if encoder.added_page_count == MAX_SMALL_PAGES || !encoder.builder.can_add_page(page_index) {
+            return false;
+        }
+        let checksum = compute_page_checksum(page_index, page);
+        if file_page_index < self.layout.file_page_count {
+            return table.read_resident_page(page_index, |old_page, old_checksum| {
+                self.prefetch_list.iter().for_each(|list| list.add_value(old_page));
+                encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
+            });
+        }
+        let can_append =
+            file_page_index == self.file_page_count && self.database.get_cache().has_memory_for_commit();
+        if can_append {
+            encoder.add_page(page_index, None, page, checksum);
+        }
+        can_append
+    }
+
+    /// Converts the deltas of the small commit, if there is one, to pending pages.
+    #[cold]
+    fn abandon_small_commit(&mut self) -> Result<()> {
+        let Some((encoder, _table)) = self.small_commit.take() else { return Ok(()) };
+        iterate_deltas(&encoder.builder.finish()).try_for_each(|delta| {
+            let (delta, mut page) = (delta.expect("the commit's own deltas are valid"), ZERO_PAGE);
+            if !delta.has_zero_base {
+                page = self.database.read_page(delta.page_index, |page, _| *page)?;
+            }
+            delta.apply_unverified(&mut page).expect("the commit's own deltas are valid");
+            self.pending.write_page(self.database.get_cache(), delta.page_index, &page).map(drop)
+        })
+    }
+
+    /// Whether `page_index` may have a delta in the small commit.
+    fn may_be_encoded(&self, page_index: u32) -> bool {
+        self.small_commit.as_ref().is_some_and(|(encoder, _)| !encoder.builder.can_add_page(page_index))
     }
 
     /// `file_page_index` counts from the start of the SQLite file.
@@ -51,7 +137,10 @@ impl Transaction {
 
     /// SQLite writes the header page even if a pragma sets the value that it already has.
     fn is_unchanged_header_page(&self, page: &Page) -> Result<bool> {
-        if self.layout.file_page_count == 0 || self.pending.contains_page(self.layout.file_start) {
+        if self.layout.file_page_count == 0
+            || self.pending.contains_page(self.layout.file_start)
+            || self.may_be_encoded(self.layout.file_start)
+        {
             return Ok(false);
         }
         self.database.read_page(self.layout.file_start, |committed, _| page == committed)
@@ -59,11 +148,32 @@ impl Transaction {
 
     /// Computes the deltas, after SQLite has committed. Returns `None` if it wrote nothing.
     pub fn stage_commit(mut self) -> Result<Option<(PreparedCommit, StagedCommit)>> {
-        let cache = self.database.get_cache();
-        // The commit drops any tail that an unfinished replacement left.
-        let mut checksum = self.committed_checksum ^ self.layout.tail_checksum;
+        let (encoder, table) = match self.small_commit.take() {
+            Some((encoder, table)) => (encoder, Some(table)),
+            None => (self.encode_pending_pages()?, None),
+        };
+        let CommitEncoder { builder, checksum, changes_schema, header_page_count, .. } = encoder;
+        if builder.get_encoded_bytes() == 0 {
+            return Ok(None);
+        }
+        if header_page_count != self.file_page_count {
+            return Err(StorageError::InvalidState(
+                "the size in the file header differs from the file's size",
+            ));
+        }
         let layout = Layout { file_page_count: self.file_page_count, tail_checksum: 0, ..self.layout };
-        let (old_end, page_count) = (self.layout.get_file_end(), layout.get_file_end());
+        let (deltas, page_count) = (builder.finish(), layout.get_file_end());
+        let pages = table
+            .map_or(StagedPages::Whole(self.pending), |table| StagedPages::Deltas(table, deltas.clone()));
+        let staged = StagedCommit { pages, page_count, checksum, layout: Some(layout), changes_schema };
+        Ok(Some((PreparedCommit { deltas, page_count, checksum }, staged)))
+    }
+
+    #[inline(never)]
+    fn encode_pending_pages(&mut self) -> Result<CommitEncoder> {
+        let cache = self.database.get_cache();
+        let (old_end, page_count) =
+            (self.layout.get_file_end(), self.layout.file_start + self.file_page_count);
         // SQLite writes neither its lock-byte page nor a new page that it has freed again.
         for page_index in old_end..page_count {
             if !self.pending.contains_page(page_index) {
@@ -77,50 +187,24 @@ impl Transaction {
         // New pages are mostly logged whole, and a large buffer that grows leaves copies of itself behind.
         let new_bytes = large_page_count.map_or(0, |_| convert_to_bytes(page_count - old_end));
         let new_bytes = new_bytes.min(cache.config.max_commit_bytes) as usize;
-        let mut builder = DeltaBuilder::with_capacity(1024 + new_bytes + new_bytes / 64);
-        let mut changes_schema = self.layout.file_page_count == 0;
-        let mut header_page_count = self.layout.file_page_count;
-        self.pending.visit_pages(|page_index, page_checksum, page| {
-            checksum ^= page_checksum;
-            if page_index == layout.file_start {
-                header_page_count = read_header_field(page, PAGE_COUNT_OFFSET);
-            }
+        let capacity_bytes = INITIAL_DELTA_CAPACITY_BYTES + new_bytes + new_bytes / 64;
+        let mut encoder = CommitEncoder::new(self.layout, self.committed_checksum, capacity_bytes);
+        self.pending.visit_pages(|page_index, checksum, page| {
             if page_index >= old_end {
-                builder.add_checksummed_page(page_index, None, page, page_checksum);
+                encoder.add_page(page_index, None, page, checksum);
             } else {
                 snapshots.iter().for_each(|snapshot| snapshot.preserve_page(&self.database, page_index));
                 self.database.read_page(page_index, |old_page, old_checksum| {
-                    checksum ^= old_checksum;
-                    // `secure_delete` zeroes each freed page, which a delta without a base encodes in 14 bytes.
-                    let is_erased = page_checksum == 0 && old_checksum != 0;
-                    builder.add_checksummed_page(
-                        page_index,
-                        (!is_erased).then_some(old_page),
-                        page,
-                        page_checksum,
-                    );
-                    changes_schema |= page_index == layout.file_start
-                        && read_header_field(old_page, SCHEMA_COOKIE_OFFSET)
-                            != read_header_field(page, SCHEMA_COOKIE_OFFSET);
+                    encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
                 })?;
             }
             let limit_bytes = cache.config.max_commit_bytes;
-            if builder.get_encoded_bytes() as u64 > limit_bytes {
+            if encoder.builder.get_encoded_bytes() as u64 > limit_bytes {
                 return Err(StorageError::CommitTooLarge { limit_bytes });
             }
             Ok(())
         })?;
-        if builder.get_encoded_bytes() == 0 {
-            return Ok(None);
-        }
-        if header_page_count != layout.file_page_count {
-            return Err(StorageError::InvalidState(
-                "the size in the file header differs from the file's size",
-            ));
-        }
-        let staged =
-            StagedCommit { pages: self.pending, page_count, checksum, layout: Some(layout), changes_schema };
-        Ok(Some((PreparedCommit { deltas: builder.finish(), page_count, checksum }, staged)))
+        Ok(encoder)
     }
 }
 
@@ -129,9 +213,13 @@ impl VirtualFile for Transaction {
         convert_to_bytes(self.file_page_count)
     }
 
-    fn read(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+    fn read(&mut self, offset: u64, output: &mut [u8]) -> Result<()> {
         for (file_page_index, page_range, output_range) in split_at_pages(offset, output.len()) {
             let page_index = self.layout.file_start + file_page_index;
+            if self.may_be_encoded(page_index) {
+                self.abandon_small_commit()?;
+            }
+            self.read_page_mask |= 1_u32.unbounded_shl(file_page_index);
             let mut copy =
                 |page: &Page, _| output[output_range.clone()].copy_from_slice(&page[page_range.clone()]);
             if self.pending.read_page(page_index, &mut copy)?.is_some() {
@@ -153,13 +241,19 @@ impl VirtualFile for Transaction {
         if offset == 0 && self.is_unchanged_header_page(page)? {
             return Ok(());
         }
-        let cache = self.database.get_cache();
-        let limit_bytes = cache.config.max_database_bytes;
+        let limit_bytes = self.database.get_cache().config.max_database_bytes;
         if offset + PAGE_BYTES as u64 > limit_bytes.max(self.get_size_bytes()) {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
         }
         let file_page_index = (offset / PAGE_BYTES as u64) as u32;
-        self.pending.write_page(cache, self.layout.file_start + file_page_index, page)?;
+        if !self.try_encode_page(file_page_index, page) {
+            self.abandon_small_commit()?;
+            self.pending.write_page(
+                self.database.get_cache(),
+                self.layout.file_start + file_page_index,
+                page,
+            )?;
+        }
         self.file_page_count = self.file_page_count.max(file_page_index + 1);
         Ok(())
     }
@@ -169,6 +263,7 @@ impl VirtualFile for Transaction {
         if size_bytes < convert_to_bytes(self.layout.file_page_count) {
             return Err(StorageError::InvalidState("SQLite truncated committed pages"));
         }
+        self.abandon_small_commit()?;
         self.file_page_count = (size_bytes / PAGE_BYTES as u64) as u32;
         self.pending.truncate(self.layout.file_start + self.file_page_count);
         Ok(())

@@ -4,6 +4,7 @@
 //! each overflow, which would be most of a busy entity's log. Here each row is an unsorted bucket for a range of hashes,
 //! so an insert changes eight bytes. An entry whose row has expired stays until its bucket fills.
 
+use std::ffi::CStr;
 use std::ops::RangeInclusive;
 
 use pindb_storage::{BlobLocation, Session};
@@ -12,6 +13,7 @@ use rusqlite::Result;
 /// A hash and the low 32 bits of a row id, both big-endian. The free entries are zero, and come last.
 type Entry = [u8; 8];
 
+const TABLE_NAME: &CStr = c"_pindb_keys";
 const FREE_ENTRY: Entry = [0; 8];
 const MIN_BUCKET_ENTRIES: usize = 31;
 /// A bucket of this size fills a page. A split rewrites three or four pages, whatever the size.
@@ -55,26 +57,32 @@ pub(crate) struct Bucket {
     hash: u32,
     first_hash: u32,
     matching_entries: Vec<Entry>,
-    free_entry_index: Option<usize>,
+    free_entry_index: Option<u32>,
 }
 
 impl Bucket {
     pub fn read(session: &Session, hash: u32) -> Result<Self> {
-        const SELECT: &str =
-            "SELECT first_hash, entries FROM _pindb_keys WHERE first_hash <= ? ORDER BY 1 DESC LIMIT 1";
         // No entry in use may equal `FREE_ENTRY`.
         let hash = hash.max(1);
         let has_hash = |entry: &Entry| entry[..4] == hash.to_be_bytes();
-        session.prepare_internal(SELECT)?.query_row([hash], |row| {
-            let entries: &[Entry] = row.get_ref(1)?.as_blob()?.as_chunks().0;
-            let used_entries = &entries[..entries.partition_point(|entry| *entry != FREE_ENTRY)];
-            let mut matching_entries = Vec::new();
-            // Without an early exit the scan is vectorized.
-            if used_entries.iter().fold(false, |is_found, entry| is_found | has_hash(entry)) {
-                matching_entries.extend(used_entries.iter().copied().filter(has_hash));
+        session.read_internal_blob(TABLE_NAME, hash.into(), |first_hash, blob| {
+            let entries: &[Entry] = blob.as_chunks().0;
+            // Without an early exit the scan is vectorized, and the loads of a cold page overlap.
+            let (used_count, match_count) =
+                entries.iter().fold((0, 0), |(used_count, match_count), entry| {
+                    (used_count + u32::from(entry[..4] != [0; 4]), match_count + u32::from(has_hash(entry)))
+                });
+            Self {
+                hash,
+                first_hash: first_hash as u32,
+                matching_entries: entries
+                    .iter()
+                    .copied()
+                    .filter(has_hash)
+                    .take(match_count as usize)
+                    .collect(),
+                free_entry_index: (used_count < entries.len() as u32).then_some(used_count),
             }
-            let free_entry_index = (used_entries.len() < entries.len()).then_some(used_entries.len());
-            Ok(Self { hash, first_hash: row.get(0)?, matching_entries, free_entry_index })
         })
     }
 
@@ -96,17 +104,16 @@ impl Bucket {
         let Some(entry_index) = self.free_entry_index else {
             return insert_into_full_bucket(session, self.first_hash, entry);
         };
-        let (row_id, offset) = (self.first_hash.into(), entry_index * size_of::<Entry>());
-        let location = BlobLocation { table: c"_pindb_keys", column: c"entries", row_id, offset };
+        let (row_id, offset) = (self.first_hash.into(), entry_index * size_of::<Entry>() as u32);
+        let location = BlobLocation { table: TABLE_NAME, row_id, offset };
         session.write_internal_blob(location, &entry)
     }
 }
 
 /// Drops expired entries, and then grows or splits the bucket unless a quarter of it is free.
 fn insert_into_full_bucket(session: &Session, first_hash: u32, new_entry: Entry) -> Result<()> {
-    let mut entries: Vec<Entry> = session
-        .prepare_internal("SELECT entries FROM _pindb_keys WHERE first_hash = ?")?
-        .query_row([first_hash], |row| Ok(row.get_ref(0)?.as_blob()?.as_chunks().0.to_vec()))?;
+    let mut entries: Vec<Entry> =
+        session.read_internal_blob(TABLE_NAME, first_hash.into(), |_, blob| blob.as_chunks().0.to_vec())?;
     entries.push(new_entry);
     let row_ids = read_row_id_range(session)?;
     entries.retain(|entry| find_row_id(entry, &row_ids).is_some());

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use pindb_protocol::PAGE_BYTES;
 
 pub(crate) use self::frame::{Frame, copy_to_frame};
-pub(crate) use self::page_table::PageTable;
+pub(crate) use self::page_table::{PageTable, PinnedTable};
 pub(crate) use self::slot::Origin;
 use self::{evictor::EvictorHandle, spill::SpillStore, staging::StagingLimit};
 use crate::error::{Result, StorageError};

@@ -4,9 +4,11 @@
 //! budget bounds them all. Each table has its own lock, which is released during disk I/O.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
+use pindb_sqlite::prefetch_range;
 
 use super::evictor::Queue;
 use super::frame::{Frame, copy_to_frame};
@@ -15,9 +17,15 @@ use super::spill::SpillAddress;
 use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
+mod pin;
+
+pub(crate) use self::pin::PinnedTable;
+
 pub(crate) struct PageTable {
     pub cache: Arc<Cache>,
     state: Mutex<TableState>,
+    /// Whether a `PinnedTable` exists.
+    is_pinned: AtomicBool,
 }
 
 #[derive(Default)]
@@ -58,7 +66,7 @@ pub(super) enum EvictionStep {
 
 impl PageTable {
     pub fn new(cache: &Arc<Cache>) -> Arc<Self> {
-        Arc::new(Self { cache: cache.clone(), state: Mutex::default() })
+        Arc::new(Self { cache: cache.clone(), state: Mutex::default(), is_pinned: AtomicBool::new(false) })
     }
 
     pub fn count_cached_pages(&self) -> u32 {
@@ -72,6 +80,18 @@ impl PageTable {
 
     pub fn contains_page(&self, page_index: u32) -> bool {
         self.state.lock().slots.get_mut(page_index).is_some_and(|slot| slot.has_content())
+    }
+
+    /// Prefetches each resident page `first_index + bit` for which that bit of `page_mask` is set.
+    pub fn prefetch_pages(&self, first_index: u32, mut page_mask: u32) {
+        let mut state = self.state.lock();
+        while page_mask != 0 {
+            let slot = state.slots.get_mut(first_index + page_mask.trailing_zeros());
+            if let Some(frame) = slot.and_then(|slot| slot.frame.as_ref()) {
+                prefetch_range(frame.as_ptr().addr(), 512);
+            }
+            page_mask &= page_mask - 1;
+        }
     }
 
     /// The index and checksum of each page, in ascending order.
@@ -296,9 +316,10 @@ impl PageTable {
                     }
                 });
             }
+            let is_pinned = self.is_pinned.load(Relaxed);
             for page_index in run_indexes {
                 state.slots.update_slot(page_index, |slot| {
-                    if !std::mem::take(&mut slot.is_referenced) && !needs_write(slot) {
+                    if !std::mem::take(&mut slot.is_referenced) && !needs_write(slot) && !is_pinned {
                         (slot.frame, slot.is_dirty) = (None, false);
                     }
                 });

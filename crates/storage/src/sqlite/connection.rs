@@ -11,6 +11,7 @@
 mod settings;
 
 use std::cell::Cell;
+use std::ffi::CStr;
 use std::ptr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,10 +19,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
+use pindb_sqlite::{PrefetchList, sqlite3_begin_deferred, sqlite3_set_prefetch_list};
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
 
+use super::blob::{read_blob, write_blob};
 use super::catalog::filter_catalog;
 use super::counters::CounterBaseline;
 use super::guard::{Guard, READ_ONLY_MESSAGE, StatementTraits, TRANSACTION_MESSAGE, describe_reserved_name};
@@ -67,6 +70,10 @@ pub(crate) struct EntityConnection {
     application_statements: StatementCache,
     internal_statements: StatementCache,
     inner: VfsConnection,
+    /// Declared after `inner`, which points to it.
+    pub prefetch_list: Rc<PrefetchList>,
+    /// `Transaction::get_read_page_mask` of the latest transaction that began without cached pages.
+    read_page_mask: Cell<u32>,
     guard: Arc<Guard>,
     counters: Arc<CounterBaseline>,
     interrupt_check: Arc<Mutex<Option<InterruptCheck>>>,
@@ -109,11 +116,17 @@ impl EntityConnection {
         };
         inner.sqlite.authorizer(Some(authorize))?;
         inner.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_interrupt))?;
+        let counters = CounterBaseline::install(&inner.sqlite)?;
+        let prefetch_list = Rc::new(PrefetchList::default());
+        // SAFETY: The handle belongs to an open connection, which is closed before the list is dropped.
+        unsafe { sqlite3_set_prefetch_list(inner.sqlite.handle(), Rc::as_ptr(&prefetch_list)) };
         Ok(Rc::new(Self {
             application_statements: StatementCache::new(),
             internal_statements: StatementCache::new(),
-            counters: CounterBaseline::install(&inner.sqlite)?,
+            counters,
             inner,
+            prefetch_list,
+            read_page_mask: Cell::new(0),
             guard,
             interrupt_check,
             open_statement_counts: Cell::default(),
@@ -137,7 +150,7 @@ impl EntityConnection {
 
     pub fn begin(
         self: &Rc<Self>,
-        transaction: Transaction,
+        mut transaction: Transaction,
         version: DatabaseVersion,
         counters: ChangeCounters,
     ) -> Result<()> {
@@ -145,12 +158,16 @@ impl EntityConnection {
         self.is_reusable.set(false);
         self.has_run_schema_statement.set(false);
         self.guard.has_analyzed.store(false, Relaxed);
-        files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
         self.has_reused_pages.set(self.cached_version.replace(Some(version)) == Some(version));
-        if !self.has_reused_pages.get() {
+        self.prefetch_list.prefetch_and_clear();
+        if self.has_reused_pages.get() {
+            transaction.prefetch_list = Some(self.prefetch_list.clone());
+        } else {
+            transaction.prefetch_pages(self.read_page_mask.get());
             self.drop_cached_pages();
         }
+        files.main.replace(MainFile::Entity(transaction));
         if !self.is_configured.replace(true) {
             self.configure().map_err(|error| files.explain_error(error))?;
         }
@@ -159,7 +176,19 @@ impl EntityConnection {
         // SQLite has reset the first without recompiling statements. The second would affect internal queries.
         let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
         self.apply_settings(settings.with(Setting::ReverseUnorderedSelects, false))?;
-        self.execute_internal("BEGIN")
+        // SAFETY: The handle belongs to an open connection.
+        match unsafe { sqlite3_begin_deferred(self.inner.sqlite.handle()) } {
+            ffi::SQLITE_OK => Ok(()),
+            _ => Err(StorageError::InvalidState("the connection is still in a transaction")),
+        }
+    }
+
+    fn detach_transaction(&self) -> Option<Transaction> {
+        let MainFile::Entity(transaction) = self.inner.get_files().main.take() else { return None };
+        if !self.has_reused_pages.get() {
+            self.read_page_mask.set(transaction.read_page_mask);
+        }
+        Some(transaction)
     }
 
     /// These pragmas read the schema, so they wait for the first transaction.
@@ -207,15 +236,20 @@ impl EntityConnection {
             None if self.has_open_statements() => {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
-            None => self.check_orphan_count().and_then(|()| self.execute_internal("COMMIT")),
+            None => self.check_orphan_count().and_then(|()| {
+                if let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() {
+                    transaction.begin_commit();
+                }
+                self.execute_internal("COMMIT")
+            }),
         };
         // SQLite ignores the errors of a few file operations.
         if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
             self.rollback();
             return Err(error);
         }
-        match self.inner.get_files().main.take() {
-            MainFile::Entity(transaction) if self.has_writes() => {
+        match self.detach_transaction() {
+            Some(transaction) if self.has_writes() => {
                 self.cached_version.set(None);
                 Ok(Some(transaction))
             }
@@ -258,7 +292,7 @@ impl EntityConnection {
             }
             self.confirm_schema();
         }
-        files.main.take();
+        self.detach_transaction();
     }
 
     pub fn replace_interrupt_check(&self, check: Option<InterruptCheck>) -> Option<InterruptCheck> {
@@ -279,7 +313,16 @@ impl EntityConnection {
     }
 
     pub fn write_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
-        location.write_bytes(&self.inner.sqlite, bytes)
+        write_blob(&self.inner.sqlite, location, bytes)
+    }
+
+    pub fn read_blob(
+        &self,
+        table: &CStr,
+        max_row_id: i64,
+        reader: &mut (dyn FnMut(i64, &[u8]) + Send),
+    ) -> rusqlite::Result<()> {
+        read_blob(&self.inner.sqlite, table, max_row_id, reader)
     }
 
     pub fn prepare_internal<'session>(self: &Rc<Self>, sql: &str) -> rusqlite::Result<Statement<'session>> {
@@ -293,7 +336,7 @@ impl EntityConnection {
     ) -> rusqlite::Result<Option<(Statement<'session>, &'sql str)>> {
         let sql = sql.trim_ascii();
         self.guard.can_analyze.store(permissions.can_write, Relaxed);
-        let (compiled, tail) = match self.application_statements.get(sql) {
+        let (compiled, tail) = match self.application_statements.get(sql, &self.prefetch_list) {
             Some(compiled) => (compiled, ""),
             None => {
                 let Some((first, tail)) = split_first_statement(sql) else { return Ok(None) };
@@ -336,7 +379,7 @@ impl EntityConnection {
         is_internal: bool,
     ) -> rusqlite::Result<Rc<CompiledStatement>> {
         let cache = if is_internal { &self.internal_statements } else { &self.application_statements };
-        if let Some(compiled) = cache.get(sql) {
+        if let Some(compiled) = cache.get(sql, &self.prefetch_list) {
             return Ok(compiled);
         }
         if sql.contains('\0') {

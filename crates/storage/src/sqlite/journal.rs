@@ -1,11 +1,10 @@
 //! A rollback journal that stores no page content.
 //!
 //! SQLite journals each page as it was when the transaction began. That is the committed page, which stays
-//! unchanged until the commit is published. So a record needs 8 bytes instead of 4,104, and no copy.
+//! unchanged until the commit is published. So a record needs 4 bytes instead of 4,104, and no copy.
 //!
-//! With `synchronous=OFF` the file is one header sector followed by records, and SQLite accesses a record's
-//! page number, content and checksum separately (`pagerAddPageToRollbackJournal`, `pager_playback_one_page`).
-//! Any other access fails the transaction.
+//! With `synchronous=OFF` the file is one header sector followed by records. For a file with `SQLITE_IOCAP_PRIVATE`,
+//! SQLite writes only a record's page number, and expects the checksum 0. Any other write fails the transaction.
 
 use pindb_protocol::PAGE_BYTES;
 
@@ -13,7 +12,8 @@ use super::VirtualFile;
 use crate::error::{Result, StorageError};
 use crate::transaction::Transaction;
 
-pub(super) const SECTOR_BYTES: usize = 512;
+/// The smallest size that SQLite accepts.
+pub(super) const SECTOR_BYTES: usize = 32;
 const CONTENT_OFFSET: usize = 4;
 const CHECKSUM_OFFSET: usize = CONTENT_OFFSET + PAGE_BYTES;
 const RECORD_BYTES: usize = CHECKSUM_OFFSET + 4;
@@ -22,16 +22,12 @@ const UNEXPECTED_ACCESS: StorageError =
 
 #[derive(Default)]
 pub(super) struct Journal {
-    header: Vec<u8>,
-    records: Vec<Record>,
+    header: [u8; SECTOR_BYTES],
+    /// The big-endian page number of each record.
+    records: Vec<[u8; 4]>,
     size_bytes: u64,
     /// Whether SQLite has started a journal. Only the connection resets this.
     pub was_written: bool,
-}
-
-struct Record {
-    page_number: [u8; 4],
-    checksum: [u8; 4],
 }
 
 impl Journal {
@@ -40,7 +36,6 @@ impl Journal {
     }
 
     pub fn clear(&mut self) {
-        self.header.clear();
         self.records.clear();
         self.records.shrink_to(256);
         self.size_bytes = 0;
@@ -62,22 +57,21 @@ impl VirtualFile for JournalFile<'_> {
         self.journal.size_bytes
     }
 
-    fn read(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+    fn read(&mut self, offset: u64, output: &mut [u8]) -> Result<()> {
         let Some((record_index, start)) = locate_record(offset) else {
             let header = &self.journal.header[offset as usize..];
             output.copy_from_slice(header.get(..output.len()).ok_or(UNEXPECTED_ACCESS)?);
             return Ok(());
         };
-        let record = &self.journal.records[record_index];
+        let page_number = self.journal.records[record_index];
         match (start, output.len()) {
-            (0, 4) => output.copy_from_slice(&record.page_number),
-            (CHECKSUM_OFFSET, 4) => output.copy_from_slice(&record.checksum),
+            (0, 4) => output.copy_from_slice(&page_number),
+            (CHECKSUM_OFFSET, 4) => output.fill(0),
             // Besides whole pages, SQLite reads the end of the file to look for a super-journal name.
             (start, length) => {
                 let mut bytes = [0; RECORD_BYTES];
-                bytes[..CONTENT_OFFSET].copy_from_slice(&record.page_number);
-                bytes[CHECKSUM_OFFSET..].copy_from_slice(&record.checksum);
-                let page_index = u32::from_be_bytes(record.page_number) - 1;
+                bytes[..CONTENT_OFFSET].copy_from_slice(&page_number);
+                let page_index = u32::from_be_bytes(page_number) - 1;
                 self.transaction
                     .read_committed_page(page_index, &mut bytes[CONTENT_OFFSET..CHECKSUM_OFFSET])?;
                 output.copy_from_slice(bytes.get(start..start + length).ok_or(UNEXPECTED_ACCESS)?);
@@ -90,13 +84,11 @@ impl VirtualFile for JournalFile<'_> {
         let journal = &mut *self.journal;
         match (locate_record(offset), <[u8; 4]>::try_from(input)) {
             _ if offset != journal.size_bytes => return Err(UNEXPECTED_ACCESS),
-            (None, _) if input.len() == SECTOR_BYTES => journal.header.extend_from_slice(input),
-            (Some((_, 0)), Ok(page_number)) => journal.records.push(Record { page_number, checksum: [0; 4] }),
-            (Some((_, CONTENT_OFFSET)), _) if input.len() == PAGE_BYTES => {}
-            (Some((index, CHECKSUM_OFFSET)), Ok(checksum)) => journal.records[index].checksum = checksum,
+            (None, _) if input.len() == SECTOR_BYTES => journal.header.copy_from_slice(input),
+            (Some(_), Ok(page_number)) => journal.records.push(page_number),
             _ => return Err(UNEXPECTED_ACCESS),
         }
-        journal.size_bytes += input.len() as u64;
+        journal.size_bytes = (SECTOR_BYTES + journal.records.len() * RECORD_BYTES) as u64;
         journal.was_written = true;
         Ok(())
     }

@@ -59,10 +59,12 @@ impl ConnectionPool {
         let can_serve = |idle: &IdleConnection| idle.key.can_serve(schema_key, version);
         self.take_from_shard(last_shard_index, |shard| shard.iter().rposition(|idle| idle.key == exact_key))
             .or_else(|| {
-                // The core still has the most recently used connection cached, but a busy database keeps its own.
+                // The core still has the most recently used connection cached, but a busy database keeps its own
+                // unless the shard has no room for another.
                 self.take_from_shard(THREAD_SHARD_INDEX.with(u8::clone), |shard| {
-                    (shard.iter().rposition(|idle| !idle.has_reused_pages && can_serve(idle)))
-                        .or_else(|| shard.iter().position(can_serve))
+                    (shard.iter().rposition(|idle| !idle.has_reused_pages && can_serve(idle))).or_else(|| {
+                        shard.iter().position(can_serve).filter(|_| shard.len() == self.shard_capacity)
+                    })
                 })
             })
     }

@@ -35,7 +35,7 @@ impl VirtualFile for TemporaryFile {
         self.size_bytes
     }
 
-    fn read(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+    fn read(&mut self, offset: u64, output: &mut [u8]) -> Result<()> {
         for (page_index, page_range, output_range) in split_at_pages(offset, output.len()) {
             let output = &mut output[output_range];
             if self

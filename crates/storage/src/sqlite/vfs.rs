@@ -318,8 +318,6 @@ extern "C" fn get_sector_size(_handle: *mut ffi::sqlite3_file) -> c_int {
 }
 
 extern "C" fn get_device_characteristics(_handle: *mut ffi::sqlite3_file) -> c_int {
-    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
-        | ffi::SQLITE_IOCAP_SAFE_APPEND
-        | ffi::SQLITE_IOCAP_SUBPAGE_READ
-        | pindb_sqlite::SQLITE_IOCAP_PRIVATE
+    // `SQLITE_IOCAP_POWERSAFE_OVERWRITE` would only override `SECTOR_BYTES`.
+    ffi::SQLITE_IOCAP_SAFE_APPEND | ffi::SQLITE_IOCAP_SUBPAGE_READ | pindb_sqlite::SQLITE_IOCAP_PRIVATE
 }

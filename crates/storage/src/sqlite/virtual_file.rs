@@ -15,7 +15,7 @@ use crate::transaction::Transaction;
 pub(crate) trait VirtualFile {
     fn get_size_bytes(&self) -> u64;
     /// The range lies inside the file.
-    fn read(&self, offset: u64, output: &mut [u8]) -> Result<()>;
+    fn read(&mut self, offset: u64, output: &mut [u8]) -> Result<()>;
     fn write(&mut self, offset: u64, input: &[u8]) -> Result<()>;
     fn truncate(&mut self, size_bytes: u64) -> Result<()>;
 }

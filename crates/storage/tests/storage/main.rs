@@ -9,5 +9,6 @@ mod import;
 mod leaf_splits;
 mod replacement;
 mod session;
+mod small_commits;
 mod snapshot;
 mod support;
