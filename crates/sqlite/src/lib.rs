@@ -1,21 +1,15 @@
 //! SQLite with pindb's patches. Linking this crate replaces the library beneath `rusqlite`; see `build.rs`.
 
-mod prefetch;
-
 use std::ffi::{c_char, c_int, c_void};
 
 // This dependency also puts the patched library before the original one on the linker's command line.
 use libsqlite3_sys::sqlite3;
-pub use prefetch::{PrefetchList, prefetch_range};
 
 /// A device characteristic of a database file: its VFS invalidates the page caches of other connections by itself.
 /// Its rollback journal does not outlast the process, and supplies the content of each page whose number it is given.
 pub const SQLITE_IOCAP_PRIVATE: c_int = 0x4000_0000;
 
 unsafe extern "C" {
-    /// Makes the connection append to `list`, which must outlive it.
-    pub fn sqlite3_set_prefetch_list(connection: *mut sqlite3, list: *const PrefetchList);
-
     /// Has the effect of `BEGIN`.
     pub fn sqlite3_begin_deferred(connection: *mut sqlite3) -> c_int;
 

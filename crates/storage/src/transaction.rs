@@ -5,12 +5,9 @@
 
 mod encoder;
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum, iterate_deltas};
-use pindb_sqlite::PrefetchList;
 
 use self::encoder::CommitEncoder;
 use crate::Database;
@@ -53,10 +50,6 @@ pub(crate) struct Transaction {
     /// Present while SQLite writes a small commit. `pending` is then empty.
     small_commit: Option<(CommitEncoder, PinnedTable)>,
     file_page_count: u32,
-    /// One bit for each of the file's first pages that SQLite has read.
-    pub read_page_mask: u32,
-    /// Receives the committed pages that the commit changes, if the connection is likely to stay with this database.
-    pub prefetch_list: Option<Rc<PrefetchList>>,
 }
 
 impl Transaction {
@@ -68,14 +61,7 @@ impl Transaction {
             pending: PendingPages::default(),
             small_commit: None,
             file_page_count: layout.file_page_count,
-            read_page_mask: 0,
-            prefetch_list: None,
         }
-    }
-
-    /// `page_mask` is from a database with the same schema, whose b-trees have the same root pages.
-    pub fn prefetch_pages(&self, page_mask: u32) {
-        self.database.get_page_table().prefetch_pages(self.layout.file_start, page_mask);
     }
 
     /// Called before SQLite writes the commit's pages.
@@ -98,7 +84,6 @@ impl Transaction {
         let checksum = compute_page_checksum(page_index, page);
         if file_page_index < self.layout.file_page_count {
             return table.read_resident_page(page_index, |old_page, old_checksum| {
-                self.prefetch_list.iter().for_each(|list| list.add_value(old_page));
                 encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
             });
         }
@@ -219,7 +204,6 @@ impl VirtualFile for Transaction {
             if self.may_be_encoded(page_index) {
                 self.abandon_small_commit()?;
             }
-            self.read_page_mask |= 1_u32.unbounded_shl(file_page_index);
             let mut copy =
                 |page: &Page, _| output[output_range.clone()].copy_from_slice(&page[page_range.clone()]);
             if self.pending.read_page(page_index, &mut copy)?.is_some() {

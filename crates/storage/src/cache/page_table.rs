@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
-use pindb_sqlite::prefetch_range;
 
 use super::evictor::Queue;
 use super::frame::{Frame, copy_to_frame};
@@ -80,18 +79,6 @@ impl PageTable {
 
     pub fn contains_page(&self, page_index: u32) -> bool {
         self.state.lock().slots.get_mut(page_index).is_some_and(|slot| slot.has_content())
-    }
-
-    /// Prefetches each resident page `first_index + bit` for which that bit of `page_mask` is set.
-    pub fn prefetch_pages(&self, first_index: u32, mut page_mask: u32) {
-        let mut state = self.state.lock();
-        while page_mask != 0 {
-            let slot = state.slots.get_mut(first_index + page_mask.trailing_zeros());
-            if let Some(frame) = slot.and_then(|slot| slot.frame.as_ref()) {
-                prefetch_range(frame.as_ptr().addr(), 512);
-            }
-            page_mask &= page_mask - 1;
-        }
     }
 
     /// The index and checksum of each page, in ascending order.

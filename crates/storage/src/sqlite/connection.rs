@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
-use pindb_sqlite::{PrefetchList, sqlite3_begin_deferred, sqlite3_set_prefetch_list};
+use pindb_sqlite::sqlite3_begin_deferred;
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
@@ -70,10 +70,6 @@ pub(crate) struct EntityConnection {
     application_statements: StatementCache,
     internal_statements: StatementCache,
     inner: VfsConnection,
-    /// Declared after `inner`, which points to it.
-    pub prefetch_list: Rc<PrefetchList>,
-    /// `Transaction::get_read_page_mask` of the latest transaction that began without cached pages.
-    read_page_mask: Cell<u32>,
     guard: Arc<Guard>,
     counters: Arc<CounterBaseline>,
     interrupt_check: Arc<Mutex<Option<InterruptCheck>>>,
@@ -116,17 +112,11 @@ impl EntityConnection {
         };
         inner.sqlite.authorizer(Some(authorize))?;
         inner.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_interrupt))?;
-        let counters = CounterBaseline::install(&inner.sqlite)?;
-        let prefetch_list = Rc::new(PrefetchList::default());
-        // SAFETY: The handle belongs to an open connection, which is closed before the list is dropped.
-        unsafe { sqlite3_set_prefetch_list(inner.sqlite.handle(), Rc::as_ptr(&prefetch_list)) };
         Ok(Rc::new(Self {
             application_statements: StatementCache::new(),
             internal_statements: StatementCache::new(),
-            counters,
+            counters: CounterBaseline::install(&inner.sqlite)?,
             inner,
-            prefetch_list,
-            read_page_mask: Cell::new(0),
             guard,
             interrupt_check,
             open_statement_counts: Cell::default(),
@@ -150,7 +140,7 @@ impl EntityConnection {
 
     pub fn begin(
         self: &Rc<Self>,
-        mut transaction: Transaction,
+        transaction: Transaction,
         version: DatabaseVersion,
         counters: ChangeCounters,
     ) -> Result<()> {
@@ -158,16 +148,12 @@ impl EntityConnection {
         self.is_reusable.set(false);
         self.has_run_schema_statement.set(false);
         self.guard.has_analyzed.store(false, Relaxed);
+        files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
         self.has_reused_pages.set(self.cached_version.replace(Some(version)) == Some(version));
-        self.prefetch_list.prefetch_and_clear();
-        if self.has_reused_pages.get() {
-            transaction.prefetch_list = Some(self.prefetch_list.clone());
-        } else {
-            transaction.prefetch_pages(self.read_page_mask.get());
+        if !self.has_reused_pages.get() {
             self.drop_cached_pages();
         }
-        files.main.replace(MainFile::Entity(transaction));
         if !self.is_configured.replace(true) {
             self.configure().map_err(|error| files.explain_error(error))?;
         }
@@ -181,14 +167,6 @@ impl EntityConnection {
             ffi::SQLITE_OK => Ok(()),
             _ => Err(StorageError::InvalidState("the connection is still in a transaction")),
         }
-    }
-
-    fn detach_transaction(&self) -> Option<Transaction> {
-        let MainFile::Entity(transaction) = self.inner.get_files().main.take() else { return None };
-        if !self.has_reused_pages.get() {
-            self.read_page_mask.set(transaction.read_page_mask);
-        }
-        Some(transaction)
     }
 
     /// These pragmas read the schema, so they wait for the first transaction.
@@ -248,8 +226,8 @@ impl EntityConnection {
             self.rollback();
             return Err(error);
         }
-        match self.detach_transaction() {
-            Some(transaction) if self.has_writes() => {
+        match self.inner.get_files().main.take() {
+            MainFile::Entity(transaction) if self.has_writes() => {
                 self.cached_version.set(None);
                 Ok(Some(transaction))
             }
@@ -292,7 +270,7 @@ impl EntityConnection {
             }
             self.confirm_schema();
         }
-        self.detach_transaction();
+        files.main.take();
     }
 
     pub fn replace_interrupt_check(&self, check: Option<InterruptCheck>) -> Option<InterruptCheck> {
@@ -336,7 +314,7 @@ impl EntityConnection {
     ) -> rusqlite::Result<Option<(Statement<'session>, &'sql str)>> {
         let sql = sql.trim_ascii();
         self.guard.can_analyze.store(permissions.can_write, Relaxed);
-        let (compiled, tail) = match self.application_statements.get(sql, &self.prefetch_list) {
+        let (compiled, tail) = match self.application_statements.get(sql) {
             Some(compiled) => (compiled, ""),
             None => {
                 let Some((first, tail)) = split_first_statement(sql) else { return Ok(None) };
@@ -379,7 +357,7 @@ impl EntityConnection {
         is_internal: bool,
     ) -> rusqlite::Result<Rc<CompiledStatement>> {
         let cache = if is_internal { &self.internal_statements } else { &self.application_statements };
-        if let Some(compiled) = cache.get(sql, &self.prefetch_list) {
+        if let Some(compiled) = cache.get(sql) {
             return Ok(compiled);
         }
         if sql.contains('\0') {

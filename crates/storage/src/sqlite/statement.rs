@@ -5,8 +5,6 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
 use hashlink::LruCache;
-use hashlink::linked_hash_map::RawEntryMut;
-use pindb_sqlite::PrefetchList;
 use rusqlite::StatementStatus;
 
 use super::guard::StatementTraits;
@@ -53,18 +51,11 @@ impl StatementCache {
         Self { statements: RefCell::new(LruCache::new_unbounded()), memory_bytes: Cell::new(0) }
     }
 
-    pub fn get(&self, sql: &str, prefetch_list: &PrefetchList) -> Option<Rc<CompiledStatement>> {
+    pub fn get(&self, sql: &str) -> Option<Rc<CompiledStatement>> {
         if sql.len() > MAX_CACHED_SQL_BYTES {
             return None;
         }
-        let mut statements = self.statements.borrow_mut();
-        let RawEntryMut::Occupied(mut entry) = statements.raw_entry_mut().from_key(sql) else { return None };
-        entry.to_back();
-        let (key, compiled) = entry.get_key_value();
-        prefetch_list.add_value(key);
-        prefetch_list.add_value(&**key);
-        prefetch_list.add_value(&**compiled);
-        (!compiled.is_in_use.get()).then(|| compiled.clone())
+        self.statements.borrow_mut().get(sql).filter(|compiled| !compiled.is_in_use.get()).cloned()
     }
 
     pub fn insert(&self, sql: &str, compiled: &Rc<CompiledStatement>) {
