@@ -140,13 +140,10 @@ impl Cluster {
         let start_recovery = |&log_id| tasks.spawn(recover_own_log(self.clone(), log_id));
         let recoveries = Vec::from_iter(registration.log_ids.iter().map(start_recovery));
         if let Some(host) = host {
-            let (cluster, partitions) = (self.clone(), registration.partitions);
+            let partitions = registration.partitions;
             tasks.spawn(warm_up_previous_partitions(self.clone(), partitions.clone()));
             let previous = (!recoveries.is_empty()).then_some(PreviousOwnership { partitions, recoveries });
-            tasks.spawn(async move {
-                cluster.clock.wait_until_synchronized().await;
-                run_host(cluster, host, previous).await
-            });
+            tasks.spawn(run_host(self.clone(), host, previous));
         }
         tasks.spawn(maintain_followers(self.clone()));
         tasks.spawn(sweep_logs(self.clone()));

@@ -67,6 +67,7 @@ async fn serve_until_signal(
         () = shut_down => {}
         () = wait_for_signal() => {}
     }
+    tracing::info!("the node has stopped");
     Ok(())
 }
 

@@ -114,14 +114,6 @@ pub(crate) async fn start_node(
     })?;
     let context = NodeContext { instance, site: address.site, network, environment, tasks };
 
-    let mut relay = None;
-    if let Some(disk) = relay_disk {
-        let start_relay = || async {
-            Ok(RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone())
-                .await?)
-        };
-        relay = Some(wait_for_object_store(start_relay).await.context("cannot start the relay")?);
-    }
     if has_role(Role::Host) {
         LocalCacheDisk::open(&data_directory.join("archive-cache"))
             .and_then(|disk| archive.attach_disk_cache(disk))
@@ -156,12 +148,20 @@ pub(crate) async fn start_node(
             .await?;
     }
     let tokens = TokenCache::new(&config.security.admin_token);
+    let start_relay = async {
+        let Some(disk) = relay_disk else { return Ok(None) };
+        let attempt_start = || async {
+            Ok(RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone())
+                .await?)
+        };
+        wait_for_object_store(attempt_start).await.map(Some).context("cannot start the relay")
+    };
     // A host must not claim partitions before it can serve them.
-    wait_for_object_store(|| async {
+    let load_state = wait_for_object_store(|| async {
         let quarantine = load_quarantine(&archive, runtime.as_deref());
         Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive), quarantine)?)
-    })
-    .await?;
+    });
+    let (relay, _) = tokio::try_join!(start_relay, load_state)?;
     if let Some(checks) = store_checks {
         checks.await?;
     }

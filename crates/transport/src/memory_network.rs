@@ -1,6 +1,6 @@
 //! A [`Network`] in memory and on tokio's clock, for tests and simulations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ struct Endpoint {
     /// The endpoint is dead once these are cancelled.
     tasks: TaskScope,
     handlers: Mutex<BTreeMap<Service, Arc<dyn MessageHandler>>>,
-    addresses: Mutex<BTreeMap<NodeId, PeerAddress>>,
+    addresses: Mutex<HashMap<NodeId, PeerAddress>>,
     accepted_peers: Arc<AcceptedPeers>,
     closed_ports: broadcast::Sender<NodeInstance>,
 }

@@ -21,7 +21,7 @@ use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::host::{EntityRegistry, Opening, SimulatedHost};
+use crate::host::{EntityRegistry, SimulatedHost, Takeover};
 use crate::restore_model::Copies;
 use crate::store::{Bucket, NodeStore};
 use crate::topology::{NodeUsage, Topology, format_node_id, format_site, parse_node_id};
@@ -278,22 +278,20 @@ impl Fleet {
 
     /// How often any host has begun to serve a partition.
     pub fn count_opened_partitions(&self) -> usize {
-        self.registry.lock().openings.len()
+        self.registry.lock().opened_partition_count
     }
 
-    pub fn list_openings_since(&self, time: Instant) -> Vec<Opening> {
-        self.registry.lock().openings.iter().filter(|opening| opening.time >= time).copied().collect()
+    pub fn list_takeovers_since(&self, time: Instant) -> Vec<Takeover> {
+        self.registry.lock().takeovers.iter().filter(|takeover| takeover.time >= time).copied().collect()
     }
 
-    /// The partitions with the hosts that would have their data on disk: the owner and, if it is ready, the standby.
+    /// The partitions with the hosts that would have their data on disk: the owner and the standby.
     pub fn list_copies(&self) -> Copies {
         let mut copies = Copies::new();
         for index in self.iter_running_nodes() {
             let Process { cluster, host, .. } = self.get_process(index);
-            let loads = host.get_partition_loads();
-            let are_standbys_ready = cluster.get_standby_status().ready_partition_count == loads.len();
-            for partition in loads.iter().map(|load| load.partition) {
-                let standby = cluster.get_partition_standby(partition).filter(|_| are_standbys_ready);
+            for partition in host.get_partition_loads().iter().map(|load| load.partition) {
+                let standby = cluster.get_partition_standby(partition);
                 copies.insert((partition, index));
                 copies.extend(standby.map(|node_id| (partition, parse_node_id(&node_id))));
             }

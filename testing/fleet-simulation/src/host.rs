@@ -1,6 +1,6 @@
 //! A stand-in for the entity runtime, which checks ownership and durability at each claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -27,9 +27,9 @@ pub(crate) struct EntityState {
     log: Option<Arc<dyn CommitLog>>,
 }
 
-/// A host began to serve a partition.
+/// A host began to serve a partition whose owner had crashed.
 #[derive(Clone, Copy, Debug)]
-pub struct Opening {
+pub struct Takeover {
     pub partition: PartitionId,
     pub host_index: usize,
     pub time: Instant,
@@ -40,7 +40,10 @@ pub struct Opening {
 pub(crate) struct EntityRegistry {
     pub entities: BTreeMap<(PlacementGroup, u64), EntityState>,
     pub acknowledged_write_count: u64,
-    pub openings: Vec<Opening>,
+    pub opened_partition_count: usize,
+    pub takeovers: Vec<Takeover>,
+    /// The partitions whose owner has crashed, until they are served again.
+    lost_partitions: BTreeSet<PartitionId>,
 }
 
 impl EntityRegistry {
@@ -125,6 +128,7 @@ impl SimulatedHost {
 
     pub fn crash(&self) {
         for partition in std::mem::take(&mut *self.partitions.lock()).into_keys() {
+            self.registry.lock().lost_partitions.insert(partition);
             self.clear_owner(partition);
         }
     }
@@ -132,9 +136,16 @@ impl SimulatedHost {
 
 impl PartitionHost for SimulatedHost {
     fn open_partition(&self, owned: OwnedPartition) {
-        let opening = Opening { partition: owned.partition, host_index: self.index, time: Instant::now() };
-        self.registry.lock().openings.push(opening);
-        for entity in self.registry.lock().iter_partition(owned.partition) {
+        let mut registry = self.registry.lock();
+        registry.opened_partition_count += 1;
+        if registry.lost_partitions.remove(&owned.partition) {
+            registry.takeovers.push(Takeover {
+                partition: owned.partition,
+                host_index: self.index,
+                time: Instant::now(),
+            });
+        }
+        for entity in registry.iter_partition(owned.partition) {
             let key = &entity.key;
             let sequence = owned.source.get_metadata(key).unwrap_or_default().sequence;
             assert!(sequence >= entity.acknowledged_sequence, "{key} lost an acknowledged write");
@@ -143,6 +154,7 @@ impl PartitionHost for SimulatedHost {
             (entity.appended_sequence, entity.epoch) = (sequence, owned.epoch);
             (entity.owner, entity.log) = (Some(self.index), Some(owned.log.clone()));
         }
+        drop(registry);
         self.partitions
             .lock()
             .insert(owned.partition, OpenPartition { owned, unconfirmed_records: Arc::default() });

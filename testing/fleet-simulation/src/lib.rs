@@ -10,6 +10,6 @@ mod store;
 mod topology;
 
 pub use fleet::{Fleet, FleetConfig, run_in_virtual_time};
-pub use host::Opening;
+pub use host::Takeover;
 pub use restore_model::{Copies, RestoreModel};
 pub use topology::NodeUsage;

@@ -53,13 +53,13 @@ struct PhaseReport {
     duration_seconds: f64,
     #[serde(flatten)]
     convergence: Convergence,
-    /// By `RestoreModel`, the time until every entity of the claimed partitions has had its first call.
+    /// By `RestoreModel`, the time until every entity of the crashed hosts has had its first call.
     restored_seconds: Option<f64>,
     /// The same if no host had any data on its disk.
     restored_without_copies_seconds: Option<f64>,
-    /// The claims by a host that was neither the partition's owner nor its ready standby when the phase began.
-    claim_without_copy_count: usize,
-    claim_count: usize,
+    /// The takeovers by a host that was neither the partition's owner nor its standby when the phase began.
+    takeover_without_copy_count: usize,
+    takeover_count: usize,
     moved_entity_count: usize,
     messages_per_second: Distribution,
     bytes_per_second: Distribution,
@@ -91,13 +91,13 @@ impl Experiment {
             Distribution { median: values[values.len() / 2], max: values[values.len() - 1] }
         };
         let entities = fleet.list_entities().into_iter().zip(previous_entities);
-        let openings = fleet.list_openings_since(start_time);
+        let takeovers = fleet.list_takeovers_since(start_time);
         let compute_restore_seconds = |copies| {
-            let end_time = arguments.restore_model.compute_end_time(&openings, copies)?;
+            let end_time = arguments.restore_model.compute_end_time(&takeovers, copies)?;
             Some((end_time - start_time).as_secs_f64())
         };
         let uncached =
-            openings.iter().filter(|opening| !copies.contains(&(opening.partition, opening.host_index)));
+            takeovers.iter().filter(|takeover| !copies.contains(&(takeover.partition, takeover.host_index)));
         let no_copies = Copies::new();
         let report = PhaseReport {
             phase,
@@ -108,8 +108,8 @@ impl Experiment {
             convergence,
             restored_seconds: compute_restore_seconds(&copies),
             restored_without_copies_seconds: compute_restore_seconds(&no_copies),
-            claim_without_copy_count: uncached.count(),
-            claim_count: openings.len(),
+            takeover_without_copy_count: uncached.count(),
+            takeover_count: takeovers.len(),
             moved_entity_count: entities.filter(|(current, previous)| current != previous).count(),
             messages_per_second: summarize(&|usage| usage.message_count as f64 / seconds),
             bytes_per_second: summarize(&|usage| usage.message_bytes as f64 / seconds),
@@ -185,7 +185,9 @@ async fn run_experiment(arguments: Arguments) {
     };
     let mut experiment = Experiment { arguments, fleet: Fleet::start(config).await };
     experiment.run_phase("cold start", wait_until_ready).await;
-    sleep(Duration::from_secs(15)).await;
+    let fleet = &experiment.fleet;
+    let has_standbys = |index| fleet.get_cluster(index).get_standby_status().ready_partition_count > 0;
+    tokio::join!(sleep(Duration::from_secs(15)), wait_for_each_node(fleet, has_standbys));
     experiment.fleet.take_usage();
     let wait = async |_: &mut Fleet| {
         sleep(Duration::from_secs(30)).await;

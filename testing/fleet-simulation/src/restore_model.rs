@@ -11,7 +11,7 @@ use pindb_cluster::ClusterConfig;
 use pindb_protocol::PartitionId;
 use tokio::time::Instant;
 
-use crate::host::Opening;
+use crate::host::Takeover;
 use crate::store::{MAX_GETS_PER_SECOND, MEDIAN_LATENCY};
 
 /// The size of the ranges in which a restore reads.
@@ -51,13 +51,13 @@ impl Queue {
 }
 
 impl RestoreModel {
-    /// The time by which every entity of `openings`, which are ordered by time, has had its first call.
-    pub fn compute_end_time(&self, openings: &[Opening], copies: &Copies) -> Option<Instant> {
+    /// The time by which every entity of `takeovers`, which are ordered by time, has had its first call.
+    pub fn compute_end_time(&self, takeovers: &[Takeover], copies: &Copies) -> Option<Instant> {
         let partitions_per_host = 2.0 * ClusterConfig::default().group_partitions_per_host as f64;
         let size_mb = f64::from(self.host_archive_mb) / partitions_per_host;
         let entity_count = f64::from(self.host_entities) / partitions_per_host;
         let (mut store, mut hosts) = (Queue::default(), BTreeMap::<usize, (Queue, Queue)>::new());
-        let restore_partition = |&Opening { partition, host_index, mut time }: &Opening| {
+        let restore_partition = |&Takeover { partition, host_index, mut time }: &Takeover| {
             let (network, cores) = hosts.entry(host_index).or_default();
             if !copies.contains(&(partition, host_index)) {
                 let request_end_time =
@@ -68,7 +68,7 @@ impl RestoreModel {
             }
             cores.add_job(time, entity_count / f64::from(self.first_calls_per_second))
         };
-        openings.iter().map(restore_partition).max()
+        takeovers.iter().map(restore_partition).max()
     }
 }
 
@@ -89,14 +89,16 @@ mod tests {
         };
         let time = Instant::now();
         let compute_ms = |partition_count: u64, host_count: usize, has_copies: bool| {
-            let openings = Vec::from_iter((0..partition_count).map(|hash| Opening {
+            let takeovers = Vec::from_iter((0..partition_count).map(|hash| Takeover {
                 partition: PartitionId { group: PlacementGroup::DEFAULT, first_hash: hash, last_hash: hash },
                 host_index: hash as usize % host_count,
                 time,
             }));
-            let copies =
-                openings.iter().filter(|_| has_copies).map(|opening| (opening.partition, opening.host_index));
-            let end_time = model.compute_end_time(&openings, &copies.collect()).unwrap();
+            let copies = takeovers
+                .iter()
+                .filter(|_| has_copies)
+                .map(|takeover| (takeover.partition, takeover.host_index));
+            let end_time = model.compute_end_time(&takeovers, &copies.collect()).unwrap();
             ((end_time - time).as_secs_f64() * 1e3).round() as u64
         };
         assert_eq!(compute_ms(4, 1, true), 400, "the host's cores");

@@ -121,8 +121,10 @@ async fn find_coordinator(
     let (manifest, predecessor) = match read_coordinator(membership, archive, &record.site).await? {
         None => (archive.create_manifest(&path, build_manifest(1)).await?, None),
         Some(previous) if previous.node_id == *record.node_id() || Some(previous.term) == failed_term => {
-            // A process whose id was taken must not be elected.
-            update_registration(membership, archive, |_| {}).await?;
+            // A process whose id was taken must not replace another node or a later process.
+            if previous.node_id != *record.node_id() || previous.incarnation >= record.incarnation {
+                update_registration(membership, archive, |_| {}).await?;
+            }
             let update = archive.update_manifest(&path, |current: &CoordinatorManifest| {
                 Ok(if *current == previous { build_manifest(previous.term + 1) } else { current.clone() })
             });

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_archive::ArchiveError;
 use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, LogManifest, PartitionHost};
 use pindb_replication::{HostLog, RecoveryError, RelaySelector, recover_log};
 
 use super::owned_log::OwnedLog;
 use super::reclaim::PreviousOwnership;
-use super::sweep::sweep_partitions;
+use super::sweep::{sweep_partitions, wait_for_seeding_turn};
 use crate::Cluster;
 use crate::failover::fail_over;
 use crate::membership::registration::update_registration;
@@ -25,9 +26,15 @@ pub(crate) async fn run_host(
     mut previous: Option<PreviousOwnership>,
 ) {
     let membership = &cluster.membership;
-    wait_for_relays(&cluster, previous.is_some()).await;
+    let wait_for_cluster = async {
+        cluster.clock.wait_until_synchronized().await;
+        wait_for_relays(&cluster, previous.is_some()).await;
+    };
+    let mut registered_log_id = futures::join!(register_log(&cluster), wait_for_cluster).0.ok();
     while !cluster.is_shutting_down() {
-        let log = retry_until_success(membership, "open a log", || open_log(&cluster)).await;
+        let log =
+            retry_until_success(membership, "open a log", || open_log(&cluster, registered_log_id.take()))
+                .await;
         let owned = Arc::new(OwnedLog::new(log, host.clone(), membership.context.tasks.child()));
         let log_id = owned.log_id();
         tracing::info!(%log_id, "opened a log");
@@ -36,7 +43,7 @@ pub(crate) async fn run_host(
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
         owned.tasks.spawn(relieve_saturation(cluster.clone(), owned.clone()));
         owned.tasks.spawn(compare_with_relays(cluster.clone(), owned.clone()));
-        owned.tasks.spawn(feed_standbys(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(start_standbys(cluster.clone(), owned.clone()));
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {
@@ -54,6 +61,11 @@ pub(crate) async fn run_host(
             membership.context.tasks.spawn(recover_own_log(cluster.clone(), log_id));
         }
     }
+}
+
+async fn start_standbys(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+    wait_for_seeding_turn(&cluster.membership).await;
+    feed_standbys(cluster, owned).await;
 }
 
 /// Gives the other nodes of a starting cluster time to join, so that the first ensemble is a good one. After a
@@ -82,11 +94,11 @@ async fn wait_for_relays(cluster: &Cluster, is_restart: bool) {
         if is_cluster_complete || is_serving || now >= deadline.min(last_join_time + startup_wait) {
             return;
         }
-        tokio::time::sleep(startup_wait / 30).await;
+        tokio::time::sleep(startup_wait / 100).await;
     }
 }
 
-async fn open_log(cluster: &Cluster) -> Result<Arc<HostLog>, pindb_archive::ArchiveError> {
+async fn register_log(cluster: &Cluster) -> Result<LogId, ArchiveError> {
     let membership = &cluster.membership;
     let log_id = LogId(membership.context.environment.generate_random());
     update_registration(membership, &cluster.archive, |registration| {
@@ -95,6 +107,15 @@ async fn open_log(cluster: &Cluster) -> Result<Arc<HostLog>, pindb_archive::Arch
         }
     })
     .await?;
+    Ok(log_id)
+}
+
+async fn open_log(cluster: &Cluster, registered_log_id: Option<LogId>) -> Result<Arc<HostLog>, ArchiveError> {
+    let membership = &cluster.membership;
+    let log_id = match registered_log_id {
+        Some(log_id) => log_id,
+        None => register_log(cluster).await?,
+    };
     let (context, archive) = (membership.context.clone(), cluster.archive.clone());
     let selector = Arc::new(DirectorySelector(membership.clone()));
     HostLog::open(context, archive, cluster.log_config.clone(), selector, log_id).await

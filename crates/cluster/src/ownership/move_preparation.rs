@@ -38,7 +38,9 @@ impl MovePreparation<'_> {
         while !self.assignment.is_empty() {
             let start_time = Instant::now();
             self.owned.log.archive_all().await.ok()?;
+            let archive_duration = start_time.elapsed();
             let is_caught_up = self.send_requests(true).await;
+            tracing::debug!(?archive_duration, duration = ?start_time.elapsed(), is_caught_up, "prepared a move");
             if std::mem::replace(&mut was_caught_up, is_caught_up) || Instant::now() >= deadline {
                 return Some(start_time.elapsed());
             }

@@ -15,6 +15,7 @@ use super::owned_log::OwnedLog;
 use super::reclaim::{PreviousOwnership, register_partitions, start_reclaiming};
 use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
+use crate::membership::Membership;
 use crate::messages::Claim;
 use crate::node_record::NodeRecord;
 use crate::routing_table::{Ownership, RouteEntry};
@@ -101,6 +102,20 @@ pub(crate) async fn sweep_partitions(
             interval = interval.max(CLUSTER_CLAIM_INTERVAL * (claim_limit * host_count) as u32);
         }
         tokio::time::sleep(interval).await;
+    }
+}
+
+/// Returns at once, unless a large cluster is starting. Its claims need the object store's whole request limit, and the
+/// reads of all standbys together would exceed it too. Each host therefore starts at a random time after the claims.
+pub(super) async fn wait_for_seeding_turn(membership: &Membership) {
+    let unserved_count = membership.read_directory().count_unserved_routes();
+    if unserved_count > MAX_CLUSTER_CLAIMS {
+        let claims_duration = CLUSTER_CLAIM_INTERVAL * unserved_count as u32;
+        let all_served =
+            membership.wait_for_directory(|directory| (directory.count_unserved_routes() == 0).then_some(()));
+        let _ = tokio::time::timeout(4 * claims_duration, all_served).await;
+        let percent = (membership.context.environment.generate_random() % 150) as u32;
+        tokio::time::sleep(claims_duration * percent / 100).await;
     }
 }
 
