@@ -18,8 +18,9 @@ use crate::placement::successors::Assignment;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// All partitions see a new segment within this time, and then share one message to each standby.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// An unchanged update is repeated this often. That costs the standby no request to the object store.
-const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// An unchanged update is repeated this often. That costs the standby no request to the object store. The interval is
+/// longer than that between segments, so a host with writes repeats none.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// A partition with data gets its standby this long after its claim, so that seeding does not slow a failover down.
 const SEEDING_DELAY: Duration = Duration::from_secs(2);
 /// A standby that has been behind for longer is not ready.
