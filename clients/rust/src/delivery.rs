@@ -214,12 +214,12 @@ impl<'a> Delivery<'a> {
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
         self.attempts.retain(Attempt::is_sent);
         self.cancel_attempts(1);
-        let Self { shared, request, entity_hash, retries: Retries { deadline, .. }, .. } = *self;
+        let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
         let send_time = Arc::new(OnceLock::new());
         let response = Box::pin({
             let (node, send_time) = (node.clone(), send_time.clone());
             let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
-            async move { node.send_request(entity_hash, build_request, &send_time).await }
+            async move { node.send_request(entity_hash, start_time..deadline, build_request, &send_time).await }
         });
         let is_direct = route.is_some_and(|route| route.is_owner(&node));
         self.attempts.push(Attempt { node, is_direct, is_overdue: false, send_time, response });
@@ -287,9 +287,10 @@ impl<'a> Delivery<'a> {
                 || (can_retry_at_once && routes.find_usable_node(route, |_| false).is_some());
         drop(routes);
         if !has_alternative {
+            let lifetime = self.start_time..self.retries.deadline;
             self.retry_wait = Some(Box::pin(async move {
                 tokio::time::sleep_until(retry_time).await;
-                shared.retry_budget.take_token(entity_hash).await;
+                shared.retry_budget.take_token(entity_hash, lifetime).await;
             }));
         } else if self.attempts.is_empty() {
             self.start_next_attempt();

@@ -1,6 +1,7 @@
 //! A node or a load balancer as the client sees it: its connection, and whether calls should go to it.
 
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -155,10 +156,11 @@ impl Node {
     pub async fn send_request(
         self: &Arc<Self>,
         entity_hash: u64,
+        lifetime: Range<Instant>,
         build_request: impl FnOnce(Instant) -> Request<Bytes>,
         send_time: &OnceLock<Instant>,
     ) -> Result<Response<Bytes>, Error> {
-        let mut permit = self.queue.acquire_permit(entity_hash).await;
+        let mut permit = self.queue.acquire_permit(entity_hash, lifetime).await;
         let open_transport = self.state.borrow().get_transport();
         let (transport, generation) = match open_transport {
             Some(transport) => transport,
@@ -171,7 +173,7 @@ impl Node {
             Transport::Http1 => Box::pin(self.send_over_http1(request)).await,
         };
         match &result {
-            Ok(response) => permit.is_refused = response.status() == StatusCode::TOO_MANY_REQUESTS,
+            Ok(response) => permit.is_refused = matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::GATEWAY_TIMEOUT),
             Err(error) if error.code == STREAM_RESET_CODE => {}
             // A server that closes a connection in good order may well accept the next one.
             Err(error) if error.outcome == Outcome::NotApplied => {

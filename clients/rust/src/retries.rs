@@ -1,5 +1,6 @@
 //! Decides whether and when a failed request is repeated.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -118,8 +119,8 @@ impl RetryBudget {
         (*token_count >= 1.0).then(|| *token_count -= 1.0).is_some()
     }
 
-    pub async fn take_token(&self, entity_hash: u64) {
-        let _turn = self.waiters.acquire_permit(entity_hash).await;
+    pub async fn take_token(&self, entity_hash: u64, lifetime: Range<Instant>) {
+        let _turn = self.waiters.acquire_permit(entity_hash, lifetime).await;
         while !self.try_take_token() {
             let refill_interval = Duration::from_secs_f64(1.0 / TOKENS_PER_SECOND);
             _ = tokio::time::timeout(refill_interval, self.token_added.notified()).await;

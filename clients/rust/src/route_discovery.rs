@@ -133,7 +133,8 @@ impl Entity {
             Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
         let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
         let send_time = Default::default();
-        let response = node.send_request(NO_ENTITY_HASH, build_request, &send_time);
+        let lifetime = Instant::now()..Instant::now() + LOOKUP_TIMEOUT;
+        let response = node.send_request(NO_ENTITY_HASH, lifetime, build_request, &send_time);
         serde_json::from_slice(tokio::time::timeout_at(deadline, response).await.ok()?.ok()?.body()).ok()
     }
 

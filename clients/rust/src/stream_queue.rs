@@ -1,6 +1,7 @@
 //! Shares a node's streams among entities, so that one entity's backlog does not delay calls to others.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,12 +17,18 @@ const WINDOW_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// Orders the waiting entities: by their open streams, then by the time of their last turn. The last field is the entity's hash.
 type Turn = (usize, u64, u64);
 
+struct Waiter {
+    grant: oneshot::Sender<()>,
+    /// When half of the request's timeout has passed.
+    late_time: Instant,
+}
+
 #[derive(Default)]
 struct EntityQueue {
     open_count: usize,
     /// The limit on `open_count` since the server refused a call to the entity, and when it last changed.
     window: Option<(f64, Instant)>,
-    waiters: VecDeque<oneshot::Sender<()>>,
+    waiters: VecDeque<Waiter>,
     /// The entity's element of `State::turns`.
     turn: Option<Turn>,
 }
@@ -29,6 +36,15 @@ struct EntityQueue {
 impl EntityQueue {
     fn has_window(&self) -> bool {
         self.window.is_none_or(|(size, _)| self.open_count < size as usize)
+    }
+
+    /// Takes the oldest waiter or, if that is late, the newest. In a lasting overload, FIFO order would send every
+    /// request just before its deadline, and none would be answered in time.
+    fn pop_waiter(&mut self) -> Option<Waiter> {
+        match self.waiters.front()?.late_time <= Instant::now() {
+            true => self.waiters.pop_back(),
+            false => self.waiters.pop_front(),
+        }
     }
 
     /// Adds `growth` to the window, if it has not changed for `min_age`.
@@ -60,7 +76,7 @@ impl State {
     fn update_entity<T>(&mut self, hash: u64, change: impl FnOnce(&mut EntityQueue) -> T) -> T {
         let entity = self.entities.entry(hash).or_default();
         let previous_open_count = entity.open_count;
-        while entity.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
+        while entity.waiters.pop_front_if(|waiter| waiter.grant.is_closed()).is_some() {}
         let result = change(entity);
         self.open_count = self.open_count + entity.open_count - previous_open_count;
         let previous_turn = entity.turn.take().inspect(|turn| _ = self.turns.remove(turn));
@@ -80,7 +96,7 @@ impl State {
             && open_count < self.count_free_streams()
         {
             self.update_entity(hash, |entity| {
-                let is_started = entity.waiters.pop_front().is_some_and(|waiter| waiter.send(()).is_ok());
+                let is_started = entity.pop_waiter().is_some_and(|waiter| waiter.grant.send(()).is_ok());
                 entity.open_count += usize::from(is_started);
             });
         }
@@ -95,7 +111,8 @@ pub(crate) struct StreamPermit<'a> {
     entity_hash: u64,
     /// Present until the permit is granted.
     grant: Option<oneshot::Receiver<()>>,
-    /// Whether the server answered 429.
+    deadline: Instant,
+    /// Whether the server answered 429 or 504.
     pub is_refused: bool,
 }
 
@@ -110,7 +127,8 @@ impl StreamQueue {
         state.start_waiters();
     }
 
-    pub async fn acquire_permit(&self, entity_hash: u64) -> StreamPermit<'_> {
+    /// `lifetime` runs from the request's start to its deadline.
+    pub async fn acquire_permit(&self, entity_hash: u64, lifetime: Range<Instant>) -> StreamPermit<'_> {
         let grant = {
             let mut state = self.0.lock();
             let free_count = state.count_free_streams();
@@ -119,12 +137,13 @@ impl StreamQueue {
                     entity.open_count += 1;
                     return None;
                 }
-                let (sender, receiver) = oneshot::channel();
-                entity.waiters.push_back(sender);
+                let (grant, receiver) = oneshot::channel();
+                let late_time = lifetime.start + (lifetime.end - lifetime.start) / 2;
+                entity.waiters.push_back(Waiter { grant, late_time });
                 Some(receiver)
             })
         };
-        let mut permit = StreamPermit { queue: self, entity_hash, grant, is_refused: false };
+        let mut permit = StreamPermit { queue: self, entity_hash, grant, deadline: lifetime.end, is_refused: false };
         if let Some(grant) = &mut permit.grant {
             while tokio::time::timeout(WINDOW_STALL_TIMEOUT, &mut *grant).await.is_err() {
                 let mut state = self.0.lock();
@@ -143,7 +162,7 @@ impl Drop for StreamPermit<'_> {
         let is_granted = self.grant.take().is_none_or(|mut grant| grant.try_recv().is_ok());
         state.update_entity(self.entity_hash, |entity| {
             entity.open_count -= usize::from(is_granted);
-            if self.is_refused {
+            if self.is_refused || (is_granted && Instant::now() >= self.deadline) {
                 entity.window = Some((entity.open_count.max(1) as f64, Instant::now()));
             } else if is_granted {
                 entity.widen_window(WINDOW_GROWTH_PER_RESPONSE, Duration::ZERO);
@@ -160,12 +179,18 @@ mod tests {
 
     use super::*;
 
+    const TIMEOUT: Duration = Duration::from_hours(1);
+
+    fn create_lifetime() -> Range<Instant> {
+        Instant::now()..Instant::now() + TIMEOUT
+    }
+
     fn acquire_all(queue: &StreamQueue, entity_hash: u64) -> Vec<StreamPermit<'_>> {
-        std::iter::from_fn(|| queue.acquire_permit(entity_hash).now_or_never()).collect()
+        std::iter::from_fn(|| queue.acquire_permit(entity_hash, create_lifetime()).now_or_never()).collect()
     }
 
     fn start_waiting(queue: &StreamQueue, entity_hash: u64) -> BoxFuture<'_, StreamPermit<'_>> {
-        let mut waiter = queue.acquire_permit(entity_hash).boxed();
+        let mut waiter = queue.acquire_permit(entity_hash, create_lifetime()).boxed();
         assert!((&mut waiter).now_or_never().is_none());
         waiter
     }
@@ -191,6 +216,28 @@ mod tests {
         assert!((&mut second).now_or_never().is_none());
         drop(other.now_or_never().unwrap());
         assert!(second.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_newest_waiter_starts_first_while_the_oldest_is_late() {
+        let queue = StreamQueue::new(1);
+        let permits = acquire_all(&queue, 1);
+        let mut oldest = start_waiting(&queue, 1);
+        tokio::time::advance(TIMEOUT / 2).await;
+        let newest = start_waiting(&queue, 1);
+        drop(permits);
+        assert!((&mut oldest).now_or_never().is_none());
+        drop(newest.now_or_never().unwrap());
+        assert!(oldest.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn timeouts_narrow_the_window() {
+        let queue = StreamQueue::new(100);
+        let mut permits = acquire_all(&queue, 1);
+        tokio::time::advance(TIMEOUT).await;
+        permits.truncate(20);
+        assert!(acquire_all(&queue, 1).is_empty());
     }
 
     #[tokio::test]
