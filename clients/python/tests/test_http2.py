@@ -15,7 +15,7 @@ from h2.connection import H2Connection
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes, Settings
 
-from pindb import AsyncClient, Outcome, PindbError
+from pindb import AsyncClient, Outcome, PindbError, RequestOptions
 
 Parameters = ParamSpec("Parameters")
 
@@ -166,6 +166,25 @@ async def test_a_backlog_takes_half_of_the_streams_until_it_is_cancelled() -> No
         assert all(task.cancel() for task in backlog)
         await client.get_entity("Flight", "a").call("fast")
     assert len(node.calls) == 4 + 3 + 1
+
+
+@run_in_event_loop
+async def test_the_newest_queued_call_is_sent_first_while_the_oldest_is_late() -> None:
+    def hold_first_call(call: Call) -> None:
+        if len(node.calls) > 1:
+            echo_arguments(call)
+
+    async with (
+        start_node(hold_first_call, stream_limit=1) as node,
+        node.create_client(use_direct_routing=False) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        calls = [
+            entity.call_with_options(method, [], RequestOptions(timeout_seconds=timeout))
+            for method, timeout in [("held", 2), ("late", 3.9), ("fresh", 30)]
+        ]
+        await asyncio.gather(*calls, return_exceptions=True)
+    assert node.calls[1].headers[":path"].endswith("fresh")
 
 
 @run_in_event_loop

@@ -40,7 +40,8 @@ export class Attempt {
     this.#request = request;
     this.#handleResult = handleResult;
     node.startConnection();
-    this.#permit = node.queue.requestPermit(request.target.path, this);
+    const lateTime = (request.startTime + request.deadline) / 2;
+    this.#permit = node.queue.requestPermit(request.target.path, this, lateTime);
   }
 
   get isSent(): boolean {
@@ -56,12 +57,13 @@ export class Attempt {
   }
 
   complete(result: Response | PindbError): void {
-    const status = result instanceof PindbError ? undefined : result.status;
-    if (this.node.queue.releasePermit(this.#permit, status)) this.#handleResult(result);
+    const isRefused = !(result instanceof PindbError) && (result.status === 429 || result.status === 504);
+    if (this.node.queue.releasePermit(this.#permit, isRefused)) this.#handleResult(result);
   }
 
   cancel(): void {
-    if (this.node.queue.releasePermit(this.#permit)) this.#cancelStream?.();
+    const hasTimedOut = performance.now() >= this.#request.deadline;
+    if (this.node.queue.releasePermit(this.#permit, hasTimedOut)) this.#cancelStream?.();
   }
 }
 

@@ -14,6 +14,9 @@ export interface Permit<Item> {
   readonly item: Item;
   readonly entity: EntityQueue<Item>;
   state: "waiting" | "granted" | "released";
+  /** When half of the request's timeout has passed. */
+  readonly lateTime: number;
+  previous: Permit<Item> | undefined;
   next: Permit<Item> | undefined;
 }
 
@@ -22,7 +25,7 @@ class EntityQueue<Item> {
   /** The limit on `openCount` since the server refused a call to the entity. */
   window = Infinity;
   windowChangeTime = 0;
-  /** A linked list. Its head is waiting, and later permits may have been released. */
+  /** The linked list of the waiting permits. */
   head: Permit<Item> | undefined;
   tail: Permit<Item> | undefined;
 
@@ -53,10 +56,17 @@ export class StreamQueue<Item> {
   }
 
   /** Starts `item` now, or in the turn of the entity `key`. */
-  requestPermit(key: string, item: Item): Permit<Item> {
+  requestPermit(key: string, item: Item, lateTime: number): Permit<Item> {
     let entity = this.#entities.get(key);
     if (!entity) this.#entities.set(key, (entity = new EntityQueue(key)));
-    const permit: Permit<Item> = { item, entity, state: "waiting", next: undefined };
+    const permit: Permit<Item> = {
+      item,
+      entity,
+      state: "waiting",
+      lateTime,
+      previous: entity.tail,
+      next: undefined,
+    };
     if (entity.tail) entity.tail = entity.tail.next = permit;
     else if (!this.#isDispatchScheduled && this.#canStart(entity)) this.#grantPermit(permit);
     else {
@@ -67,8 +77,8 @@ export class StreamQueue<Item> {
     return permit;
   }
 
-  /** `status` is that of the response, if there is one. Returns false if `permit` was released before. */
-  releasePermit(permit: Permit<Item>, status?: number): boolean {
+  /** `isRefused` means a 429 or a timeout. Returns false if `permit` was released before. */
+  releasePermit(permit: Permit<Item>, isRefused: boolean): boolean {
     const { entity, state } = permit;
     if (state === "released") return false;
     permit.state = "released";
@@ -76,11 +86,11 @@ export class StreamQueue<Item> {
       entity.openCount--;
       this.#openCount--;
       this.#recentGrantTimes.delete(permit);
-      if (status === 429) this.#setWindow(entity, Math.max(entity.openCount, 1));
+      if (isRefused) this.#setWindow(entity, Math.max(entity.openCount, 1));
       else if (entity.window < Infinity) this.#setWindow(entity, entity.window + WINDOW_GROWTH_PER_RESPONSE);
       this.#scheduleDispatch();
-    }
-    this.#trimEntity(entity);
+    } else this.#unlinkPermit(permit);
+    if (entity.openCount === 0 && !entity.head) this.#entities.delete(entity.key);
     return true;
   }
 
@@ -113,16 +123,14 @@ export class StreamQueue<Item> {
     this.#startItem(permit.item);
   }
 
-  /** Unlinks the leading permits that no longer wait, and forgets an entity that has no permits. */
-  #trimEntity(entity: EntityQueue<Item>): void {
-    for (let permit = entity.head; permit && permit.state !== "waiting"; permit = entity.head) {
-      entity.head = permit.next;
-      permit.next = undefined;
-    }
-    if (entity.head) return;
-    entity.tail = undefined;
-    this.#waitingEntities.delete(entity);
-    if (entity.openCount === 0) this.#entities.delete(entity.key);
+  #unlinkPermit(permit: Permit<Item>): void {
+    const { entity, previous, next } = permit;
+    if (previous) previous.next = next;
+    else entity.head = next;
+    if (next) next.previous = previous;
+    else entity.tail = previous;
+    permit.previous = permit.next = undefined;
+    if (!entity.head) this.#waitingEntities.delete(entity);
   }
 
   #scheduleDispatch(): void {
@@ -143,11 +151,13 @@ export class StreamQueue<Item> {
       if (this.#countFreeStreams() <= 0) break;
       if (entity.window < Infinity && now - entity.windowChangeTime >= WINDOW_STALL_TIMEOUT_MS)
         this.#setWindow(entity, entity.window + 1);
-      if (!entity.head || !this.#canStart(entity)) continue;
+      if (!entity.head || !entity.tail || !this.#canStart(entity)) continue;
       this.#waitingEntities.delete(entity);
       this.#waitingEntities.add(entity);
-      this.#grantPermit(entity.head);
-      this.#trimEntity(entity);
+      // In a lasting overload, FIFO order would send every request just before its deadline.
+      const permit = entity.head.lateTime <= now ? entity.tail : entity.head;
+      this.#unlinkPermit(permit);
+      this.#grantPermit(permit);
     }
     if (this.#isPollScheduled) return;
     this.#isPollScheduled = true;

@@ -170,6 +170,18 @@ test("one entity's backlog leaves half of the streams to others", async (context
   await Promise.all(backlog);
 });
 
+test("the newest queued call is sent first while the oldest is late", async (context) => {
+  const holdFirstCall: Handler = (stream) => node.calls.length > 1 && succeed(stream);
+  const node = await startNode(context, holdFirstCall, { settings: { maxConcurrentStreams: 1 } });
+  const entity = createClient(node, { useDirectRouting: false }).getEntity("Flight", "a");
+  await Promise.allSettled(
+    Object.entries({ held: 2000, late: 3900, fresh: 30_000 }).map(([method, timeoutMs]) =>
+      entity.callWithOptions(method, [], { timeoutMs }),
+    ),
+  );
+  assert.equal(node.calls[1][":path"], "/v1/entities/Flight/a/call/fresh");
+});
+
 test("the retry budget bounds the attempts of failing calls", async (context) => {
   const node = await startNode(context, refuseWith(503));
   const entity = createClient(node, { timeoutMs: 2000 }).getEntity("Flight", "a");

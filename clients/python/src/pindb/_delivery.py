@@ -184,7 +184,7 @@ class _Delivery:
     def _start_attempt(self, node: Node, route: Route) -> None:
         if self._attempts:
             self._cancel_attempts(1 if self._attempts[0].is_sent else 0)
-        attempt = Attempt(node, self._request, self._deadline, self._handle_result)
+        attempt = Attempt(node, self._request, self._start_time, self._deadline, self._handle_result)
         attempt.is_direct = route.owner is node
         self._attempts.append(attempt)
         self._copy_time = time.monotonic() + self._attempt_timeout_seconds

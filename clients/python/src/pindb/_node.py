@@ -36,6 +36,7 @@ class Attempt:
         self,
         node: "Node",
         request: Request[Any],
+        start_time: float,
         deadline: float,
         handle_result: Callable[["Attempt", Response | PindbError], None],
     ) -> None:
@@ -46,6 +47,7 @@ class Attempt:
         self.is_direct = False
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
         self.is_overdue = False
+        self.late_time = (start_time + deadline) / 2
         self._request = request
         self._deadline = deadline
         self._handle_result = handle_result
@@ -65,14 +67,14 @@ class Attempt:
 
     def complete(self, result: Response | PindbError) -> None:
         if not self._has_ended:
-            self._leave_queue(is_refused=isinstance(result, Response) and result.status == 429)
+            self._leave_queue(is_refused=isinstance(result, Response) and result.status in (429, 504))
             self._handle_result(self, result)
 
     def cancel(self) -> None:
         if self._cancel_stream:
             self._cancel_stream()
         if not self._has_ended:
-            self._leave_queue(is_refused=False)
+            self._leave_queue(is_refused=time.monotonic() >= self._deadline)
 
     def _leave_queue(self, *, is_refused: bool) -> None:
         self._has_ended = True
@@ -84,7 +86,7 @@ class Node:
     def __init__(self, url: str, network: Network) -> None:
         self.url = url
         self.is_configured = url in network.config.urls
-        self.queue: StreamQueue[Attempt] = StreamQueue(self._send_attempt)
+        self.queue: StreamQueue[Attempt] = StreamQueue(self._send_attempt, lambda attempt: attempt.late_time)
         self.link: _Link | None = None
         # Why the node last failed or became silent, unless it has responded since.
         self.failure: Exception | None = None

@@ -98,7 +98,7 @@ class RouteDiscovery:
         # With the cluster as its target, the lookup does not wait behind the entity's backlog.
         suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
         attempt = Attempt(
-            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), deadline, handle_result
+            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), start_time, deadline, handle_result
         )
         self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
 

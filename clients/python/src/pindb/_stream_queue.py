@@ -37,10 +37,10 @@ class FairQueue(Generic[Item]):
             del self.queues[key]
         return True
 
-    def pop_item(self, key: str) -> Item:
-        """Remove the first item of ``key``, and give the other keys the next turns."""
+    def pop_item(self, key: str, *, is_newest: bool = False) -> Item:
+        """Remove the oldest or the newest item of ``key``, and give the other keys the next turns."""
         self.queues.move_to_end(key)
-        item = next(iter(self.queues[key]))
+        item = next(reversed(self.queues[key]) if is_newest else iter(self.queues[key]))
         self.remove_item(key, item)
         return item
 
@@ -57,7 +57,9 @@ class _EntityState:
 
 
 class StreamQueue(Generic[Item]):
-    def __init__(self, start_item: Callable[[Item], None]) -> None:
+    def __init__(self, start_item: Callable[[Item], None], get_late_time: Callable[[Item], float]) -> None:
+        """``get_late_time`` returns when half of an item's timeout has passed."""
+        self._get_late_time = get_late_time
         self._loop = asyncio.get_running_loop()
         self._start_item = start_item
         self._entities: dict[str, _EntityState] = {}
@@ -86,7 +88,7 @@ class StreamQueue(Generic[Item]):
             self._schedule_dispatch()
 
     def remove_item(self, key: str, item: Item, *, is_refused: bool) -> None:
-        """Remove a waiting or started item. ``is_refused`` says that the server answered 429."""
+        """Remove a waiting or started item. ``is_refused`` means a 429 or a timeout."""
         entity = self._entities[key]
         if not self._waiters.remove_item(key, item):
             entity.open_count -= 1
@@ -140,7 +142,9 @@ class StreamQueue(Generic[Item]):
             if now - entity.window_change_time >= _WINDOW_STALL_TIMEOUT_SECONDS:
                 entity.set_window(entity.window + 1)
             if self._can_start(entity):
-                self._open_stream(entity, self._waiters.pop_item(key))
+                # In a lasting overload, FIFO order would send every request just before its deadline.
+                is_oldest_late = self._get_late_time(next(iter(queues[key]))) <= now
+                self._open_stream(entity, self._waiters.pop_item(key, is_newest=is_oldest_late))
             else:
                 skipped_queues.append(queues.popitem(last=False))
         queues.update(skipped_queues)
