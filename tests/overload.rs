@@ -33,6 +33,11 @@ export class Ledger extends Entity {
     this.ctx.storage.setAlarm(Date.now());
   }
 
+  async outlastAlarm(delayMs) {
+    this.scheduleAlarm(1);
+    await new Promise((resolve) => setTimeout(resolve, delayMs));
+  }
+
   alarm() {
     const [byteCount, buffers] = [this.ctx.storage.kv.get("byteCount"), []];
     while (byteCount !== 1) if (byteCount > 0) buffers.push(new Uint8Array(byteCount).fill(1));
@@ -183,6 +188,7 @@ async fn looping_alarms_hold_up_neither_calls_nor_an_operator() {
     for _ in 0..5 {
         call_method(&cluster, "harmless", "append", 0).await;
     }
+    call_method(&cluster, "awaiting", "outlastAlarm", 500).await;
     let thread_count =
         std::fs::read_dir(format!("/proc/{}/task", cluster.get_node(OWNER).pid)).unwrap().count();
     assert!(thread_count < 100, "{thread_count} threads");

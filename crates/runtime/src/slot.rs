@@ -39,7 +39,9 @@ struct Inbox {
     is_slice_due: bool,
     /// The flow of the latest job that had one. Completions and resumed jobs continue it.
     flow: Flow,
-    /// The flow of the first request that has left `jobs` and is deferred, as of the end of the latest slice.
+    /// The flow of the latest request that has left `jobs`.
+    request_flow: Flow,
+    /// The flow of the first deferred job that a caller waits for, as of the end of the latest slice.
     deferred_request_flow: Option<Flow>,
     short_slice_count: u8,
     /// Whether the latest slice ended with the database in the cache, or with many jobs waiting for it.
@@ -100,8 +102,9 @@ impl Slot {
         let mut inbox = self.inbox.lock();
         while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
         // The slot may be queued behind the long turns of an abandoned request's handler, or of its class's alarms.
-        let has_new_handler = job.get_flow(self).is_some_and(|flow| flow.handler_id != inbox.flow.handler_id)
-            && inbox.jobs.iter().all(|job| job.get_responder().is_none());
+        let flow = self.get_caller_flow(&inbox, &job).or_else(|| job.get_flow(self));
+        let has_new_handler = flow.is_some_and(|flow| flow.handler_id != inbox.flow.handler_id)
+            && inbox.jobs.iter().all(|job| self.get_caller_flow(&inbox, job).is_none());
         inbox.jobs.push_back(job);
         // A busy entity's backlog would grow for as long as thousands of activations take, and a second client's call
         // would wait for all activations of the first client.
@@ -121,6 +124,14 @@ impl Slot {
         let group =
             if may_need_activation && self.is_only_archived() { Group::Activation } else { Group::Short };
         self.get_host().scheduler.submit(group, self.clone());
+    }
+
+    /// Returns the flow of a job that a caller may be waiting for.
+    fn get_caller_flow(&self, inbox: &Inbox, job: &Job) -> Option<Flow> {
+        match job {
+            Job::Completion(..) if self.request_bytes.load(Ordering::Relaxed) > 0 => Some(inbox.request_flow),
+            _ => job.get_responder().map(|responder| responder.flow),
+        }
     }
 
     /// Whether an entity that has not run must come from the archive.
@@ -169,6 +180,9 @@ impl Slot {
             inbox.jobs.pop_front()
         })?;
         inbox.flow = job.get_flow(self).unwrap_or(inbox.flow);
+        if job.get_responder().is_some() {
+            inbox.request_flow = inbox.flow;
+        }
         set_slice_handler(inbox.flow.handler_id);
         Some(job)
     }
@@ -193,8 +207,10 @@ impl Task for Slot {
     fn get_flow(&self) -> Flow {
         let inbox = &mut *self.inbox.lock();
         // A request does not wait because the alarms of other entities run long.
-        let job = inbox.jobs.iter().find(|job| job.get_responder().is_some()).or(inbox.jobs.front());
-        inbox.flow = inbox.deferred_request_flow.or_else(|| job?.get_flow(self)).unwrap_or(inbox.flow);
+        let (job, caller_flow) =
+            inbox.jobs.iter().find_map(|job| Some((job, self.get_caller_flow(inbox, job)?))).unzip();
+        let flow = inbox.deferred_request_flow.or(caller_flow).or_else(|| inbox.jobs.front()?.get_flow(self));
+        inbox.flow = flow.unwrap_or(inbox.flow);
         if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
             return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
         }
@@ -223,8 +239,8 @@ impl Task for Slot {
         }
         let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
-        let deferred_request = state.deferred_jobs.iter().find(|job| job.get_responder().is_some());
-        let deferred_request_flow = deferred_request.and_then(|job| job.get_flow(&self));
+        let deferred_request_flow =
+            state.deferred_jobs.iter().find_map(|job| self.get_caller_flow(&self.inbox.lock(), job));
         if !state.is_in_instance_cache && state.web_sockets.is_empty() {
             let instance = state.instance.take_if(|instance| {
                 instance.activity.is_idle() && !self.get_host().instances.should_admit(&self)
