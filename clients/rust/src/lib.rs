@@ -16,6 +16,7 @@ mod client;
 mod cluster_file;
 mod connection;
 mod delivery;
+mod driver;
 mod entity;
 mod error;
 mod network;
@@ -25,7 +26,6 @@ mod retries;
 mod route_discovery;
 mod route_table;
 mod routes;
-mod socket;
 mod sql;
 mod stream_queue;
 

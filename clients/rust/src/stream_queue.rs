@@ -143,7 +143,8 @@ impl StreamQueue {
                 Some(receiver)
             })
         };
-        let mut permit = StreamPermit { queue: self, entity_hash, grant, deadline: lifetime.end, is_refused: false };
+        let mut permit =
+            StreamPermit { queue: self, entity_hash, grant, deadline: lifetime.end, is_refused: false };
         if let Some(grant) = &mut permit.grant {
             while tokio::time::timeout(WINDOW_STALL_TIMEOUT, &mut *grant).await.is_err() {
                 let mut state = self.0.lock();
