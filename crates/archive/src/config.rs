@@ -16,7 +16,7 @@ pub struct ArchiveConfig {
     pub checkpoint_segment_count: u64,
     /// A partition is checkpointed when its oldest record outside a layer is about this old.
     pub checkpoint_age_seconds: u64,
-    /// This many consecutive segments of a log are merged into one, unless they were uploaded with over 2 MiB each. A value below 2 turns merging off.
+    /// This many consecutive segments of a log are merged into one, unless one holds 4 MiB of commits or more. A value below 2 turns merging off.
     pub merge_segment_count: usize,
     /// The memory for compressed data that restores share. It is freed when they end.
     pub read_cache_mib: u64,

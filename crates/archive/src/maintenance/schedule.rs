@@ -266,7 +266,8 @@ impl Archive {
                 prune_time = self.get_monotonic_time() + self.get_poll_interval();
                 ("prune", Box::pin(self.prune_log(manifest.log_id)).await)
             } else {
-                ("merge", Box::pin(self.merge_segments(&manifest)).await)
+                let large_segment_end = *log.large_segment_end.lock();
+                ("merge", Box::pin(self.merge_segments(&manifest, large_segment_end)).await)
             };
             if let Err(error) = result {
                 report_failure(job, manifest.log_id, error);

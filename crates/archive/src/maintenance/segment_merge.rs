@@ -1,7 +1,7 @@
 //! Merges consecutive segments, so that a restore reads each partition's records from few objects.
 
 use futures::future::try_join_all;
-use pindb_protocol::{LogChange, LogManifest, SegmentReference};
+use pindb_protocol::{BatchIndex, LogChange, LogManifest, SegmentReference};
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
@@ -10,13 +10,16 @@ use crate::format::segment::{EncodedSegment, split_segment};
 
 /// Bounds the memory of a merge.
 const MAX_MERGED_BYTES: u64 = 48 << 20;
-/// A merge saves the PUTs of the checkpoints that `checkpoint_segment_count` would cause. Unmerged segments above this
-/// mean size hold thousands of commits for each such PUT, so copying them would cost more than it saves.
-const MAX_UNMERGED_INPUT_BYTES: u64 = 2 << 20;
 /// Bounds the number of times that a byte is copied.
 const MAX_MERGE_LEVEL: u8 = 2;
 
-fn select_segments(segments: &[SegmentReference], segment_count: usize) -> Option<&[SegmentReference]> {
+/// A merge saves the PUTs of the checkpoints that `checkpoint_segment_count` would cause. A large segment holds thousands
+/// of commits for each such PUT, so the unmerged segments up to `large_segment_end` are not worth copying.
+fn select_segments(
+    segments: &[SegmentReference],
+    segment_count: usize,
+    large_segment_end: BatchIndex,
+) -> Option<&[SegmentReference]> {
     if segment_count < 2 {
         return None;
     }
@@ -25,14 +28,20 @@ fn select_segments(segments: &[SegmentReference], segment_count: usize) -> Optio
         inputs[0].merge_level < MAX_MERGE_LEVEL
             && inputs.iter().all(|segment| segment.merge_level == inputs[0].merge_level)
             && input_bytes <= MAX_MERGED_BYTES
-            && (inputs[0].merge_level > 0 || input_bytes / segment_count as u64 <= MAX_UNMERGED_INPUT_BYTES)
+            && (inputs[0].merge_level > 0 || inputs[0].first_batch > large_segment_end)
     })
 }
 
 impl Archive {
     /// Runs one merge if one is due. Blocks are copied without being decompressed.
-    pub(crate) async fn merge_segments(&self, manifest: &LogManifest) -> Result<()> {
-        let Some(inputs) = select_segments(&manifest.segments, self.config().merge_segment_count) else {
+    pub(crate) async fn merge_segments(
+        &self,
+        manifest: &LogManifest,
+        large_segment_end: BatchIndex,
+    ) -> Result<()> {
+        let Some(inputs) =
+            select_segments(&manifest.segments, self.config().merge_segment_count, large_segment_end)
+        else {
             return Ok(());
         };
         let (log_id, background) = (manifest.log_id, &self.to_background());

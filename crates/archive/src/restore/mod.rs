@@ -2,6 +2,7 @@
 
 mod commit_pages;
 pub mod entities;
+mod fingerprint_filter;
 pub mod history;
 mod index_rebuild;
 pub mod page_source;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use pindb_protocol::partition_manifest::{LayerReference, LogRange};
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
 
+use super::fingerprint_filter::FingerprintFilter;
 use crate::Archive;
 use crate::disk_cache::CachedPart;
 use crate::error::{ArchiveError, Result};
@@ -39,6 +40,7 @@ pub(crate) struct RunSummary {
     pub finished_commits: Vec<(EntityKey, Sequence)>,
     /// Ordered by fingerprint, then by block.
     pub spans: Box<[(u32, BlockSpan)]>,
+    filter: FingerprintFilter,
     /// Each block with its offset from the run's first block in the same part.
     blocks: Box<[(u64, BlockSummary)]>,
     part_bytes: Box<[u64]>,
@@ -80,6 +82,7 @@ impl RunSummary {
             index_damage: None,
             started_commits,
             finished_commits,
+            filter: FingerprintFilter::new(spans.iter().map(|entry| entry.0)),
             spans,
             blocks: located_blocks.into(),
             part_bytes: part_bytes.into(),
@@ -89,8 +92,9 @@ impl RunSummary {
 
     pub fn find_spans(&self, key: &EntityKey) -> impl Iterator<Item = BlockSpan> + use<'_> {
         let fingerprint = compute_fingerprint(key);
-        let start = self.spans.partition_point(|entry| entry.0 < fingerprint);
-        self.spans[start..].iter().take_while(move |entry| entry.0 == fingerprint).map(|entry| entry.1)
+        let spans = if self.filter.may_contain(fingerprint) { &self.spans[..] } else { &[] };
+        let start = spans.partition_point(|entry| entry.0 < fingerprint);
+        spans[start..].iter().take_while(move |entry| entry.0 == fingerprint).map(|entry| entry.1)
     }
 }
 

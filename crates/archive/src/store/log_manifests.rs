@@ -24,6 +24,8 @@ pub(crate) struct KnownLog {
     latest: Mutex<Versioned<Arc<LogManifest>>>,
     /// Whether this process writes the log, and so sees every segment that is added while the log is open.
     is_local: AtomicBool,
+    /// The end of the latest segment of `MIN_LARGE_SEGMENT_BYTES` that this process has uploaded as the log's writer.
+    pub large_segment_end: Mutex<BatchIndex>,
     pub changed: Notify,
 }
 
@@ -101,7 +103,15 @@ impl Archive {
         logs.retain(|_, (time, log)| Arc::strong_count(log) > 1 || now < *time + UNUSED_ENTRY_LIFETIME);
         let (update_time, log) = logs.entry(manifest.body.log_id).or_insert_with(|| {
             let latest = Mutex::new(manifest.clone());
-            (now, Arc::new(KnownLog { latest, is_local: AtomicBool::new(false), changed: Notify::new() }))
+            (
+                now,
+                Arc::new(KnownLog {
+                    latest,
+                    is_local: AtomicBool::new(false),
+                    large_segment_end: Mutex::default(),
+                    changed: Notify::new(),
+                }),
+            )
         });
         *update_time = now;
         let mut latest = log.latest.lock();

@@ -12,8 +12,8 @@ use crate::error::{ArchiveError, Result};
 use crate::format::paths::format_segment_path;
 use crate::format::segment::{EncodedSegment, Section, decode_entries};
 
-/// Smaller segments never wait for checkpoints.
-const MIN_DELAYED_SEGMENT_BYTES: usize = 4 << 20;
+/// A segment of this uncompressed size waits for checkpoints that are behind, and is not merged.
+const MIN_LARGE_SEGMENT_BYTES: usize = 4 << 20;
 
 impl Archive {
     /// Stores `batches` as one segment. The segment counts only once the log manifest records it.
@@ -24,9 +24,10 @@ impl Archive {
         assert!(batches.is_sorted_by(|left, right| left.index.next() == right.index), "batches have a gap");
         let (first_batch, last_batch) = (batches[0].index, batches[batches.len() - 1].index);
         let is_own_log = self.is_own_log(log_id);
-        if is_own_log
-            && batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_DELAYED_SEGMENT_BYTES
+        if batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_LARGE_SEGMENT_BYTES
+            && let Some(log) = self.get_known_log(log_id).filter(|_| is_own_log)
         {
+            *log.large_segment_end.lock() = last_batch;
             self.wait_for_checkpoints().await;
         }
         let (batches, time_ms) = (batches.to_vec(), self.get_wall_time_ms());
