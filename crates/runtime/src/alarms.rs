@@ -30,10 +30,25 @@ struct Alarm {
     attempt_count: u32,
 }
 
+impl Alarm {
+    fn new(due_time_ms: u64) -> Self {
+        Self { due_time_ms, dispatch_count: 0, attempt_count: 0 }
+    }
+}
+
 #[derive(Default)]
 struct AlarmIndex {
     by_key: HashMap<EntityKey, Alarm>,
     by_time: BTreeSet<(u64, EntityKey)>,
+}
+
+impl AlarmIndex {
+    fn schedule_no_later_than(&mut self, key: &EntityKey, time_ms: u64) {
+        let alarm = self.by_key.entry(key.clone()).or_insert(Alarm::new(time_ms));
+        self.by_time.remove(&(alarm.due_time_ms, key.clone()));
+        (alarm.due_time_ms, alarm.dispatch_count) = (alarm.due_time_ms.min(time_ms), alarm.attempt_count);
+        self.by_time.insert((alarm.due_time_ms, key.clone()));
+    }
 }
 
 #[derive(Default)]
@@ -52,18 +67,13 @@ impl AlarmQueue {
         if index.by_time.first().is_none_or(|(earliest_time_ms, _)| due_time_ms < *earliest_time_ms) {
             self.earliest_time_changed.notify_one();
         }
-        index.by_key.insert(key.clone(), Alarm { due_time_ms, dispatch_count: 0, attempt_count: 0 });
+        index.by_key.insert(key.clone(), Alarm::new(due_time_ms));
         index.by_time.insert((due_time_ms, key.clone()));
     }
 
     /// Unlike [`Self::schedule`], it keeps an earlier time and the count of the handler's attempts.
     pub fn schedule_no_later_than(&self, key: &EntityKey, time_ms: u64) {
-        let index = &mut *self.index.lock();
-        let new_alarm = Alarm { due_time_ms: time_ms, dispatch_count: 0, attempt_count: 0 };
-        let alarm = index.by_key.entry(key.clone()).or_insert(new_alarm);
-        index.by_time.remove(&(alarm.due_time_ms, key.clone()));
-        (alarm.due_time_ms, alarm.dispatch_count) = (alarm.due_time_ms.min(time_ms), alarm.attempt_count);
-        index.by_time.insert((alarm.due_time_ms, key.clone()));
+        self.index.lock().schedule_no_later_than(key, time_ms);
         self.earliest_time_changed.notify_one();
     }
 
@@ -92,22 +102,30 @@ impl AlarmQueue {
     }
 }
 
-/// Loads the archived alarms and dispatches each when it is due. It must precede the partition's first request.
-pub(crate) fn start_alarms(partition: &Arc<Partition>) {
+/// Adds the archived alarms to those that commits have scheduled since the partition was opened, so that no call waits
+/// for this. An alarm that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it.
+fn load_archived_alarms(partition: &Partition) {
     let mut alarms = Vec::new();
     partition.owned.source.visit_entities(&mut |key, metadata| {
         if let Some(time_ms) = metadata.alarm_time_ms.filter(|_| partition.owned.partition.contains(key)) {
             alarms.push((time_ms, key.clone()));
         }
     });
-    // Building both indexes at once takes a fraction of the time of single insertions, which first calls wait for.
-    let create_alarm = |due_time_ms| Alarm { due_time_ms, dispatch_count: 0, attempt_count: 0 };
-    let by_key = alarms.iter().map(|(time_ms, key)| (key.clone(), create_alarm(*time_ms))).collect();
-    *partition.alarms.index.lock() = AlarmIndex { by_key, by_time: alarms.into_iter().collect() };
+    let by_key = alarms.iter().map(|(time_ms, key)| (key.clone(), Alarm::new(*time_ms))).collect();
+    let mut loaded = AlarmIndex { by_key, by_time: alarms.into_iter().collect() };
+    let mut index = partition.alarms.index.lock();
+    index.by_time.iter().for_each(|(time_ms, key)| loaded.schedule_no_later_than(key, *time_ms));
+    *index = loaded;
+}
+
+/// Loads the archived alarms and dispatches each alarm when it is due.
+pub(crate) fn start_alarms(partition: &Arc<Partition>) {
     partition.tasks.spawn(dispatch_alarms(partition.clone()));
 }
 
 async fn dispatch_alarms(partition: Arc<Partition>) {
+    let loaded_partition = partition.clone();
+    partition.tasks.run_blocking(move || load_archived_alarms(&loaded_partition)).await;
     let (host, queue) = (&partition.host, &partition.alarms);
     let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
     loop {

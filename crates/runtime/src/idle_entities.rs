@@ -14,10 +14,11 @@ use crate::administration::spawn_page_cleanup;
 use crate::slot::Slot;
 use crate::state::EntityState;
 
-/// A host that creates entities fills hundreds of megabytes of the cache in a second.
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
+/// Applies after a pass that dropped many databases, so that each pass takes a core from calls only briefly.
+const SHORT_PASS_INTERVAL: Duration = Duration::from_millis(40);
 /// Without pressure, a pass visits this many slots, to find deleted entities and changed sizes.
-const MIN_VISITS_PER_PASS: usize = 128;
+const MIN_VISITS_PER_PASS: usize = 64;
 /// Bounds a pass that can drop nothing, as during an outage of the object store.
 const MAX_VISITS_PER_PASS: usize = 32_768;
 /// A database up to this size is restored from the disk cache within its call's turn. A larger one is cheaper to read
@@ -52,28 +53,26 @@ enum VisitReason {
 }
 
 pub(crate) async fn drop_idle_entities(runtime: Weak<Runtime>) {
-    let mut clock = EvictionClock::default();
+    let (mut clock, mut is_busy) = (EvictionClock::default(), false);
     loop {
-        tokio::time::sleep(PASS_INTERVAL).await;
+        tokio::time::sleep(if is_busy { SHORT_PASS_INTERVAL } else { PASS_INTERVAL }).await;
         let Some(runtime) = runtime.upgrade() else { return };
         let tasks = runtime.host.tasks.clone();
-        let run_pass = move || {
-            clock.run_pass(&runtime);
-            clock
-        };
-        clock = tasks.run_blocking(run_pass).await;
+        (is_busy, clock) =
+            tasks.run_blocking(move || (clock.run_pass(&runtime) > MIN_VISITS_PER_PASS, clock)).await;
     }
 }
 
 impl EvictionClock {
-    fn run_pass(&mut self, runtime: &Runtime) {
-        let (host, known_count) = (&runtime.host, self.entries.len());
+    /// Returns the number of entries that the clock's hand has passed.
+    fn run_pass(&mut self, runtime: &Runtime) -> usize {
+        let (host, max_visit_count) = (&runtime.host, self.entries.len().min(MAX_VISITS_PER_PASS));
         for partition in runtime.list_open_partitions() {
             let new_slots = std::mem::take(&mut partition.table.lock().new_slots);
             new_slots.into_iter().for_each(|slot| self.visit_and_append(slot, VisitReason::Admission));
         }
         let limit_bytes = (host.config.get_cache_mib() << 20) / 100 * host.config.small_database_percent;
-        for visit_count in 0..known_count.min(MAX_VISITS_PER_PASS) {
+        for visit_count in 0..max_visit_count {
             let reason = if host.storage.get_excess_bytes() > 0 {
                 VisitReason::SpillPressure
             } else if self.small_database_bytes > limit_bytes {
@@ -81,12 +80,13 @@ impl EvictionClock {
             } else if visit_count < MIN_VISITS_PER_PASS {
                 VisitReason::Inspection
             } else {
-                break;
+                return visit_count;
             };
             let entry = self.entries.pop_front().expect("a pass visits each entry at most once");
             self.small_database_bytes -= entry.counted_bytes;
             self.visit_and_append(entry.slot, reason);
         }
+        max_visit_count
     }
 
     fn visit_and_append(&mut self, slot: Weak<Slot>, reason: VisitReason) {
