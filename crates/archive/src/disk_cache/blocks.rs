@@ -70,8 +70,14 @@ impl Archive {
         let is_shared = !self.is_background && range.region.is_in_segment();
         let mode = if is_shared { ReadMode::Requested } else { ReadMode::Direct };
         let slices = self.read_data_range(&range.region, range.start..range.end, mode).await?;
+        let archive = self.clone();
         let write_file = move || {
-            reservation.write_file(&range.part, range.offset_in_part, &extract_frame(&range, &slices))
+            reservation.write_file(
+                &range.part,
+                range.offset_in_part,
+                &extract_frame(&range, &slices),
+                &mut archive.start_duty_cycle(),
+            )
         };
         tasks.run_blocking(write_file).await.map_err(convert_disk_error)
     }

@@ -29,6 +29,7 @@ pub use self::disk::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 pub(crate) use self::pacing::DownloadPacer;
 pub(crate) use self::write_through::PartContent;
 use crate::Archive;
+use crate::duty_cycle::DutyCycle;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const SWEEPS_PER_LISTING: u64 = 12;
@@ -106,11 +107,18 @@ impl Reservation {
     }
 
     /// Stores `slices`, which together have the reserved size and start at `offset` in `part`. This can block.
-    fn write_file(mut self, part: &CachedPart, offset: u64, slices: &[Bytes]) -> io::Result<()> {
+    fn write_file(
+        mut self,
+        part: &CachedPart,
+        offset: u64,
+        slices: &[Bytes],
+        duty_cycle: &mut DutyCycle,
+    ) -> io::Result<()> {
         let (disk, range) = (&self.cache.disk, offset..offset + self.size_bytes);
         let name = part.format_file_name(&range);
         let file = disk.create_file(&name)?;
         let write_slice = |position, slice: &Bytes| {
+            duty_cycle.pause_if_due();
             file.write_bytes(slice, position).map(|()| position + slice.len() as u64)
         };
         slices.iter().try_fold(0, write_slice).inspect_err(|_| _ = disk.remove_file(&name))?;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::{CachedPart, DiskCache, MIN_FREE_BYTES_TO_GROW, Reservation};
 use crate::Archive;
+use crate::duty_cycle::DutyCycle;
 
 /// Bounds the memory that copies hold while the disk is slow.
 pub(super) const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -38,10 +39,14 @@ impl DiskCache {
             && self.get_free_disk_bytes() >= MIN_FREE_BYTES_TO_GROW + STANDBY_RESERVE_BYTES
     }
 
-    fn store_content(self: &Arc<Self>, content: &PartContent) -> std::io::Result<()> {
+    fn store_content(
+        self: &Arc<Self>,
+        content: &PartContent,
+        duty_cycle: &mut DutyCycle,
+    ) -> std::io::Result<()> {
         let mut reservation = Reservation::new(self);
         reservation.grow_to(content.get_size_bytes())?;
-        reservation.write_file(&content.part, content.offset, &content.slices)
+        reservation.write_file(&content.part, content.offset, &content.slices, duty_cycle)
     }
 }
 
@@ -54,11 +59,13 @@ impl Archive {
         let Ok(permit) = cache.pending_byte_permits.clone().try_acquire_many_owned(permit_count) else {
             return;
         };
+        let archive = self.clone();
         let store_contents = move || {
-            let _permit = permit;
+            let (_permit, mut duty_cycle) = (permit, archive.start_duty_cycle());
             let mut missing = contents.iter().filter(|content| content.is_missing());
             if cache.has_space_for_owner()
-                && let Err(error) = missing.try_for_each(|content| cache.store_content(content))
+                && let Err(error) =
+                    missing.try_for_each(|content| cache.store_content(content, &mut duty_cycle))
             {
                 tracing::debug!(%error, "cannot copy an object into the disk cache");
             }

@@ -55,7 +55,11 @@ fn create_segment() -> Bytes {
     let mut builder = BatchBuilder::default();
     builder.push_fragment(&record, 0..20);
     builder.push_fragment(&record, 20..record.deltas.len());
-    EncodedSegment::from_batches(&[builder.finish_batch(BatchIndex(1))], 0).unwrap().slices.concat().into()
+    EncodedSegment::from_batches(&[builder.finish_batch(BatchIndex(1))], 0, || ())
+        .unwrap()
+        .slices
+        .concat()
+        .into()
 }
 
 proptest! {

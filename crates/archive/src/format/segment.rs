@@ -91,7 +91,12 @@ impl EncodedSegment {
         start..self.object_bytes
     }
 
-    pub fn from_batches(batches: &[Batch], time_ms: u64) -> Result<Self, DecodeError> {
+    /// Calls `pause` after every few microseconds of work.
+    pub fn from_batches(
+        batches: &[Batch],
+        time_ms: u64,
+        mut pause: impl FnMut(),
+    ) -> Result<Self, DecodeError> {
         let mut groups: BTreeMap<(PartitionId, Epoch), (SectionHeader, Vec<Piece>)> = BTreeMap::new();
         for batch in batches {
             for entry in batch.decode_entries() {
@@ -102,12 +107,16 @@ impl EncodedSegment {
                 header.last_batch = batch.index;
                 pieces.push(Piece { key, metadata, kind: PieceKind::Fragment { offset, is_last }, data });
             }
+            pause();
         }
         let sections = groups.into_values().map(|(header, mut pieces)| {
             // The sort is stable, so each entity's pieces stay in log order.
             pieces.sort_by(|left, right| get_sort_key(&left.key).cmp(&get_sort_key(&right.key)));
             let mut writer = RunWriter::new(time_ms);
-            pieces.iter().for_each(|piece| writer.add_piece(piece));
+            for piece in pieces {
+                writer.add_piece(&piece);
+                pause();
+            }
             let (blocks, index) = writer.finish();
             EncodedSection { header, blocks, index }
         });

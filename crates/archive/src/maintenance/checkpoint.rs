@@ -9,9 +9,8 @@ use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange
 use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
 
 use super::layer_writer::{
-    MaintenanceResult, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
+    MaintenanceResult, PacedWriter, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
 };
-use super::paced_writer::PacedWriter;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::restore::pieces::{IntactPieces, PieceQuery, collect_addresses};
@@ -22,7 +21,8 @@ use crate::restore::view::View;
 
 /// One checkpoint takes no more uncompressed input than this, unless a single commit needs more.
 const MAX_INPUT_BYTES: u64 = 64 << 20;
-const QUERY_BYTES: u64 = 1 << 20;
+/// A job pauses only between queries, and this many bytes take a few milliseconds to merge.
+const QUERY_BYTES: u64 = 256 << 10;
 /// A standby has applied a busy entity's segments before a failover, so their size then hardly affects it.
 const STANDBY_REPLAY_FACTOR: u64 = 4;
 /// Opening a partition reads one log manifest for each range.

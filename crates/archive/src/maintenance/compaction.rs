@@ -7,9 +7,8 @@ use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
 use super::layer_writer::{
-    MaintenanceResult, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
+    MaintenanceResult, PacedWriter, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
 };
-use super::paced_writer::PacedWriter;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::restore::pieces::{IntactPieces, PieceQuery};

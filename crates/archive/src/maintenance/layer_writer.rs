@@ -10,15 +10,15 @@ use pindb_protocol::page_delta::merge_deltas;
 use pindb_protocol::partition_manifest::{LayerId, LayerReference, PartitionChange, PartitionRejection};
 use pindb_protocol::{EntityKey, Sequence};
 
-use super::paced_writer::PacedWriter;
 use crate::Archive;
 use crate::disk_cache::{CachedPart, PartContent};
+use crate::duty_cycle::DutyCycle;
 use crate::error::{ArchiveError, Result, UpdateError};
-use crate::format::block::CHUNK_PAGES;
+use crate::format::block::{CHUNK_PAGES, Piece};
 use crate::format::paths::{
     format_layer_directory, format_layer_path, format_partition_path, parse_layer_path,
 };
-use crate::format::run::get_sort_key;
+use crate::format::run::{RunWriter, get_sort_key};
 use crate::restore::pieces::{BlockSet, IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::run::{Run, compute_fingerprint};
@@ -30,6 +30,18 @@ const STEP_BYTES: u64 = 8 << 20;
 const PART_BYTES: usize = 16 << 20;
 
 pub(crate) type MaintenanceResult = Result<(), UpdateError<PartitionRejection>>;
+
+pub(crate) struct PacedWriter {
+    run: RunWriter,
+    duty_cycle: DutyCycle,
+}
+
+impl PacedWriter {
+    pub fn add_piece(&mut self, piece: &Piece) {
+        self.run.add_piece(piece);
+        self.duty_cycle.pause_if_due();
+    }
+}
 
 /// Computes a layer's pieces from the results of queries, which it receives in order.
 pub(crate) trait PieceTransform: Send + 'static {
@@ -149,7 +161,8 @@ impl Archive {
         mut queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
         mut transform: impl PieceTransform,
     ) -> Result<Option<LayerReference>> {
-        let mut writer = PacedWriter::new(self);
+        let mut writer =
+            PacedWriter { run: RunWriter::new(self.get_wall_time_ms()), duty_cycle: self.start_duty_cycle() };
         // No view has the layer yet, so `parts` keeps it in the disk cache.
         let (mut parts, mut stored_bytes) = (Vec::new(), 0);
         let (mut step_queries, mut blocks) = self.fetch_step(&mut *queries).await?;
@@ -162,11 +175,12 @@ impl Archive {
                     let path = format_layer_path(&id, parts.len() as u32);
                     parts.push(self.put_part(path, writer.run.take_part(), None).await?);
                 }
+                let archive = self.select_priority();
                 let transform_pieces = move || {
-                    writer.start_burst();
+                    writer.duty_cycle = archive.start_duty_cycle();
                     for query in step_queries {
                         transform.write_pieces(&query, blocks.take_intact_pieces(&query), &mut writer)?;
-                        writer.pause_if_due();
+                        writer.duty_cycle.pause_if_due();
                     }
                     if is_finished {
                         transform.finish(&mut writer)?;

@@ -4,8 +4,7 @@ pub mod checkpoint;
 pub mod compaction;
 pub mod garbage_collection;
 pub mod layer_writer;
-pub mod paced_writer;
-mod schedule;
+pub mod schedule;
 pub mod segment_merge;
 
 pub(crate) use schedule::maintain_partition;

@@ -234,6 +234,10 @@ impl Archive {
         Arc::strong_count(&self.shared.checkpoint_backlog) > 1
     }
 
+    pub(crate) fn is_upload_urgent(&self) -> bool {
+        Arc::strong_count(&self.shared.upload_urgency) > 1
+    }
+
     /// Until the returned guard is dropped, no upload waits for checkpoints, and slow requests are duplicated sooner.
     #[must_use]
     pub fn expedite_requests(&self) -> impl Send + use<> {
@@ -246,7 +250,7 @@ impl Archive {
     pub(crate) async fn wait_for_checkpoints(&self) {
         let deadline = self.get_monotonic_time() + MAX_UPLOAD_DELAY;
         while self.are_checkpoints_behind()
-            && Arc::strong_count(&self.shared.upload_urgency) == 1
+            && !self.is_upload_urgent()
             && self.get_monotonic_time() < deadline
         {
             sleep(BACKLOG_POLL_INTERVAL).await;

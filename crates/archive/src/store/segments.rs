@@ -30,12 +30,17 @@ impl Archive {
             *log.large_segment_end.lock() = last_batch;
             self.wait_for_checkpoints().await;
         }
-        let (batches, time_ms) = (batches.to_vec(), self.get_wall_time_ms());
-        let encoded = self
-            .get_client()
-            .tasks
-            .run_blocking(move || EncodedSegment::from_batches(&batches, time_ms))
-            .await?;
+        let (archive, batches, time_ms) = (self.clone(), batches.to_vec(), self.get_wall_time_ms());
+        let encode_batches = move || {
+            let mut duty_cycle = archive.start_duty_cycle();
+            EncodedSegment::from_batches(&batches, time_ms, || {
+                // A move that began during this upload waits for it.
+                if !archive.is_upload_urgent() {
+                    duty_cycle.pause_if_due();
+                }
+            })
+        };
+        let encoded = self.get_client().tasks.run_blocking(encode_batches).await?;
         let sections = encoded.directory.iter().map(|Section { header, blocks, .. }| PartContent {
             part: self.get_section_part(log_id, *header, time_ms, blocks.end - blocks.start),
             offset: 0,
