@@ -23,7 +23,7 @@ const MAX_LAYERS: usize = 12;
 const MAX_INLINE_BYTES: u64 = 256 << 20;
 /// Layers of this size in all are merged whether or not they overlap.
 const MAX_SMALL_MERGE_BYTES: u64 = 32 << 20;
-/// A layer that shares few chunks with the newer ones is merged once they outweigh it by this factor.
+/// Layers that share few chunks are merged once the others outweigh the largest by this factor.
 const DISJOINT_WEIGHT_FACTOR: u64 = 24;
 /// The same for large layers that overlap, while a standby has their pages and so need not read each of them.
 const STANDBY_WEIGHT_FACTOR: u64 = 6;
@@ -36,7 +36,7 @@ const MIN_CHECKPOINTS_PER_REWRITE: u64 = 16;
 
 /// The index of the oldest layer to merge with all newer ones, if a compaction is due.
 ///
-/// A layer is merged once the newer ones outweigh it. Sizes therefore fall geometrically, and both the number
+/// Layers are merged once the others outweigh the largest. Sizes therefore grow geometrically, and both the number
 /// of layers and the number of times that a byte is rewritten are logarithmic in the partition's size.
 /// Merging large layers that hold different chunks, as a bulk load writes them, saves a restore only their
 /// indexes, so many more of those may accumulate (journal/archive-layout.md).
@@ -91,15 +91,15 @@ fn find_last_suspect_layer(reader: &PartitionReader, view: &View) -> Option<usiz
 
 fn find_outweighed_layer(reader: &PartitionReader, layers: &[Run]) -> Option<usize> {
     let overlap_factor = if reader.has_ready_standby() { STANDBY_WEIGHT_FACTOR } else { 1 };
-    let (mut selected, mut total_bytes) = (None, 0);
+    let (mut selected, mut total_bytes, mut largest_bytes) = (None, 0, 0);
     let (mut distinct_chunks, mut chunk_count) = (BTreeSet::new(), 0);
     for (index, layer) in layers.iter().enumerate().rev() {
         for &(fingerprint, span) in &layer.summary.spans {
             distinct_chunks.extend((span.first_chunk..=span.last_chunk).map(|chunk| (fingerprint, chunk)));
             chunk_count += (span.first_chunk..=span.last_chunk).count();
         }
-        let (layer_bytes, newer_bytes) = (layer.summary.content_bytes, total_bytes);
-        total_bytes += layer_bytes;
+        total_bytes += layer.summary.content_bytes;
+        largest_bytes = layer.summary.content_bytes.max(largest_bytes);
         let layer_count = layers.len() - index;
         let factor = if total_bytes <= MAX_SMALL_MERGE_BYTES || layer_count > MAX_DISJOINT_LAYERS {
             1
@@ -108,7 +108,7 @@ fn find_outweighed_layer(reader: &PartitionReader, layers: &[Run]) -> Option<usi
         } else {
             overlap_factor
         };
-        if layer_count >= MIN_MERGED_LAYERS && layer_bytes * factor <= newer_bytes {
+        if layer_count >= MIN_MERGED_LAYERS && largest_bytes * factor <= total_bytes - largest_bytes {
             selected = Some(index);
         }
     }
