@@ -1,253 +1,171 @@
-//! The requests on one HTTP/2 connection. Each caller encodes its own, and the connection's driver does the I/O.
+//! One HTTP/2 connection: its handshake, its requests, and the pings that tell whether the server is silent.
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, StatusCode, Uri};
+use h2::client::SendRequest;
+use h2::{Ping, PingPong, Reason};
+use http::{Request, Response};
 use parking_lot::Mutex;
-use pindb_http2::{Event, Indexing, Reason, Session, SessionConfig};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::network::Network;
-use crate::request::{OWNER_URL_HEADER, Request, Response};
-use crate::{Error, ErrorKind, Outcome};
+use crate::socket::{Activity, ByteStream, Socket};
+use crate::{Error, Outcome};
 
 /// The code of a failure that ends one stream and leaves its connection open.
 pub(crate) const STREAM_RESET_CODE: &str = "stream_reset";
-/// Writes are at least this fraction of the call latency apart. By Little's law, that interval is expected to bring
-/// another call only once this many are open, so a connection with fewer never waits (journal/client-routing.md).
-const LATENCY_DIVISOR: u32 = 16;
-const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(2);
-/// Output of this size nearly fills a packet, and so is never delayed.
-const MIN_UNDELAYED_BYTES: usize = 1024;
+/// A connection on which requests have waited this long without any bytes from the server gets a ping.
+pub(crate) const PING_DELAY: Duration = Duration::from_millis(100);
+/// The server is silent if nothing arrives within this time and two round trips after a ping.
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(150);
+/// A connection that stays silent this long is replaced, since a firewall may have dropped it.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// The flow control windows are large, so that a large response needs no extra round trip.
+const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
-const SESSION_CONFIG: SessionConfig = SessionConfig {
-    is_server: false,
-    max_streams: 0,
-    max_header_bytes: 256 << 10,
-    kept_headers: Some(&[OWNER_URL_HEADER, "retry-after"]),
-    // The windows are large, so that a large response needs no extra round trip.
-    stream_window_bytes: 16 << 20,
-    connection_window_bytes: 64 << 20,
-};
-
-#[derive(Default)]
-pub(crate) struct Exchange {
-    /// Has the request's send time.
-    caller: Option<(oneshot::Sender<Result<Response, Error>>, Instant)>,
-    status: Option<StatusCode>,
-    headers: Option<Box<HeaderMap>>,
-    body: Vec<u8>,
+#[derive(Clone)]
+pub(crate) struct Connection {
+    sender: SendRequest<Bytes>,
+    activity: Arc<Mutex<Activity>>,
 }
 
-impl Exchange {
-    /// `is_refused` means that the server says it has not processed the stream.
-    fn fail(self, code: &str, message: &str, is_refused: bool) {
-        let outcome =
-            if is_refused && self.status.is_none() { Outcome::NotApplied } else { Outcome::Unknown };
-        if let Some((sender, _)) = self.caller {
-            _ = sender.send(Err(Error::new(ErrorKind::Connection, code, message, outcome)));
-        }
-    }
+/// Reads and writes a connection's socket.
+pub(crate) struct Driver(h2::client::Connection<Socket>);
+
+/// Detects a silent server. It must be polled by the task of the [`Driver`], which all activity wakes.
+pub(crate) struct Monitor {
+    activity: Arc<Mutex<Activity>>,
+    ping_pong: PingPong,
+    round_trip: Duration,
 }
 
-/// What a connection's requests share with its driver.
-pub(crate) struct ConnectionState {
-    pub session: Session<Exchange>,
-    /// Why no stream can be opened. The connection then ends with its last stream.
-    pub closure_reason: Option<String>,
-    /// Since when the client has expected bytes from the server and received none.
-    pub quiet_since: Option<Instant>,
-    /// `None` once the driver has been woken.
-    pub driver: Option<Waker>,
-    /// Whether the driver has a timer for `next_write_time`.
-    pub is_write_delayed: bool,
-    next_write_time: Option<Instant>,
-    /// The lowest recent latency of a request.
+/// Returns once the server has answered a ping, which follows its `SETTINGS`.
+pub(crate) async fn open_connection(
+    stream: Box<dyn ByteStream>,
+) -> Result<(Connection, Driver, Monitor), h2::Error> {
+    let activity = Arc::new(Mutex::new(Activity::default()));
+    let (sender, mut connection) = h2::client::Builder::new()
+        .enable_push(false)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // A server that resumes after a pause answers any number of cancelled streams, which is no fault.
+        .max_local_error_reset_streams(None)
+        .handshake(Socket::new(stream, activity.clone()))
+        .await?;
+    let mut ping_pong = connection.ping_pong().expect("the connection is new");
+    let start_time = Instant::now();
+    tokio::select! {
+        biased;
+        result = &mut connection => return Err(result.err().unwrap_or_else(|| Reason::CONNECT_ERROR.into())),
+        result = ping_pong.ping(Ping::opaque()) => result?,
+    };
+    let monitor = Monitor { activity: activity.clone(), ping_pong, round_trip: start_time.elapsed() };
+    Ok((Connection { sender, activity }, Driver(connection), monitor))
+}
+
+/// Counts a request as open until it is dropped.
+struct OpenRequest<'a> {
+    activity: &'a Mutex<Activity>,
     latency: Option<Duration>,
 }
 
-impl ConnectionState {
-    pub fn new() -> Self {
-        Self {
-            session: Session::new(SESSION_CONFIG),
-            closure_reason: None,
-            quiet_since: None,
-            driver: None,
-            is_write_delayed: false,
-            next_write_time: None,
-            latency: None,
-        }
-    }
-
-    fn wake_driver(&mut self) {
-        if let Some(driver) = self.driver.take() {
-            driver.wake();
-        }
-    }
-
-    /// Returns the time until which further requests should join the output.
-    pub fn get_write_delay_end(&self, now: Instant) -> Option<Instant> {
-        let output_bytes = self.session.count_output_bytes() + self.session.count_queued_bytes();
-        self.next_write_time.filter(|time| now < *time && output_bytes < MIN_UNDELAYED_BYTES)
-    }
-
-    pub fn take_output(&mut self, now: Instant) -> Vec<u8> {
-        let latency = self.latency.filter(|_| self.session.count_streams() >= LATENCY_DIVISOR as usize);
-        self.next_write_time =
-            latency.map(|latency| now + (latency / LATENCY_DIVISOR).min(MAX_WRITE_INTERVAL));
-        self.session.take_output(|_| {})
-    }
-
-    /// Fails the streams after `last_stream_id`, and all later requests.
-    pub fn fail_streams(&mut self, last_stream_id: u32, message: String, is_refused: bool) {
-        for stream_id in self.session.list_stream_ids().into_iter().filter(|id| *id > last_stream_id) {
-            if let Some(exchange) = self.session.close_stream(stream_id, Reason::CANCEL) {
-                exchange.fail("connection_failed", &message, is_refused);
-            }
-        }
-        self.closure_reason.get_or_insert(message);
-    }
-
-    pub fn handle_event(&mut self, event: Event<Exchange>, now: Instant) {
-        match event {
-            Event::Head { stream_id, head, is_end, .. } => {
-                if let Some(exchange) = self.session.get_state(stream_id) {
-                    exchange.status = head.status;
-                    exchange.headers = (!head.headers.is_empty()).then(|| head.headers.into());
-                }
-                if is_end {
-                    self.complete_exchange(stream_id, Bytes::new(), now);
-                }
-            }
-            Event::Data { stream_id, bytes, is_end } => {
-                self.session.release_data(stream_id, bytes.len());
-                if is_end {
-                    self.complete_exchange(stream_id, bytes, now);
-                } else if let Some(exchange) = self.session.get_state(stream_id) {
-                    exchange.body.extend_from_slice(&bytes);
-                }
-            }
-            Event::Reset { state, reason } => {
-                let message = format!("the stream was reset with code {}", reason.0);
-                state.fail(STREAM_RESET_CODE, &message, reason == Reason::REFUSED_STREAM);
-            }
-            Event::GoAway { last_stream_id, reason } => self.fail_streams(
-                last_stream_id,
-                format!("the server sent GOAWAY with code {}", reason.0),
-                true,
-            ),
-            Event::None | Event::Settings | Event::Pong { .. } => {}
-        }
-    }
-
-    fn complete_exchange(&mut self, stream_id: u32, mut body: Bytes, now: Instant) {
-        let Some(mut exchange) = self.session.close_stream(stream_id, Reason::CANCEL) else { return };
-        let Some(status) = exchange.status else {
-            return exchange.fail(STREAM_RESET_CODE, "the response has no status", false);
-        };
-        if !exchange.body.is_empty() {
-            exchange.body.extend_from_slice(&body);
-            body = exchange.body.into();
-        }
-        if let Some((sender, send_time)) = exchange.caller {
-            let latency = now - send_time;
-            self.latency = Some(
-                self.latency
-                    .map_or(latency, |lowest| latency.min(lowest + lowest / 64 + Duration::from_micros(1))),
-            );
-            _ = sender.send(Ok(Response { status, headers: exchange.headers, body }));
-        }
-    }
-}
-
-/// When it is dropped, the connection ends with its last stream.
-pub(crate) struct Connection(pub Arc<Mutex<ConnectionState>>);
-
-impl Drop for Connection {
+impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
-        let mut state = self.0.lock();
-        state.closure_reason.get_or_insert_default();
-        state.wake_driver();
+        self.activity.lock().record_request_end(self.latency);
     }
 }
 
-/// Resets a stream whose caller has stopped waiting.
-struct CancellationGuard<'a> {
-    state: &'a Mutex<ConnectionState>,
-    stream_id: u32,
-}
-
-impl Drop for CancellationGuard<'_> {
-    fn drop(&mut self) {
-        let mut state = self.state.lock();
-        state.session.close_stream(self.stream_id, Reason::CANCEL);
-        state.wake_driver();
-    }
+fn convert_stream_error(error: h2::Error) -> Error {
+    // h2 reports a GOAWAY only to the streams after the last one that the server may have processed.
+    let is_refusal = error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM);
+    let converted = Error::from_transport(&error, error.is_remote() && is_refusal);
+    if error.is_reset() { Error { code: STREAM_RESET_CODE.to_owned(), ..converted } } else { converted }
 }
 
 impl Connection {
     /// Fails with the outcome `not_applied` if the server has stopped accepting streams, or has refused this one.
-    pub async fn send_request(
-        &self,
-        base_url: &Uri,
-        network: &Network,
-        request: &Request,
-        now: Instant,
-        deadline: Instant,
-    ) -> Result<Response, Error> {
-        let (sender, receiver) = oneshot::channel();
-        let stream_id = {
-            let create_error =
-                |code, message| Error::new(ErrorKind::Connection, code, message, Outcome::NotApplied);
-            let state = &mut *self.0.lock();
-            if let Some(reason) = &state.closure_reason {
-                return Err(create_error("connection_failed", reason.as_str()));
+    pub async fn send_request(mut self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+        let ((head, body), start_time) = (request.into_parts(), Instant::now());
+        self.activity.lock().record_request_start(start_time);
+        let mut open_request = OpenRequest { activity: &self.activity, latency: None };
+        let (response, mut stream) = (self.sender)
+            .send_request(Request::from_parts(head, ()), body.is_empty())
+            .map_err(|error| Error::from_transport(&error, true))?;
+        if !body.is_empty() {
+            // This fails only if the stream has ended, in which case `response` has the reason.
+            _ = stream.send_data(body, true);
+        }
+        let (head, mut body) = response.await.map_err(convert_stream_error)?.into_parts();
+        let convert_error = |error| Error { outcome: Outcome::Unknown, ..convert_stream_error(error) };
+        let mut bytes = body.data().await.transpose().map_err(convert_error)?.unwrap_or_default();
+        if !body.is_end_stream() {
+            let mut buffer = Vec::from(bytes);
+            while let Some(chunk) = body.data().await.transpose().map_err(convert_error)? {
+                _ = body.flow_control().release_capacity(chunk.len());
+                buffer.extend_from_slice(&chunk);
             }
-            let session = &mut state.session;
-            if session.get_peer_max_streams().is_some_and(|limit| session.count_streams() >= limit) {
-                return Err(create_error(STREAM_RESET_CODE, "the server has lowered its stream limit"));
+            bytes = buffer.into();
+        }
+        open_request.latency = Some(start_time.elapsed());
+        drop(open_request);
+        Ok(Response::from_parts(head, bytes))
+    }
+}
+
+impl Driver {
+    /// Runs until the connection has closed, and calls `set_stream_limit` with each new limit of the server.
+    pub async fn run(mut self, set_stream_limit: impl Fn(usize)) {
+        let mut reported_limit = None;
+        poll_fn(|context| {
+            let poll = Pin::new(&mut self.0).poll(context).map(drop);
+            let limit = self.0.max_concurrent_send_streams();
+            if reported_limit.replace(limit) != Some(limit) {
+                set_stream_limit(limit);
             }
-            let stream_id = (session
-                .open_stream(Exchange { caller: Some((sender, now)), ..Exchange::default() }))
-            .ok_or_else(|| create_error("connection_failed", "the stream ids are exhausted"))?;
-            session.send_headers(stream_id, request.body.is_empty(), |block| {
-                let authority = base_url.authority().map_or("", |authority| authority.as_str());
-                block.add_field(":method", request.method.as_str().as_bytes(), Indexing::NameAndValue);
-                block.add_field(
-                    ":scheme",
-                    base_url.scheme_str().unwrap_or_default().as_bytes(),
-                    Indexing::NameAndValue,
-                );
-                block.add_field(":authority", authority.as_bytes(), Indexing::NameAndValue);
-                match base_url.path() {
-                    "/" => block.add_field(":path", request.path.as_str().as_bytes(), Indexing::Name),
-                    prefix => block.add_field(
-                        ":path",
-                        [prefix, request.path.as_str()].concat().as_bytes(),
-                        Indexing::Name,
-                    ),
+            poll
+        })
+        .await;
+    }
+}
+
+impl Monitor {
+    /// Calls `set_silent` whenever the server becomes silent or is heard again. Returns after `MAX_SILENCE`.
+    pub async fn run(mut self, set_silent: impl Fn(bool)) {
+        loop {
+            let quiet_since = self.wait_for_activity(|activity| activity.quiet_since).await;
+            tokio::time::sleep_until(quiet_since + PING_DELAY).await;
+            let detect_bytes =
+                |activity: &Activity| (activity.quiet_since != Some(quiet_since)).then_some(());
+            if detect_bytes(&self.activity.lock()).is_some() {
+                continue;
+            }
+            self.send_ping().await;
+            let timeout = PING_TIMEOUT + 2 * self.round_trip;
+            if tokio::time::timeout(timeout, self.wait_for_activity(detect_bytes)).await.is_err() {
+                set_silent(true);
+                if tokio::time::timeout(MAX_SILENCE, self.wait_for_activity(detect_bytes)).await.is_err() {
+                    return;
                 }
-                request.visit_headers(network, deadline - now, |name, value, indexing| {
-                    block.add_field(name, value, indexing)
-                });
-            });
-            if !request.body.is_empty() {
-                session.send_data(stream_id, &request.body, true);
+                set_silent(false);
             }
-            state.quiet_since.get_or_insert(now);
-            // Tokio's timers round up to a millisecond, so the next request usually ends a delay before the timer does.
-            if !state.is_write_delayed || state.get_write_delay_end(now).is_none() {
-                state.wake_driver();
-            }
-            stream_id
-        };
-        let guard = CancellationGuard { state: &self.0, stream_id };
-        let result = receiver.await.expect("only the guard removes a stream without a result");
-        std::mem::forget(guard);
-        result
+        }
+    }
+
+    /// Returns once the ping has been written, so that a lagging client does not blame the server.
+    async fn send_ping(&mut self) {
+        // h2 allows one ping at a time. If the previous one is still unanswered, it serves as well.
+        _ = self.ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
+        _ = self.ping_pong.send_ping(Ping::opaque());
+        tokio::task::yield_now().await;
+        self.wait_for_activity(|activity| activity.delayed_writer.is_none().then_some(())).await;
+    }
+
+    async fn wait_for_activity<T>(&self, check: impl Fn(&Activity) -> Option<T>) -> T {
+        poll_fn(|_| check(&self.activity.lock()).map_or(Poll::Pending, Poll::Ready)).await
     }
 }

@@ -9,12 +9,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::client::Shared;
 use crate::node::Node;
-use crate::request::{NO_ENTITY_HASH, Request, Response};
+use crate::request::{NO_ENTITY_HASH, Request};
 use crate::retries::Retries;
 use crate::route_table::Route;
 use crate::routes::Routes;
@@ -37,7 +38,7 @@ struct Attempt<'a> {
     is_overdue: bool,
     /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
     send_time: Arc<OnceLock<Instant>>,
-    response: BoxFuture<'a, Result<Response, Error>>,
+    response: BoxFuture<'a, Result<Response<Bytes>, Error>>,
 }
 
 impl Attempt<'_> {
@@ -53,7 +54,7 @@ impl Attempt<'_> {
 }
 
 enum Event<'a> {
-    AttemptEnded(Attempt<'a>, Result<Response, Error>),
+    AttemptEnded(Attempt<'a>, Result<Response<Bytes>, Error>),
     RetryDue,
 }
 
@@ -119,7 +120,7 @@ impl Client {
             } else {
                 error.outcome.max(delivery.retries.outcome)
             };
-            Error { outcome, idempotency_key: request.idempotency_key.clone(), ..error }
+            Error { outcome, idempotency_key: request.get_idempotency_key(), ..error }
         })
     }
 }
@@ -213,11 +214,12 @@ impl<'a> Delivery<'a> {
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
         self.attempts.retain(Attempt::is_sent);
         self.cancel_attempts(1);
-        let Self { request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
+        let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
         let send_time = Arc::new(OnceLock::new());
         let response = Box::pin({
             let (node, send_time) = (node.clone(), send_time.clone());
-            async move { node.send_request(entity_hash, start_time..deadline, request, &send_time).await }
+            let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
+            async move { node.send_request(entity_hash, start_time..deadline, build_request, &send_time).await }
         });
         let is_direct = route.is_some_and(|route| route.is_owner(&node));
         self.attempts.push(Attempt { node, is_direct, is_overdue: false, send_time, response });
@@ -240,19 +242,17 @@ impl<'a> Delivery<'a> {
     fn handle_result(
         &mut self,
         attempt: Attempt<'a>,
-        result: Result<Response, Error>,
+        result: Result<Response<Bytes>, Error>,
     ) -> Result<Option<Bytes>, Error> {
         let result = result.and_then(|response| {
             if let Some(entity) = self.routed_entity {
                 entity.check_route(&attempt.node, &response);
             }
-            match response.status.is_success() {
-                true => Ok(response.body),
-                false => Err(Error::from_http_response(
-                    response.status,
-                    &response.headers.unwrap_or_default(),
-                    &response.body,
-                )),
+            match response.status().is_success() {
+                true => Ok(response.into_body()),
+                false => {
+                    Err(Error::from_http_response(response.status(), response.headers(), response.body()))
+                }
             }
         });
         match result {

@@ -16,7 +16,6 @@ mod client;
 mod cluster_file;
 mod connection;
 mod delivery;
-mod driver;
 mod entity;
 mod error;
 mod network;
@@ -26,6 +25,7 @@ mod retries;
 mod route_discovery;
 mod route_table;
 mod routes;
+mod socket;
 mod sql;
 mod stream_queue;
 

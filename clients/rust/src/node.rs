@@ -6,17 +6,18 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use http::uri::Scheme;
-use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use bytes::Bytes;
+use http::uri::{PathAndQuery, Scheme};
+use http::{Request, Response, StatusCode, Uri};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::connection::{Connection, STREAM_RESET_CODE};
-use crate::driver::{Driver, PING_DELAY, PING_TIMEOUT, Status, open_connection};
+use crate::connection::{
+    Connection, Driver, Monitor, PING_DELAY, PING_TIMEOUT, STREAM_RESET_CODE, open_connection,
+};
 use crate::network::Network;
-use crate::request::{Request, Response};
 use crate::stream_queue::StreamQueue;
 use crate::{Error, ErrorKind, Outcome};
 
@@ -29,7 +30,7 @@ const MAX_HTTP1_CONNECTIONS: usize = 4096;
 
 #[derive(Clone)]
 enum Transport {
-    Http2(Arc<Connection>),
+    Http2(Connection),
     Http1,
 }
 
@@ -150,32 +151,31 @@ impl Node {
         Error::new(ErrorKind::Connection, "connection_failed", message, Outcome::NotApplied)
     }
 
-    /// Sends `request` once its entity's turn has come and the node is connected. If this
+    /// Sends the result of `build_request`, whose URI is only a path, once its entity's turn has come and the node is connected. If this
     /// future is dropped before it has set `send_time`, the request has not left the client.
     pub async fn send_request(
         self: &Arc<Self>,
         entity_hash: u64,
         lifetime: Range<Instant>,
-        request: &Request,
+        build_request: impl FnOnce(Instant) -> Request<Bytes>,
         send_time: &OnceLock<Instant>,
-    ) -> Result<Response, Error> {
-        let mut permit = self.queue.acquire_permit(entity_hash, lifetime.clone()).await;
+    ) -> Result<Response<Bytes>, Error> {
+        let mut permit = self.queue.acquire_permit(entity_hash, lifetime).await;
         let open_transport = self.state.borrow().get_transport();
         let (transport, generation) = match open_transport {
             Some(transport) => transport,
             None => Box::pin(self.wait_for_transport()).await?,
         };
-        let now = *send_time.get_or_init(Instant::now);
+        let mut request = build_request(*send_time.get_or_init(Instant::now));
+        *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
         let result = match transport {
-            Transport::Http2(connection) => {
-                connection.send_request(&self.url, &self.network, request, now, lifetime.end).await
-            }
-            Transport::Http1 => Box::pin(self.send_over_http1(request, lifetime.end - now)).await,
+            Transport::Http2(connection) => connection.send_request(request).await,
+            Transport::Http1 => Box::pin(self.send_over_http1(request)).await,
         };
         match &result {
             Ok(response) => {
                 permit.is_refused =
-                    matches!(response.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::GATEWAY_TIMEOUT)
+                    matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::GATEWAY_TIMEOUT)
             }
             Err(error) if error.code == STREAM_RESET_CODE => {}
             // A server that closes a connection in good order may well accept the next one.
@@ -188,16 +188,22 @@ impl Node {
         result
     }
 
-    async fn send_over_http1(&self, request: &Request, remaining_time: Duration) -> Result<Response, Error> {
-        let mut headers = HeaderMap::new();
-        request.visit_headers(&self.network, remaining_time, |name, value, _| {
-            headers.insert(name, HeaderValue::from_bytes(value).expect("the token and the key were checked"));
-        });
-        let builder =
-            self.network.http.request(request.method.clone(), format_url(&self.url, request.path.as_str()));
-        let mut source = builder.headers(headers).body(request.body.clone()).send().await?;
-        let headers = Some(std::mem::take(source.headers_mut()).into());
-        Ok(Response { status: source.status(), headers, body: source.bytes().await? })
+    fn resolve_path(&self, path: Uri) -> Result<Uri, Error> {
+        let mut parts = path.into_parts();
+        if let (prefix @ [_, _, ..], Some(path)) = (self.url.path().as_bytes(), &mut parts.path_and_query) {
+            *path = PathAndQuery::try_from([prefix, path.as_str().as_bytes()].concat())
+                .map_err(Error::invalid_request)?;
+        }
+        (parts.scheme, parts.authority) = (self.url.scheme().cloned(), self.url.authority().cloned());
+        Uri::from_parts(parts).map_err(Error::invalid_request)
+    }
+
+    async fn send_over_http1(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+        let mut source = self.network.http.execute(request.try_into()?).await?;
+        let (status, headers) = (source.status(), std::mem::take(source.headers_mut()));
+        let mut response = Response::new(source.bytes().await?);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
     }
 
     async fn wait_for_transport(self: &Arc<Self>) -> Result<(Transport, u64), Error> {
@@ -257,7 +263,7 @@ impl ConnectionTask {
         if let Some(node) =
             self.node.upgrade().filter(|node| node.state.borrow().generation == self.generation)
         {
-            // With a limit of 0, no request would ever notice the connection's end.
+            // With a limit of 0, no request would ever notice the connection's end. h2 holds the one stream back.
             node.queue.set_limit(limit.max(1));
         }
     }
@@ -278,26 +284,27 @@ impl ConnectionTask {
                 self.set_stream_limit(MAX_HTTP1_CONNECTIONS);
                 self.open_link(Transport::Http1);
             }
-            Ok(Some((connection, driver))) => {
-                self.open_link(Transport::Http2(connection.into()));
-                driver.run(|status| self.set_status(status)).await;
+            Ok(Some((connection, driver, monitor))) => {
+                self.open_link(Transport::Http2(connection));
+                let mut driver = pin!(driver.run(|limit| self.set_stream_limit(limit)));
+                tokio::select! {
+                    biased;
+                    () = &mut driver => return,
+                    () = monitor.run(|is_silent| self.update_state(|state| state.set_silent(is_silent))) => {}
+                }
+                // New requests get a new connection. The open ones can still be answered on this one.
+                self.update_state(State::close_link);
+                driver.await;
             }
-        }
-    }
-
-    fn set_status(&self, status: Status) {
-        match status {
-            Status::Open { stream_limit } => {
-                self.update_state(|state| state.set_silent(false));
-                self.set_stream_limit(stream_limit);
-            }
-            Status::Silent => self.update_state(|state| state.set_silent(true)),
-            Status::Closing => self.update_state(State::close_link),
         }
     }
 
     /// Returns `None` if the server is to be reached over HTTP/1.1.
-    async fn connect(&self, url: &Uri, network: &Network) -> io::Result<Option<(Connection, Driver)>> {
+    async fn connect(
+        &self,
+        url: &Uri,
+        network: &Network,
+    ) -> io::Result<Option<(Connection, Driver, Monitor)>> {
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
         let socket = self.run_step(TcpStream::connect((host, port))).await??;
@@ -317,7 +324,7 @@ impl ConnectionTask {
         if stream.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Ok(None);
         }
-        self.run_step(open_connection(Box::new(stream))).await?.map(Some)
+        self.run_step(open_connection(Box::new(stream))).await?.map(Some).map_err(io::Error::other)
     }
 
     /// Runs one round trip of the handshake. A slow one makes the node silent, so that calls go elsewhere meanwhile.

@@ -37,7 +37,6 @@ use crate::routes::{ClientId, call_method, split_call_path};
 
 mod connection;
 mod http2;
-mod http2_body;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;

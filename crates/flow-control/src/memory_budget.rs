@@ -67,13 +67,6 @@ impl MemoryCharge {
         self.byte_count
     }
 
-    pub fn set_byte_count(&mut self, byte_count: usize) {
-        let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
-        if byte_count != previous_count {
-            self.budget.used_bytes.fetch_add(byte_count.wrapping_sub(previous_count), Relaxed);
-        }
-    }
-
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.byte_count += byte_count;
         self.budget.used_bytes.fetch_add(byte_count, Relaxed);

@@ -1,4 +1,4 @@
-//! The output that a client connection has not sent, and whether its client has stopped reading.
+//! What a client connection may read, and the output that it has not sent.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -32,6 +32,8 @@ pub(crate) async fn wait_for_stall_timeout(memory: &MemoryBudget, timeout: Durat
 pub(super) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
+    /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
+    pub read_quota: AtomicUsize,
     written_bytes: AtomicUsize,
     unsent_bytes: AtomicUsize,
     memory: Arc<MemoryBudget>,
@@ -60,6 +62,7 @@ impl Connection {
         Arc::new(Self {
             client_id,
             request_count: AtomicUsize::new(0),
+            read_quota: AtomicUsize::new(usize::MAX),
             written_bytes: AtomicUsize::new(0),
             unsent_bytes: AtomicUsize::new(0),
             memory,
@@ -74,11 +77,6 @@ impl Connection {
             connection: self.clone(),
             bytes,
         })
-    }
-
-    /// For a connection that charges its own buffers instead of calling `charge_output`.
-    pub fn set_unsent_bytes(&self, byte_count: usize) {
-        self.unsent_bytes.store(byte_count, Relaxed);
     }
 
     /// Runs `exchange` until it ends or the client has stopped reading. No timer runs while all output is sent.
@@ -127,7 +125,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             buffer.put_slice(&self.prefix.split_to(byte_count));
             return Poll::Ready(Ok(()));
         }
-        Pin::new(&mut self.inner).poll_read(context, buffer)
+        let (read_quota, initial_bytes) = (self.connection.read_quota.load(Relaxed), buffer.filled().len());
+        if read_quota == 0 {
+            return Poll::Pending;
+        }
+        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        self.connection
+            .read_quota
+            .store(read_quota.saturating_sub(buffer.filled().len() - initial_bytes), Relaxed);
+        Poll::Ready(Ok(()))
     }
 }
 
