@@ -97,22 +97,19 @@ impl EvictionClock {
     }
 }
 
-/// The size of a small database of `page_count` pages, or 0 for a larger one.
-fn count_small_bytes(page_count: u32) -> u64 {
-    let size_bytes = u64::from(page_count) * PAGE_BYTES as u64;
-    if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 }
-}
-
 /// Returns the slot's part of `EvictionClock::small_database_bytes`, or `None` if it has left its partition's table.
 fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
     let partition = &slot.partition;
     if partition.is_closed() {
         return None;
     }
-    let Some(mut state) = slot.state.try_lock() else {
-        return Some(count_small_bytes(slot.gate.lock().get_confirmed_metadata().page_count));
+    // On a busy host, most new slots still wait for their first turn. An unknown size counts as the largest, since too
+    // low a sum would stop the hand that corrects it.
+    let Some(mut state) = slot.state.try_lock() else { return Some(MAX_SMALL_DATABASE_BYTES) };
+    let counted_bytes = match state.stored {
+        None if reason == VisitReason::Admission => MAX_SMALL_DATABASE_BYTES,
+        _ => state.drop_database_if_unused(slot, reason),
     };
-    let counted_bytes = state.drop_database_if_unused(slot, reason);
     if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
         // New references come only from the table, so with these two gone no job can reach the slot.
         let mut table = partition.table.lock();
@@ -131,7 +128,8 @@ impl EntityState {
         if !stored.exists() && stored.metadata.page_count > 0 && self.is_idle() {
             spawn_page_cleanup(slot);
         }
-        let mut counted_bytes = count_small_bytes(stored.metadata.page_count);
+        let size_bytes = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64;
+        let mut counted_bytes = if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 };
         let is_victim = match reason {
             _ if self.instance.is_none() && !stored.exists() => true,
             // An entity that fills the cache by itself can write again only after it has been dropped.
