@@ -36,6 +36,8 @@ pub(super) struct FragmentWindow {
     window_bytes: u64,
     max_window_bytes: u64,
     shared_batch_bytes: u64,
+    /// The factor by which CPU load lengthens the time between batches. Their size grows with it.
+    pub load_factor: f64,
     base_latency: Option<Duration>,
     sharing_end_time: Duration,
     last_batch_time: Duration,
@@ -53,6 +55,7 @@ impl FragmentWindow {
             window_bytes: INITIAL_WINDOW_BYTES.min(max_window_bytes),
             max_window_bytes,
             shared_batch_bytes: 2 * (config.fragment_kib << 10),
+            load_factor: 1.0,
             base_latency: None,
             sharing_end_time: Duration::ZERO,
             last_batch_time: Duration::ZERO,
@@ -69,7 +72,8 @@ impl FragmentWindow {
     /// The fragment bytes of a batch at `now` that spread the window evenly over a round trip.
     pub fn get_paced_bytes(&self, now: Duration) -> u64 {
         // A small commit is acknowledged only once its whole batch is sent, checksummed and written.
-        let max_bytes = if now < self.sharing_end_time { self.shared_batch_bytes } else { MAX_BATCH_BYTES };
+        let shared_bytes = ((self.shared_batch_bytes as f64 * self.load_factor) as u64).min(MAX_BATCH_BYTES);
+        let max_bytes = if now < self.sharing_end_time { shared_bytes } else { MAX_BATCH_BYTES };
         let elapsed_us = now.saturating_sub(self.last_batch_time).as_micros();
         let latency_us = self.base_latency.unwrap_or(Duration::MAX).as_micros().max(1);
         let bytes = u128::from(self.window_bytes) * elapsed_us / latency_us;

@@ -50,10 +50,9 @@ impl<T> LogWriter<T> {
     pub(super) fn get_quorum_round_time(&self) -> Option<Duration> {
         self.quorum_waiters.back().filter(|(number, _)| *number > self.round.number)?;
         let is_idle = self.get_confirmed_round() == self.round;
-        Some(
-            self.round.send_time
-                + Duration::from_micros(if is_idle { 0 } else { self.config.batch_interval_us }),
-        )
+        let interval =
+            self.pacer.get_interval(Duration::ZERO).max(Duration::from_micros(self.config.batch_interval_us));
+        Some(self.round.send_time + if is_idle { Duration::ZERO } else { interval })
     }
 
     pub(super) fn send_due_heartbeat(&mut self, now: Duration) {

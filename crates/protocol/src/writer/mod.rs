@@ -252,6 +252,7 @@ impl<T> LogWriter<T> {
         let members = &self.membership.members;
         let relay_sum: usize = members.iter().map(|member| usize::from(member.idle_cpu_percent)).sum();
         self.pacer.set_idle_cpu_percent(idle_cpu_percent.min((relay_sum / members.len()) as u8));
+        self.fragment_window.load_factor = self.pacer.get_load_factor();
     }
 
     /// While this is set, relays that can read the log's manifest for some time recover the log.

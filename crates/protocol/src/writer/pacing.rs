@@ -2,8 +2,8 @@
 //!
 //! A batch costs five messages, five syncs and five acknowledgements, whatever its size. Batches are therefore spaced
 //! by a fraction of the latency that their commits have anyway: the quorum's round trip, and the time for which their
-//! calls were queued. The fraction is inversely proportional to the idle share of the CPU, because the CPU time of a
-//! batch delays other work more as that share falls. See journal/log-batching.md.
+//! calls were queued. The fraction grows as the idle share of the CPU falls, because the CPU time of a batch then delays
+//! other work more. See journal/log-batching.md.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use super::LogWriterConfig;
 
 /// On idle machines, waiting for a batch adds at most one part in this many to a commit's latency.
 const LATENCY_DIVISOR: u32 = 12;
-/// A lower idle share counts as this one, so that waiting for a batch never adds more than a third to a latency.
-const MIN_IDLE_CPU_PERCENT: u8 = 25;
+/// Without any idle CPU time, waiting for a batch adds at most half to a commit's latency.
+const MAX_LOAD_FACTOR: f64 = LATENCY_DIVISOR as f64 / 2.0;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
 const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The estimate of the round trip rises by a sample's excess divided by this, so that one stall hardly moves it.
@@ -28,7 +28,8 @@ pub(super) struct Pacer {
     /// The shortest queue time among the commits since the last batch.
     min_queue_time: Option<Duration>,
     last_batch_time: Option<Duration>,
-    idle_cpu_percent: u8,
+    /// Multiplies every interval. It is 1 on idle machines.
+    load_factor: f64,
 }
 
 impl Pacer {
@@ -36,13 +37,19 @@ impl Pacer {
         Self {
             min_interval: Duration::from_micros(config.batch_interval_us),
             max_interval: Duration::from_micros(config.max_batch_interval_us),
-            idle_cpu_percent: 100,
+            load_factor: 1.0,
             ..Self::default()
         }
     }
 
+    /// Queueing delay is inversely proportional to the idle share, so its growth per unit of additional work is
+    /// inversely proportional to the square of that share.
     pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
-        self.idle_cpu_percent = idle_cpu_percent.clamp(MIN_IDLE_CPU_PERCENT, 100);
+        self.load_factor = (100.0 / f64::from(idle_cpu_percent)).powi(2).clamp(1.0, MAX_LOAD_FACTOR);
+    }
+
+    pub fn get_load_factor(&self) -> f64 {
+        self.load_factor
     }
 
     /// `queue_time` is how long the commit's request waited for its entity.
@@ -63,15 +70,17 @@ impl Pacer {
         self.round_trip -= self.round_trip.saturating_sub(round_trip) / ROUND_TRIP_FALL_DIVISOR;
     }
 
+    /// The time between two batches that are not full, or between two quorum rounds.
+    pub fn get_interval(&self, queue_time: Duration) -> Duration {
+        ((self.round_trip + queue_time) / LATENCY_DIVISOR).mul_f64(self.load_factor).min(self.max_interval)
+    }
+
     /// `is_idle` means that every earlier batch is confirmed.
     pub fn get_batch_time(&self, is_full: bool, is_idle: bool) -> Duration {
         let interval = match (is_full, is_idle) {
             (true, true) => Duration::ZERO,
-            (true, false) => MIN_FULL_BATCH_INTERVAL,
-            (false, _) => {
-                let latency = self.round_trip + self.min_queue_time.unwrap_or_default();
-                (latency * 100 / (LATENCY_DIVISOR * u32::from(self.idle_cpu_percent))).min(self.max_interval)
-            }
+            (true, false) => MIN_FULL_BATCH_INTERVAL.mul_f64(self.load_factor),
+            (false, _) => self.get_interval(self.min_queue_time.unwrap_or_default()),
         };
         let min_interval = if is_idle { Duration::ZERO } else { self.min_interval };
         self.last_batch_time.map_or(Duration::ZERO, |time| time + interval.max(min_interval))

@@ -240,10 +240,10 @@ fn batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recov
 fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_once() {
     for (host_percent, relay_percents, expected_batch_count) in [
         (100, [100; 5], 1000),
-        (50, [100; 5], 583),
-        (100, [10, 30, 50, 70, 90], 583),
-        (30, [50; 5], 350),
-        (0, [0; 5], 292),
+        (70, [100; 5], 571),
+        (100, [10, 30, 50, 70, 90], 292),
+        (60, [80; 5], 420),
+        (0, [0; 5], 195),
     ] {
         let mut harness = Harness::start(5);
         for (relay, percent) in harness.relays.iter_mut().zip(relay_percents) {
