@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use pindb_protocol::{NodeId, SiteId};
 
+use crate::Lane;
 use crate::delay_queue::DelayQueue;
+use crate::handshake::Direction;
 
 const RESET_DELAY: Duration = Duration::from_secs(2);
 
@@ -52,9 +54,22 @@ impl SimulatedConditions {
         self.delay_queue.schedule_action(RESET_DELAY, Box::new(reset));
     }
 
-    /// Runs `transmit` after the one-way delay to `site`.
-    pub(crate) fn schedule_transmit(&self, site: &SiteId, transmit: impl FnOnce() + Send + 'static) {
-        let delay = self.faults.read().delay + self.round_trips.get(site).copied().unwrap_or_default() / 2;
+    /// The delay of the frames that this node sends on a connection with `site`.
+    ///
+    /// Each delayed frame wakes a thread, which a real network would not. The log's messages are nearly all answered on
+    /// their own connection, so the side that opened it applies the whole round trip.
+    pub(crate) fn get_link_delay(&self, site: &SiteId, lane: Lane, direction: Direction) -> Duration {
+        let round_trip = self.round_trips.get(site).copied().unwrap_or_default();
+        match (lane, direction) {
+            (Lane::Log | Lane::Lease, Direction::Outgoing) => round_trip,
+            (Lane::Log | Lane::Lease, Direction::Incoming) => Duration::ZERO,
+            (Lane::Control | Lane::Calls | Lane::Bulk, _) => round_trip / 2,
+        }
+    }
+
+    /// Runs `transmit` after `link_delay` and the delay of the current faults.
+    pub(crate) fn schedule_transmit(&self, link_delay: Duration, transmit: impl FnOnce() + Send + 'static) {
+        let delay = self.faults.read().delay + link_delay;
         if delay.is_zero() {
             transmit();
         } else {

@@ -71,6 +71,7 @@ struct Link {
     node_id: NodeId,
     address: PeerAddress,
     conditions: Option<Arc<SimulatedConditions>>,
+    simulated_delay: Duration,
     queue: SendQueue,
     pending_requests: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, RequestError>>>>,
     was_used: AtomicBool,
@@ -83,7 +84,7 @@ impl Link {
             None => self.queue_frame(frame),
             Some(conditions) if conditions.can_send_to(&self.node_id) => {
                 let link = self.clone();
-                conditions.schedule_transmit(&self.address.site, move || link.queue_frame(frame));
+                conditions.schedule_transmit(self.simulated_delay, move || link.queue_frame(frame));
             }
             Some(conditions) => self.drop_frame(&frame, conditions),
         }
@@ -222,7 +223,7 @@ impl TcpNetwork {
         let (peer, address, lane) =
             (connection.peer.instance.clone(), connection.peer.address.clone(), connection.lane);
         let guard = LinkGuard {
-            link: self.create_link(&peer.node_id, &address, lane),
+            link: self.create_link(&peer.node_id, &address, lane, Direction::Incoming),
             request_error: RequestError::NoReply,
         };
         let _ = connection
@@ -327,11 +328,20 @@ impl TcpNetwork {
         }
     }
 
-    fn create_link(&self, node_id: &NodeId, address: &PeerAddress, lane: Lane) -> Arc<Link> {
+    fn create_link(
+        &self,
+        node_id: &NodeId,
+        address: &PeerAddress,
+        lane: Lane,
+        direction: Direction,
+    ) -> Arc<Link> {
         Arc::new(Link {
             node_id: node_id.clone(),
             address: address.clone(),
             conditions: self.conditions.clone().filter(|_| *node_id != self.node_id),
+            simulated_delay: self.conditions.as_ref().map_or(Duration::ZERO, |conditions| {
+                conditions.get_link_delay(&address.site, lane, direction)
+            }),
             queue: SendQueue::new(lane == Lane::Calls),
             pending_requests: Mutex::default(),
             was_used: AtomicBool::new(true),
@@ -347,7 +357,7 @@ impl TcpNetwork {
         let mut peers = self.peers.write();
         let peer = peers.get_mut(node_id)?;
         if peer.links[lane as usize].is_none() {
-            let link = self.create_link(node_id, &peer.address, lane);
+            let link = self.create_link(node_id, &peer.address, lane, Direction::Outgoing);
             let guard = LinkGuard { link: link.clone(), request_error: RequestError::NotSent };
             self.tasks.spawn(self.this.upgrade()?.run_outgoing_link(guard, lane, peer.earliest_connect_time));
             peer.links[lane as usize] = Some(link);

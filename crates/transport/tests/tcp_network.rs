@@ -148,6 +148,21 @@ async fn simulates_latency_and_isolation() {
     request_echo(&client, "server", "x".into(), TIMEOUT).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_request_takes_the_simulated_round_trip_on_every_lane() {
+    let round_trip = Duration::from_millis(40);
+    let round_trips = ["client", "server"].map(|site| (site.into(), round_trip));
+    let conditions = Arc::new(SimulatedConditions::new(round_trips.into()).unwrap());
+    let client = start_node("client", "secret", TlsMode::Auto, Some(conditions.clone())).await;
+    let server = start_node("server", "secret", TlsMode::Auto, Some(conditions)).await;
+    client.network.set_address(&"server".into(), server.address.clone());
+    for lane in [Lane::Control, Lane::Log, Lane::Calls, Lane::Bulk, Lane::Lease] {
+        let start_time = Instant::now();
+        client.network.request(&"server".into(), Service::Probe, lane, Bytes::new(), TIMEOUT).await.unwrap();
+        assert!(start_time.elapsed() >= round_trip, "{lane:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_goes_back_on_the_connection_of_its_recipient() {
     for tls_mode in [TlsMode::Never, TlsMode::Always] {
