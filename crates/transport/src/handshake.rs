@@ -2,13 +2,15 @@
 //!
 //! Every connection starts with its lane's code, a mutual TLS handshake and one `Hello` in each direction. A
 //! connection that needs no encryption then continues on the bare socket, so that there is one authentication
-//! mechanism. The handshake runs in the caller's task, but the socket belongs to the lane's runtime.
+//! mechanism. The handshake runs on the caller's runtime, since a slow disk blocks the relay's. The socket then moves to
+//! its lane's runtime.
 //!
 //! Acceptance (C1) adds no round trip. The server's decision follows its `Hello`. The client sends its first frame
 //! only if both have accepted, and the server sends no frame before that one.
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,12 +81,6 @@ pub(crate) struct Hello {
 #[error("the peer refused this process: {0}")]
 pub(crate) struct RefusedByPeer(pub Refusal);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Direction {
-    Incoming,
-    Outgoing,
-}
-
 type Socket = BufReader<TcpStream>;
 pub(crate) type Reader = Pin<Box<dyn AsyncRead + Send>>;
 pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
@@ -140,11 +136,10 @@ impl Handshaker {
 
     pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
         let connection = timeout(HANDSHAKE_TIMEOUT, async {
-            let (mut socket, tasks) =
-                self.prepare_socket(TcpStream::connect(address).await?, lane, Direction::Outgoing)?;
+            let mut socket = configure_socket(TcpStream::connect(address).await?, lane)?;
             socket.write_u8(lane as u8).await?;
             let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
-            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), lane, tasks).await
+            self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), lane).await
         })
         .await??;
         let actual_id = &connection.peer.instance.node_id;
@@ -157,39 +152,29 @@ impl Handshaker {
     pub async fn accept(&self, mut socket: TcpStream) -> io::Result<Connection> {
         timeout(HANDSHAKE_TIMEOUT, async {
             let lane = LANES.get(usize::from(socket.read_u8().await?)).ok_or(io::ErrorKind::InvalidData)?;
-            let (socket, tasks) = self.prepare_socket(socket, *lane, Direction::Incoming)?;
-            self.exchange_hellos(self.acceptor.accept(socket).await?.into(), *lane, tasks).await
+            let socket = configure_socket(socket, *lane)?;
+            self.exchange_hellos(self.acceptor.accept(socket).await?.into(), *lane).await
         })
         .await?
     }
 
-    fn prepare_socket(
-        &self,
-        socket: TcpStream,
-        lane: Lane,
-        direction: Direction,
-    ) -> io::Result<(Socket, TaskScope)> {
+    /// Registers the socket with its lane's runtime, and returns that runtime's scope.
+    fn move_to_lane_runtime(&self, stream: &mut TlsStream<Socket>, lane: Lane) -> io::Result<TaskScope> {
         let tasks = match lane {
             Lane::Lease => self.tasks.to_lease_scope(),
             Lane::Calls => self.tasks.select_call_scope(),
-            Lane::Log if direction == Direction::Incoming => self.tasks.to_relay_scope(),
+            Lane::Log if matches!(stream, TlsStream::Server(_)) => self.tasks.to_relay_scope(),
             Lane::Control | Lane::Log | Lane::Bulk => self.tasks.clone(),
         };
-        let socket = configure_socket(socket)?.into_std()?;
+        let socket = stream.get_mut().0.get_mut();
         let _guard = tasks.get_runtime().enter();
-        // Every read bypasses a buffer of one byte.
-        let buffer_bytes = if matches!(lane, Lane::Log | Lane::Bulk) { TLS_READ_BUFFER_BYTES } else { 1 };
-        Ok((BufReader::with_capacity(buffer_bytes, TcpStream::from_std(socket)?), tasks.clone()))
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(tasks.clone())
     }
 
     /// The server writes last and never sends unprompted, so neither side's TLS layer can read
     /// ahead into bytes of the bare socket.
-    async fn exchange_hellos(
-        &self,
-        mut stream: TlsStream<Socket>,
-        lane: Lane,
-        tasks: TaskScope,
-    ) -> io::Result<Connection> {
+    async fn exchange_hellos(&self, mut stream: TlsStream<Socket>, lane: Lane) -> io::Result<Connection> {
         let requires_encryption =
             self.tls_mode.requires_encryption(stream.get_ref().0.get_ref().peer_addr()?.ip());
         let hello =
@@ -204,6 +189,7 @@ impl Handshaker {
             tokio::time::sleep(BLOCK_POLL_INTERVAL).await;
         }
         self.exchange_acceptance(&mut stream, &hello, &peer.instance).await?;
+        let tasks = self.move_to_lane_runtime(&mut stream, lane)?;
         if requires_encryption || peer.requires_encryption {
             let (reader, writer) = tokio::io::split(stream);
             return Ok(Connection { peer, lane, reader: Box::pin(reader), writer: Box::pin(writer), tasks });
@@ -245,12 +231,14 @@ impl Handshaker {
     }
 }
 
-fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
+fn configure_socket(socket: TcpStream, lane: Lane) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE_TIME)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_DATA_TIMEOUT_MS)?;
-    Ok(socket)
+    // Every read bypasses a buffer of one byte.
+    let buffer_bytes = if matches!(lane, Lane::Log | Lane::Bulk) { TLS_READ_BUFFER_BYTES } else { 1 };
+    Ok(BufReader::with_capacity(buffer_bytes, socket))
 }
 
 async fn write_message(stream: &mut TlsStream<Socket>, message: &impl Serialize) -> io::Result<()> {

@@ -8,7 +8,7 @@ use pindb_protocol::{NodeId, SiteId};
 
 use crate::Lane;
 use crate::delay_queue::DelayQueue;
-use crate::handshake::Direction;
+use crate::tcp_network::Direction;
 
 const RESET_DELAY: Duration = Duration::from_secs(2);
 

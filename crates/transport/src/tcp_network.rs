@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::codec::FramedRead;
 
 use crate::frame::{Frame, FrameDecoder, FrameKind, SERVICES};
-use crate::handshake::{Connection, Direction, Handshaker, RefusedByPeer};
+use crate::handshake::{Connection, Handshaker, RefusedByPeer};
 use crate::network::{LANES, MAX_QUEUED_CLOSED_PORTS};
 use crate::send_queue::SendQueue;
 use crate::{
@@ -64,6 +64,12 @@ struct Peer {
     /// Indexed by lane.
     links: [Option<Arc<Link>>; LANES.len()],
     earliest_connect_time: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Incoming,
+    Outgoing,
 }
 
 /// The sending side of one connection.
