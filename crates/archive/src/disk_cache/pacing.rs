@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 
 use crate::Archive;
 
-/// The full rate applies from this many idle cores, and falls linearly to `MIN_RATE_FRACTION` over one core.
-const FULL_RATE_IDLE_CORES: f64 = 1.8;
+/// Below this many idle cores, the rate is proportional to them, so downloads take a fixed share of the idle CPU time.
+const FULL_RATE_IDLE_CORES: f64 = 1.5;
 /// A busy host must still keep up with the new segments of its partitions.
 const MIN_RATE_FRACTION: f64 = 0.125;
 
@@ -27,7 +27,7 @@ impl Default for DownloadPacer {
 impl Archive {
     /// Adapts the rate of a standby's downloads to the host's recent number of `idle_cores`.
     pub fn adapt_download_rate(&self, idle_cores: f64) {
-        let fraction = (1.0 + idle_cores - FULL_RATE_IDLE_CORES).clamp(MIN_RATE_FRACTION, 1.0);
+        let fraction = (idle_cores / FULL_RATE_IDLE_CORES).clamp(MIN_RATE_FRACTION, 1.0);
         *self.shared.download_pacer.rate_fraction.lock() = fraction;
     }
 
