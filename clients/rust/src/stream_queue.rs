@@ -9,13 +9,24 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// An entity's window shrinks by one per refusal, so it settles where the server refuses one call in nine.
-const WINDOW_GROWTH_PER_RESPONSE: f64 = 1.0 / 8.0;
+/// A slower response suggests that the server's queue is at least half full.
+const MAX_FAST_LATENCY: Duration = Duration::from_millis(100);
 /// A window that has not changed for this long grows by one, so that long calls that fill it cannot block their entity.
 const WINDOW_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Orders the waiting entities: by their open streams, then by the time of their last turn. The last field is the entity's hash.
 type Turn = (usize, u64, u64);
+
+/// A window shrinks by one per refusal, so it settles where the server refuses about one call in 33.
+fn compute_window_growth(latency: Duration, remaining_time: Duration) -> f64 {
+    if latency > remaining_time / 3 {
+        0.0
+    } else if latency > MAX_FAST_LATENCY {
+        1.0 / 32.0
+    } else {
+        1.0 / 8.0
+    }
+}
 
 struct Waiter {
     grant: oneshot::Sender<()>,
@@ -111,6 +122,7 @@ pub(crate) struct StreamPermit<'a> {
     entity_hash: u64,
     /// Present until the permit is granted.
     grant: Option<oneshot::Receiver<()>>,
+    grant_time: Instant,
     deadline: Instant,
     /// Whether the server answered 429 or 504.
     pub is_refused: bool,
@@ -143,15 +155,21 @@ impl StreamQueue {
                 Some(receiver)
             })
         };
-        let mut permit =
-            StreamPermit { queue: self, entity_hash, grant, deadline: lifetime.end, is_refused: false };
+        let mut permit = StreamPermit {
+            queue: self,
+            entity_hash,
+            grant,
+            grant_time: Instant::now(),
+            deadline: lifetime.end,
+            is_refused: false,
+        };
         if let Some(grant) = &mut permit.grant {
             while tokio::time::timeout(WINDOW_STALL_TIMEOUT, &mut *grant).await.is_err() {
                 let mut state = self.0.lock();
                 state.update_entity(entity_hash, |entity| entity.widen_window(1.0, WINDOW_STALL_TIMEOUT));
                 state.start_waiters();
             }
-            permit.grant = None;
+            (permit.grant, permit.grant_time) = (None, Instant::now());
         }
         permit
     }
@@ -159,14 +177,15 @@ impl StreamQueue {
 
 impl Drop for StreamPermit<'_> {
     fn drop(&mut self) {
-        let mut state = self.queue.0.lock();
+        let (now, mut state) = (Instant::now(), self.queue.0.lock());
+        let growth = compute_window_growth(now - self.grant_time, self.deadline - now);
         let is_granted = self.grant.take().is_none_or(|mut grant| grant.try_recv().is_ok());
         state.update_entity(self.entity_hash, |entity| {
             entity.open_count -= usize::from(is_granted);
-            if self.is_refused || (is_granted && Instant::now() >= self.deadline) {
+            if self.is_refused || (is_granted && now >= self.deadline) {
                 entity.window = Some((entity.open_count.max(1) as f64, Instant::now()));
-            } else if is_granted {
-                entity.widen_window(WINDOW_GROWTH_PER_RESPONSE, Duration::ZERO);
+            } else if is_granted && growth > 0.0 {
+                entity.widen_window(growth, Duration::ZERO);
             }
         });
         state.start_waiters();
@@ -241,7 +260,19 @@ mod tests {
         assert!(acquire_all(&queue, 1).is_empty());
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn slow_responses_widen_the_window_less() {
+        for (latency, expected_count) in [(Duration::ZERO, 45), (TIMEOUT / 8, 41), (TIMEOUT / 2, 40)] {
+            let queue = StreamQueue::new(100);
+            let mut permits = acquire_all(&queue, 1);
+            permits.drain(41..).for_each(|mut permit| permit.is_refused = true);
+            tokio::time::advance(latency).await;
+            permits.truncate(1);
+            assert_eq!(acquire_all(&queue, 1).len(), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_refusal_narrows_only_its_entity_and_responses_widen_it() {
         let queue = StreamQueue::new(100);
         let mut permits = acquire_all(&queue, 1);

@@ -2,7 +2,7 @@
 import { type Connection, type Connector, MAX_HANDSHAKE_STEP_MS, type ResultHandler } from "./connection.ts";
 import { createConnectionError, PindbError } from "./error.ts";
 import type { Request, Response } from "./request.ts";
-import { type Permit, StreamQueue } from "./stream-queue.ts";
+import { computeWindowGrowth, type Permit, StreamQueue } from "./stream-queue.ts";
 import { setBackgroundTimeout, type Timer } from "./timer.ts";
 
 const MIN_RECONNECT_INTERVAL_MS = 100;
@@ -58,12 +58,18 @@ export class Attempt {
 
   complete(result: Response | PindbError): void {
     const isRefused = !(result instanceof PindbError) && (result.status === 429 || result.status === 504);
-    if (this.node.queue.releasePermit(this.#permit, isRefused)) this.#handleResult(result);
+    if (this.#releasePermit(isRefused)) this.#handleResult(result);
   }
 
   cancel(): void {
-    const hasTimedOut = performance.now() >= this.#request.deadline;
-    if (this.node.queue.releasePermit(this.#permit, hasTimedOut)) this.#cancelStream?.();
+    if (this.#releasePermit(false)) this.#cancelStream?.();
+  }
+
+  #releasePermit(isRefused: boolean): boolean {
+    const now = performance.now();
+    const remainingMs = this.#request.deadline - now;
+    const windowGrowth = computeWindowGrowth(now - (this.sendTime ?? now), remainingMs);
+    return this.node.queue.releasePermit(this.#permit, isRefused || remainingMs <= 0, windowGrowth);
   }
 }
 

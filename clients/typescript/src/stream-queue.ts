@@ -1,13 +1,19 @@
 // Shares a node's streams among entities, so that one entity's backlog does not delay calls to others.
 import { setBackgroundTimeout } from "./timer.ts";
 
-/** An entity's window shrinks by one per refusal, so it settles where the server refuses one call in nine. */
-const WINDOW_GROWTH_PER_RESPONSE = 1 / 8;
+/** A slower response suggests that the server's queue is at least half full. */
+const MAX_FAST_LATENCY_MS = 100;
 /** A window that has not changed for this long grows by one, so that long calls cannot block their entity. */
 const WINDOW_STALL_TIMEOUT_MS = 500;
 /** An older stream does not count against `maxConcurrentAttempts`, so that slow calls cannot block all others. */
 const MAX_RECENT_AGE_MS = 1000;
 const POLL_INTERVAL_MS = 100;
+
+/** A window shrinks by one per refusal, so it settles where the server refuses about one call in 33. */
+export function computeWindowGrowth(latencyMs: number, remainingMs: number): number {
+  if (latencyMs > remainingMs / 3) return 0;
+  return latencyMs > MAX_FAST_LATENCY_MS ? 1 / 32 : 1 / 8;
+}
 
 /** One item's position in the queue, and then its right to a stream. */
 export interface Permit<Item> {
@@ -78,7 +84,7 @@ export class StreamQueue<Item> {
   }
 
   /** `isRefused` means a 429 or a timeout. Returns false if `permit` was released before. */
-  releasePermit(permit: Permit<Item>, isRefused: boolean): boolean {
+  releasePermit(permit: Permit<Item>, isRefused: boolean, windowGrowth: number): boolean {
     const { entity, state } = permit;
     if (state === "released") return false;
     permit.state = "released";
@@ -87,7 +93,8 @@ export class StreamQueue<Item> {
       this.#openCount--;
       this.#recentGrantTimes.delete(permit);
       if (isRefused) this.#setWindow(entity, Math.max(entity.openCount, 1));
-      else if (entity.window < Infinity) this.#setWindow(entity, entity.window + WINDOW_GROWTH_PER_RESPONSE);
+      else if (entity.window < Infinity && windowGrowth > 0)
+        this.#setWindow(entity, entity.window + windowGrowth);
       this.#scheduleDispatch();
     } else this.#unlinkPermit(permit);
     if (entity.openCount === 0 && !entity.head) this.#entities.delete(entity.key);

@@ -21,7 +21,7 @@ from ._http1 import Http1Connection
 from ._http2 import Http2Connection
 from ._network import Network
 from ._requests import Request
-from ._stream_queue import StreamQueue
+from ._stream_queue import StreamQueue, compute_window_growth
 
 _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
 _MAX_RECONNECT_INTERVAL_SECONDS = 5
@@ -74,12 +74,18 @@ class Attempt:
         if self._cancel_stream:
             self._cancel_stream()
         if not self._has_ended:
-            self._leave_queue(is_refused=time.monotonic() >= self._deadline)
+            self._leave_queue(is_refused=False)
 
     def _leave_queue(self, *, is_refused: bool) -> None:
         self._has_ended = True
         self._cancel_stream = None
-        self.node.queue.remove_item(self._request.target.path, self, is_refused=is_refused)
+        now = time.monotonic()
+        self.node.queue.remove_item(
+            self._request.target.path,
+            self,
+            is_refused=is_refused or now >= self._deadline,
+            window_growth=compute_window_growth(now - (self.send_time or now), self._deadline - now),
+        )
 
 
 class Node:

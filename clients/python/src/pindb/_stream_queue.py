@@ -7,8 +7,8 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-# An entity's window shrinks by one per refusal, so it settles where the server refuses one call in nine.
-_WINDOW_GROWTH_PER_RESPONSE = 1 / 8
+# A slower response suggests that the server's queue is at least half full.
+_MAX_FAST_LATENCY_SECONDS = 0.1
 # A window that has not changed for this long grows by one, so that long calls cannot block their entity.
 _WINDOW_STALL_TIMEOUT_SECONDS = 0.5
 # An older stream does not count against max_concurrent_attempts, so that slow calls cannot block all others.
@@ -16,6 +16,13 @@ _MAX_RECENT_AGE_SECONDS = 1
 _POLL_INTERVAL_SECONDS = 0.1
 
 Item = TypeVar("Item")
+
+
+def compute_window_growth(latency_seconds: float, remaining_seconds: float) -> float:
+    """A window shrinks by one per refusal, so it settles where the server refuses about one call in 33."""
+    if latency_seconds > remaining_seconds / 3:
+        return 0
+    return 1 / 32 if latency_seconds > _MAX_FAST_LATENCY_SECONDS else 1 / 8
 
 
 class FairQueue(Generic[Item]):
@@ -87,7 +94,7 @@ class StreamQueue(Generic[Item]):
             self._waiters.add_item(key, item)
             self._schedule_dispatch()
 
-    def remove_item(self, key: str, item: Item, *, is_refused: bool) -> None:
+    def remove_item(self, key: str, item: Item, *, is_refused: bool, window_growth: float) -> None:
         """Remove a waiting or started item. ``is_refused`` means a 429 or a timeout."""
         entity = self._entities[key]
         if not self._waiters.remove_item(key, item):
@@ -96,8 +103,8 @@ class StreamQueue(Generic[Item]):
             self._recent_start_times.pop(item, None)
             if is_refused:
                 entity.set_window(max(entity.open_count, 1))
-            elif entity.window < math.inf:
-                entity.set_window(entity.window + _WINDOW_GROWTH_PER_RESPONSE)
+            elif entity.window < math.inf and window_growth > 0:
+                entity.set_window(entity.window + window_growth)
             self._schedule_dispatch()
         if entity.open_count == 0 and key not in self._waiters.queues:
             del self._entities[key]
