@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_client::Method;
+use pindb_client::{Idempotency, Method};
 use pindb_test_support::{TestCluster, send_request, wait_until};
 use reqwest::RequestBuilder;
 use serde_json::json;
@@ -152,6 +152,30 @@ async fn check_overload(cluster: &TestCluster, node_id: &str, entity_count: usiz
     assert_eq!(counts.iter().map(|count| count.as_u64().unwrap()).sum::<u64>(), success_count);
 }
 
+/// Calls without a key are not repeated, so they fail if the cancellations cost the client its connection.
+async fn check_cancellations(cluster: &TestCluster) {
+    let [busy_entity, other_entity] =
+        ["cancelled", "cold"].map(|name| cluster.get_entity("Ledger", &format!("site:site-1:{name}")));
+    let cancel_calls = join_all((0..3000).map(async |index| {
+        for _ in 0..10 {
+            let call = busy_entity.call::<()>("append", [200_000]);
+            _ = tokio::time::timeout(Duration::from_millis(index % 50), call).await;
+        }
+    }));
+    let call_without_key = async {
+        loop {
+            other_entity.call_with_options::<()>("append", [0], &Idempotency::None.into()).await.unwrap();
+        }
+    };
+    tokio::select! {
+        _ = cancel_calls => {}
+        () = call_without_key => {}
+    }
+    other_entity.call::<()>("append", [0]).await.unwrap();
+    let metrics = cluster.build_request(OWNER, Method::GET, "/metrics").send().await.unwrap();
+    assert!(!metrics.error_for_status().unwrap().text().await.unwrap().contains("code=\"bad_request\""));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_overload_is_refused_without_effect_and_costs_no_connection() {
     let cluster = start_cluster("").await;
@@ -160,6 +184,7 @@ async fn an_overload_is_refused_without_effect_and_costs_no_connection() {
     check_overload(&cluster, OWNER, 1, 200_000).await;
     check_overload(&cluster, "node-2", 1, 200_000).await;
     check_overload(&cluster, OWNER, 100, 3_000_000).await;
+    check_cancellations(&cluster).await;
 
     // Each socket sends masked text frames with one byte, and must get an answer to each.
     let mut sockets = join_all((0..100).map(|_| open_web_socket(&cluster, "room"))).await;

@@ -107,8 +107,9 @@ impl HttpServer {
         let create_body = |stream| IncomingBody { stream, remaining_bytes: declared_bytes };
         let (mut head, body) = tokio::select! {
             biased;
-            response = self.serve_request(request.map(create_body), connection) => response.into_parts(),
+            // A request that was cancelled before it was read is not started.
             result = poll_fn(|context| responder.poll_reset(context)) => return result.map(drop),
+            response = self.serve_request(request.map(create_body), connection) => response.into_parts(),
         };
         if let Some(byte_count) = body.size_hint().exact().filter(|_| head.status != StatusCode::NO_CONTENT) {
             head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| byte_count.into());
