@@ -14,7 +14,7 @@ use crate::cors::AllowedOrigin;
 pub struct HttpConfig {
     /// The largest request body, database imports aside.
     pub max_body_mib: usize,
-    /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files.
+    /// The number of client connections, past which new ones are closed. At most three quarters of the limit on open files, and what `node.memory_mib` allows.
     pub max_connections: usize,
     /// The time in which a client must send its first request, and each request's body.
     pub read_timeout_ms: u64,

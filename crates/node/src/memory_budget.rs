@@ -9,7 +9,9 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use crate::NodeConfig;
 
 /// The default budget, beyond its caches, of a local cluster's node, which shares its machine.
-const LOCAL_NODE_MIB: u64 = 1536;
+const LOCAL_NODE_MIB: u64 = 2048;
+/// The buffers of an HTTP/1.1 connection with TLS take about 32 KiB.
+const CONNECTIONS_PER_MIB: u64 = 32;
 
 /// Lowers the limits in `config` to fit the node's budget, and returns the share of requests and unsent output.
 pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc<MemoryBudget>> {
@@ -25,7 +27,9 @@ pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc
             config.node.memory_mib = config.node.memory_mib.min(local_mib);
         }
     }
-    Ok(MemoryBudget::new((divide_budget(config) as usize) << 20))
+    let budget = MemoryBudget::new((divide_budget(config) as usize) << 20);
+    pindb_storage::set_statement_memory_budget(budget.clone());
+    Ok(budget)
 }
 
 /// The machine's memory, or the limit of the process's cgroup if that is lower.
@@ -56,11 +60,13 @@ fn divide_budget(config: &mut NodeConfig) -> u64 {
             "lowered host.cache_mib and log.max_unarchived_mib to fit node.memory_mib"
         );
     }
-    // The last quarter is for what is not counted: code, stacks, SQLite, connections and idle entities.
+    // The last quarter is half for client connections, and half for what is not counted, such as code and stacks.
     let remaining_mib = memory_mib.saturating_sub(*cache_mib + *log_mib);
     let javascript = &mut config.javascript;
     javascript.max_total_heap_mib = remaining_mib as usize / 2;
     javascript.max_heap_mib = javascript.max_heap_mib.min(javascript.max_total_heap_mib / 2);
+    config.http.max_connections =
+        config.http.max_connections.min((remaining_mib * CONNECTIONS_PER_MIB / 8) as usize);
     remaining_mib / 4
 }
 

@@ -1,6 +1,7 @@
 //! This test has its own process, because the limit needs `Storage` to initialize SQLite.
 
-use pindb_storage::{Storage, StorageConfig};
+use pindb_flow_control::MemoryBudget;
+use pindb_storage::{Storage, StorageConfig, set_statement_memory_budget};
 use rusqlite::ErrorCode;
 
 #[test]
@@ -31,4 +32,13 @@ fn a_statement_cannot_exceed_its_memory_limit() {
         CREATE INDEX items_by_data ON items (data);
         SELECT DISTINCT substr(data, 2) FROM items ORDER BY substr(data, 3)";
     assert_eq!(execute(large_statements), Ok(()));
+
+    let budget = MemoryBudget::new(16 << 20);
+    set_statement_memory_budget(budget.clone());
+    let other_charge = budget.charge_bytes(10 << 20);
+    assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Err(Some(ErrorCode::OutOfMemory)));
+    assert_eq!(execute("SELECT randomblob(1000000)"), Ok(()));
+    drop(other_charge);
+    assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Ok(()));
+    assert_eq!(budget.get_used_bytes(), 0);
 }

@@ -6,17 +6,30 @@
 use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::sync::Once;
+use std::sync::{Arc, Once, OnceLock};
 
+use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use rusqlite::ffi;
 
 /// Each allocation starts with its size. SQLite needs no stricter alignment than this.
 const HEADER_BYTES: usize = 8;
 const UNLIMITED_BYTES: i64 = i64::MAX / 2;
+/// A statement gets its memory in steps of at least this size. All but the first count against `MEMORY_BUDGET`.
+const GRANT_BYTES: i64 = 2 << 20;
+
+static MEMORY_BUDGET: OnceLock<Arc<MemoryBudget>> = OnceLock::new();
 
 thread_local! {
+    /// The part of the limit that has not been added to `REMAINING_BYTES`.
+    static UNGRANTED_BYTES: Cell<i64> = const { Cell::new(0) };
+    static CHARGE: Cell<Option<MemoryCharge>> = const { Cell::new(None) };
     static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
     static LIMIT_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Makes the large statements of this process share `budget`. Only the first call has an effect.
+pub fn set_statement_memory_budget(budget: Arc<MemoryBudget>) {
+    _ = MEMORY_BUDGET.set(budget);
 }
 
 /// Limits SQLite's net allocation on this thread while it exists. Limits that overlap share the first budget.
@@ -25,7 +38,9 @@ pub(crate) struct HeapLimit(std::marker::PhantomData<*const ()>);
 impl HeapLimit {
     pub fn new(limit_bytes: u64) -> Self {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() + 1) == 0 {
-            REMAINING_BYTES.set(limit_bytes.min(UNLIMITED_BYTES as u64) as i64);
+            let limit_bytes = limit_bytes.min(UNLIMITED_BYTES as u64) as i64;
+            REMAINING_BYTES.set(limit_bytes.min(GRANT_BYTES));
+            UNGRANTED_BYTES.set(limit_bytes - REMAINING_BYTES.get());
         }
         Self(std::marker::PhantomData)
     }
@@ -35,6 +50,7 @@ impl Drop for HeapLimit {
     fn drop(&mut self) {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() - 1) == 1 {
             REMAINING_BYTES.set(UNLIMITED_BYTES);
+            CHARGE.take();
         }
     }
 }
@@ -72,7 +88,25 @@ fn reserve_bytes(byte_count: c_int) -> bool {
     if remaining_bytes >= 0 {
         REMAINING_BYTES.set(remaining_bytes);
     }
-    remaining_bytes >= 0
+    remaining_bytes >= 0 || grant_bytes(-remaining_bytes)
+}
+
+/// Returns whether the statement may have `missing_bytes` more than `REMAINING_BYTES`, and if so, takes them.
+#[cold]
+fn grant_bytes(missing_bytes: i64) -> bool {
+    let (byte_count, budget) =
+        (missing_bytes.max(GRANT_BYTES).min(UNGRANTED_BYTES.get()), MEMORY_BUDGET.get());
+    if byte_count < missing_bytes || budget.is_some_and(|budget| !budget.has_space(byte_count as usize, 0)) {
+        return false;
+    }
+    if let Some(budget) = budget {
+        let mut charge = CHARGE.take().unwrap_or_else(|| budget.charge_bytes(0));
+        charge.add_bytes(byte_count as usize);
+        CHARGE.set(Some(charge));
+    }
+    UNGRANTED_BYTES.set(UNGRANTED_BYTES.get() - byte_count);
+    REMAINING_BYTES.set(byte_count - missing_bytes);
+    true
 }
 
 fn create_layout(byte_count: c_int) -> Layout {

@@ -25,6 +25,7 @@ pub(crate) use connection::{EntityConnection, InterruptCheck};
 pub(crate) use counters::ChangeCounters;
 pub use guard::SqlPermissions;
 pub(crate) use guard::{find_internal_name, is_internal_name};
+pub use heap::set_statement_memory_budget;
 pub(crate) use heap::{HeapLimit, configure_library};
 pub use math::install_math_functions;
 pub(crate) use pool::ConnectionPool;
