@@ -19,6 +19,7 @@ static NEXT_BOOT_ID: AtomicU64 = AtomicU64::new(1);
 struct TestNode {
     /// The result of each lookup in the node's bucket.
     lookup_result: Arc<Mutex<Acceptance>>,
+    boot_id: BootId,
     network: Arc<TcpNetwork>,
     address: PeerAddress,
     tasks: TaskScope,
@@ -32,7 +33,7 @@ async fn start_node(
 ) -> TestNode {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = PeerAddress { site: id.into(), address: listener.local_addr().unwrap().to_string() };
-    let tasks = TaskScope::new();
+    let tasks = TaskScope::new().with_relay_thread().unwrap();
     let boot_id = BootId(NEXT_BOOT_ID.fetch_add(1, Ordering::Relaxed));
     let lookup_result = Arc::new(Mutex::new(Ok(ProtocolVersion::CURRENT)));
     let shared_result = lookup_result.clone();
@@ -50,7 +51,7 @@ async fn start_node(
     .unwrap();
     let echo = |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| responder.unwrap()(payload);
     network.register_handler(Service::Probe, Arc::new(echo));
-    TestNode { lookup_result, network, address, tasks }
+    TestNode { lookup_result, boot_id, network, address, tasks }
 }
 
 async fn start_pair(tls_mode: TlsMode, conditions: Option<Arc<SimulatedConditions>>) -> (TestNode, TestNode) {
@@ -161,6 +162,23 @@ async fn a_request_takes_the_simulated_round_trip_on_every_lane() {
         client.network.request(&"server".into(), Service::Probe, lane, Bytes::new(), TIMEOUT).await.unwrap();
         assert!(start_time.elapsed() >= round_trip, "{lane:?}");
     }
+}
+
+#[tokio::test]
+async fn a_blocked_relay_thread_delays_neither_handshakes_nor_leases() {
+    let (client, server) = start_pair(TlsMode::Always, None).await;
+    let (unblock_sender, unblock_receiver) = std::sync::mpsc::channel();
+    server.tasks.to_relay_scope().spawn(async move { unblock_receiver.recv() });
+    let send_request =
+        |lane| client.network.request(&"server".into(), Service::Probe, lane, "x".into(), TIMEOUT);
+    let mut log_request = send_request(Lane::Log);
+    while client.network.accepted_peers().get_version(server.boot_id).is_none() {
+        assert!(tokio::time::timeout(Duration::from_millis(5), &mut log_request).await.is_err());
+    }
+    assert_eq!(send_request(Lane::Lease).await.unwrap(), "x");
+    assert!(futures::poll!(&mut log_request).is_pending());
+    unblock_sender.send(()).unwrap();
+    assert_eq!(log_request.await.unwrap(), "x");
 }
 
 #[tokio::test(flavor = "multi_thread")]
