@@ -11,8 +11,8 @@ use super::LogWriterConfig;
 
 /// On idle machines, waiting for a batch adds at most one part in this many to a commit's latency.
 const LATENCY_DIVISOR: u32 = 12;
-/// Without any idle CPU time, waiting for a batch adds at most a third to a commit's latency.
-const MAX_LOAD_FACTOR: f64 = LATENCY_DIVISOR as f64 / 3.0;
+/// Without any idle CPU time, waiting for a batch adds at most half to a commit's latency.
+const MAX_LOAD_FACTOR: f64 = LATENCY_DIVISOR as f64 / 2.0;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
 const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The estimate of the round trip rises by a sample's excess divided by this, so that one stall hardly moves it.

@@ -241,9 +241,9 @@ fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_o
     for (host_percent, relay_percents, expected_batch_count) in [
         (100, [100; 5], 1000),
         (70, [100; 5], 571),
-        (100, [20, 40, 60, 80, 100], 420),
+        (100, [10, 30, 50, 70, 90], 292),
         (60, [80; 5], 420),
-        (0, [0; 5], 292),
+        (0, [0; 5], 195),
     ] {
         let mut harness = Harness::start(5);
         for (relay, percent) in harness.relays.iter_mut().zip(relay_percents) {
