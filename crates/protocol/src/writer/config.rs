@@ -23,8 +23,6 @@ pub struct LogWriterConfig {
     pub batch_interval_us: u64,
     /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, and by more on busy machines, but by at most this.
     pub max_batch_interval_us: u64,
-    /// How many relays get each batch at once. 3 or 4 saves their CPU time, but lets a slow relay delay commits.
-    pub eager_relay_count: usize,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,
     /// The round robin quantum. Larger commits are sent as fragments of this size.
@@ -59,7 +57,6 @@ impl Default for LogWriterConfig {
             relay_selection_interval_ms: 500,
             batch_interval_us: 250,
             max_batch_interval_us: 8000,
-            eager_relay_count: 10,
             max_batch_kib: 256,
             fragment_kib: 32,
             max_in_flight_kib: 8192,

@@ -74,7 +74,6 @@ impl<T> LogWriter<T> {
                     );
                 }
             }
-            self.select_lazy_members();
             self.send_heartbeat(now);
             self.request_due_selection(now);
         } else if self.get_quorum_round_time().is_some_and(|time| time <= now) {

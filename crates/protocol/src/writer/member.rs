@@ -31,10 +31,6 @@ pub(super) struct Member {
     pub granted_round: HeartbeatRound,
     /// The generation that the relay's failure detector uses.
     pub known_generation: Generation,
-    /// Whether the member is sent batches only once per `LAZY_INTERVAL`, or when a confirmation is overdue.
-    pub is_lazy: bool,
-    /// Rises with each confirmation that the member had not acknowledged, and decays.
-    pub late_count: u32,
     pub next_catch_up_time: Duration,
     /// The gap that was last answered. One lost append causes a report for each append behind it.
     answered_gap: Option<BatchIndex>,
@@ -61,8 +57,6 @@ impl Member {
             idle_cpu_percent: 100,
             granted_round: HeartbeatRound::default(),
             known_generation: Generation(0),
-            is_lazy: false,
-            late_count: 0,
             next_catch_up_time: Duration::ZERO,
             answered_gap: None,
             response_timeout_ms: config.relay_timeout_ms,

@@ -334,9 +334,6 @@ impl<T> LogWriter<T> {
         let quorum_index = self.membership.get_quorum_value(|member| member.durable_index);
         while self.commit_index < quorum_index {
             self.commit_index = self.commit_index.next();
-            for member in &mut self.membership.members {
-                member.late_count += u32::from(!member.is_lazy && member.durable_index < self.commit_index);
-            }
             if let Some(send_time) = self.tail.get_creation_time(self.commit_index) {
                 self.fragment_window.count_confirmed_batch(now, send_time);
                 self.pacer.count_confirmation(now.saturating_sub(send_time));

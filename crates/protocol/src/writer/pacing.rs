@@ -24,7 +24,7 @@ pub(super) struct Pacer {
     min_interval: Duration,
     max_interval: Duration,
     /// The smoothed time from sending a batch to its confirmation.
-    pub round_trip: Duration,
+    round_trip: Duration,
     /// The shortest queue time among the commits since the last batch.
     min_queue_time: Option<Duration>,
     last_batch_time: Option<Duration>,

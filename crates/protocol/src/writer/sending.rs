@@ -8,26 +8,8 @@ use crate::{Batch, BatchIndex, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
-const LAZY_INTERVAL: Duration = Duration::from_millis(50);
 
 impl<T> LogWriter<T> {
-    pub(super) fn select_lazy_members(&mut self) {
-        self.membership.members.sort_by_key(|member| (!member.is_healthy(), member.late_count));
-        for (index, member) in self.membership.members.iter_mut().enumerate() {
-            member.is_lazy = index >= self.config.eager_relay_count;
-            member.late_count = member.late_count * 7 / 8;
-        }
-    }
-
-    /// A lazy member is sent its batches early once the oldest unconfirmed batch is late by a quarter of a round trip.
-    fn get_send_time(&self, member: &super::member::Member) -> Duration {
-        let index = self.commit_index.max(member.sent_index).next();
-        let creation_time = self.tail.get_creation_time(index).filter(|_| member.is_lazy);
-        creation_time
-            .map_or(Duration::MAX, |time| time + self.pacer.round_trip * 5 / 4)
-            .min(member.next_catch_up_time)
-    }
-
     fn count_in_flight_bytes(&self) -> ByteCounts {
         self.tail.count_bytes(self.commit_index, self.tail.get_last_index())
     }
@@ -61,7 +43,7 @@ impl<T> LogWriter<T> {
             .members
             .iter()
             .filter(|member| member.can_be_sent_batch(&self.tail, &self.config));
-        behind.map(|member| self.get_send_time(member)).min()
+        behind.map(|member| member.next_catch_up_time).min()
     }
 
     pub(super) fn send_new_batch(&mut self, now: Duration) {
@@ -88,10 +70,7 @@ impl<T> LogWriter<T> {
 
         let mut recipients = Vec::with_capacity(self.membership.members.len());
         for member in &mut self.membership.members {
-            if !member.is_lazy
-                && member.sent_index == previous_index
-                && member.can_be_sent_batch(&self.tail, &self.config)
-            {
+            if member.sent_index == previous_index && member.can_be_sent_batch(&self.tail, &self.config) {
                 member.sent_index = index;
                 recipients.push(member.instance.node_id.clone());
             }
@@ -101,15 +80,13 @@ impl<T> LogWriter<T> {
 
     pub(super) fn send_missing_batches(&mut self, now: Duration) {
         for member_index in 0..self.membership.members.len() {
-            let send_time = self.get_send_time(&self.membership.members[member_index]);
             let member = &mut self.membership.members[member_index];
-            if member.can_be_sent_batch(&self.tail, &self.config) && send_time <= now {
+            if member.can_be_sent_batch(&self.tail, &self.config) && member.next_catch_up_time <= now {
                 let max_bytes = self.config.max_batch_kib << 10;
                 let batches =
                     self.tail.clone_batches(member.sent_index, self.tail.get_last_index(), max_bytes);
                 member.sent_index = BatchIndex(member.sent_index.0 + batches.len() as u64);
-                member.next_catch_up_time =
-                    now + if member.is_lazy { LAZY_INTERVAL } else { CATCH_UP_INTERVAL };
+                member.next_catch_up_time = now + CATCH_UP_INTERVAL;
                 let recipient = member.instance.node_id.clone();
                 self.send_batches(vec![recipient], batches);
             }
