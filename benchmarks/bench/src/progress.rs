@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
-const SETUP_CONCURRENCY_PER_HOST: usize = 256;
+const SETUP_CONCURRENCY_PER_HOST: usize = 512;
 const MAX_SETUP_CONCURRENCY: usize = 8192;
 
 pub struct Progress {
