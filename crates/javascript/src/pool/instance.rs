@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 use pindb_protocol::EntityKey;
 use pindb_runtime::{Entity, EntityError, Event, Turn, compute_handler_id};
 
-use super::table::{InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
+use super::table::{HOT_DURATION, InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
 use super::{DeferredActions, IsolatePool, create_neighbor_error, remove_entry};
 use crate::heap_budget::HeapUse;
 use crate::isolate::{InstanceState, Isolate};
@@ -33,6 +33,8 @@ pub(crate) struct Instance {
     is_counted_as_busy: bool,
     /// Set if the reservation is for an event that found the instance idle.
     handler_hash: Option<u64>,
+    /// When the instance last got an event in an isolate in which it was idle.
+    last_event_time: Option<Instant>,
     /// Whether the latest `poll_reserve` returned `Pending`.
     is_waiting: bool,
 }
@@ -49,6 +51,7 @@ impl Instance {
             counted_heap_bytes: 0,
             is_counted_as_busy: false,
             handler_hash: None,
+            last_event_time: None,
             is_waiting: false,
         }
     }
@@ -105,7 +108,9 @@ impl Instance {
             && (entry.busy_count == 0 || has_awaited.is_some())
         {
             if self.take_isolate(entry, now) {
-                entry.reuse_time = Some(now);
+                if self.last_event_time.replace(now) > now.checked_sub(HOT_DURATION) {
+                    entry.hot_event_time = Some(now);
+                }
                 return Poll::Ready(Ok(()));
             }
             let deadline = entry.reservation_time.min(now) + IDLE_WAIT_TIMEOUT;
@@ -124,12 +129,12 @@ impl Instance {
         waker: &Waker,
         now: Instant,
     ) -> Poll<Result<(), EntityError>> {
-        let pool = &self.pool;
+        let (pool, cpu_index) = (&self.pool, rustix::thread::sched_getcpu());
         if !pool.budget.has_space(HeapUse::NewInstance, 0) {
             return Poll::Ready(Err(pool.budget.create_error()));
         }
         if has_awaited == Some(false)
-            && let Some(isolate_id) = table.find_last_choice(now)
+            && let Some(isolate_id) = table.find_last_choice(cpu_index, now)
         {
             self.join_isolate(table, isolate_id, waker, now);
             return Poll::Ready(Ok(()));
@@ -147,7 +152,7 @@ impl Instance {
             } else {
                 Sharing::None
             };
-        if let Some(isolate_id) = table.choose_isolate(sharing, now) {
+        if let Some(isolate_id) = table.choose_isolate(sharing, cpu_index, now) {
             self.join_isolate(table, isolate_id, waker, now);
             return Poll::Ready(Ok(()));
         }

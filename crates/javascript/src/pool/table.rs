@@ -1,30 +1,23 @@
 //! The pool's record of its isolates, and the choice of one for a new instance.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::task::Waker;
-use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use pindb_runtime::EntityError;
 
 use crate::isolate::Isolate;
 
-/// An isolate in which an instance handled another event this recently may belong to a hot entity.
-const HOT_DURATION: Duration = Duration::from_millis(10);
+/// An instance is hot if it gets its events less than this far apart.
+pub(super) const HOT_DURATION: Duration = Duration::from_millis(10);
 
-/// The isolate in which a thread last placed an instance.
+/// The isolate in which a CPU last placed an instance.
 #[derive(Clone, Copy)]
 struct Placement {
     isolate_id: u64,
-    thread_id: ThreadId,
     /// The isolate's instances before that one.
     instance_count: usize,
-}
-
-thread_local! {
-    static LAST_PLACEMENT: Cell<Option<Placement>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy)]
@@ -91,10 +84,10 @@ pub(super) struct IsolateEntry {
     pub instance_bytes: usize,
     pub creation_time: Instant,
     pub reservation_time: Instant,
-    /// When an idle instance last got another event.
-    pub reuse_time: Option<Instant>,
-    /// The thread that last placed an instance here, whose core may still have the isolate cached.
-    pub thread_id: Option<ThreadId>,
+    /// When a hot instance last got an event while it was idle.
+    pub hot_event_time: Option<Instant>,
+    /// The CPU that last placed an instance here, and may still have the isolate cached.
+    cpu_index: Option<usize>,
     /// Whether code was discarded between two awaits, so that a module-level variable may wait for it forever.
     pub has_discarded_code: bool,
     /// A retired isolate only finishes the work in progress.
@@ -125,6 +118,7 @@ pub(super) enum Sharing {
 pub(super) struct IsolateTable {
     pub entries: BTreeMap<u64, IsolateEntry>,
     last_isolate_id: u64,
+    placements_by_cpu: BTreeMap<usize, Placement>,
     /// The instances that have no isolate yet.
     pub waiters: WaitQueue,
     pub is_creating: bool,
@@ -151,8 +145,8 @@ impl IsolateTable {
             instance_bytes: 0,
             creation_time: now,
             reservation_time: now,
-            reuse_time: None,
-            thread_id: None,
+            hot_event_time: None,
+            cpu_index: None,
             has_discarded_code: false,
             is_retired: false,
         };
@@ -165,22 +159,18 @@ impl IsolateTable {
         self.entries.values().filter(|entry| !entry.is_retired && entry.busy_count >= min_busy_count).count()
     }
 
-    /// Returns the id of the isolate that this thread chose last, if that choice is still as good as it was. Calls
-    /// whose instances are dropped at once then stay in one isolate per thread, which its core has cached.
-    pub fn find_last_choice(&self, now: Instant) -> Option<u64> {
-        let Placement { isolate_id, thread_id, instance_count } = LAST_PLACEMENT.get()?;
+    /// Returns the id of the isolate that `cpu_index` chose last, if that choice is still as good as it was. Calls whose
+    /// instances are dropped at once then stay in one isolate per CPU, which has it cached.
+    pub fn find_last_choice(&self, cpu_index: usize, now: Instant) -> Option<u64> {
+        let Placement { isolate_id, instance_count } = *self.placements_by_cpu.get(&cpu_index)?;
         let entry = self.entries.get(&isolate_id)?;
-        let is_unchanged = entry.thread_id == Some(thread_id) && entry.instances.len() <= instance_count;
-        (is_unchanged
-            && entry.is_available()
-            && entry.busy_count == 0
-            && entry.reuse_time <= now.checked_sub(HOT_DURATION))
-        .then_some(isolate_id)
+        let is_unchanged = entry.cpu_index == Some(cpu_index) && entry.instances.len() <= instance_count;
+        let is_loaded = entry.busy_count > 0 || entry.hot_event_time > now.checked_sub(HOT_DURATION);
+        (is_unchanged && entry.is_available() && !is_loaded).then_some(isolate_id)
     }
 
     /// Returns the id of the best free isolate that `sharing` permits.
-    pub fn choose_isolate(&mut self, sharing: Sharing, now: Instant) -> Option<u64> {
-        let thread_id = std::thread::current().id();
+    pub fn choose_isolate(&mut self, sharing: Sharing, cpu_index: usize, now: Instant) -> Option<u64> {
         let is_permitted = |entry: &IsolateEntry| match sharing {
             Sharing::None => entry.instances.is_empty(),
             Sharing::WithIdleInstances => entry.busy_count == 0,
@@ -190,15 +180,16 @@ impl IsolateTable {
         let (&isolate_id, entry) = (self.entries.iter_mut())
             .filter(|(_, entry)| entry.is_available() && is_permitted(entry))
             .min_by_key(|(_, entry)| {
-                let has_other_thread = entry.thread_id.is_some_and(|other_id| other_id != thread_id);
-                let is_hot = entry.reuse_time > hot_since
-                    || (has_other_thread && Some(entry.reservation_time) > hot_since);
+                let has_other_cpu = entry.cpu_index.is_some_and(|other_index| other_index != cpu_index);
+                let is_hot = entry.hot_event_time > hot_since
+                    || (has_other_cpu && Some(entry.reservation_time) > hot_since);
                 // Busy instances are spread evenly over the isolates that have some, and leave the others alone.
                 let load = (entry.busy_count == 0, is_hot, entry.busy_count);
-                (load, entry.instances.len(), has_other_thread, Reverse(entry.reservation_time))
+                (load, entry.instances.len(), has_other_cpu, Reverse(entry.reservation_time))
             })?;
-        entry.thread_id = Some(thread_id);
-        LAST_PLACEMENT.set(Some(Placement { isolate_id, thread_id, instance_count: entry.instances.len() }));
+        entry.cpu_index = Some(cpu_index);
+        self.placements_by_cpu
+            .insert(cpu_index, Placement { isolate_id, instance_count: entry.instances.len() });
         Some(isolate_id)
     }
 }
