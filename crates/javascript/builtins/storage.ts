@@ -32,7 +32,7 @@ export class EntityStorage {
   }
 
   get kv(): KeyValueStorage {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     return (this.#keyValueStorage ??= new (loadModule("key-value").KeyValueStorage)(this.sql));
   }
 
@@ -54,12 +54,12 @@ export class EntityStorage {
   async transaction<T>(
     callback: (transaction: EntityStorage & { rollback(): void }) => Promise<T>,
   ): Promise<T> {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     await waitForEmptyJobQueue();
     const transaction = new EntityStorage(this.#session);
     let keepsChanges = true;
     const rollback = (): void => {
-      if (keepsChanges) transaction.#checkOpen();
+      if (keepsChanges) EntityStorage.#checkOpen(transaction);
       keepsChanges = false;
       transaction.#closedReason = "the transaction was rolled back";
     };
@@ -102,13 +102,13 @@ export class EntityStorage {
   }
 
   async deleteAll(): Promise<void> {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     host.deleteAll();
     host.setAlarm(undefined);
   }
 
   getAlarmSync(): number | null {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     // The alarm reads as absent only once its handler has begun.
     return (this.#session.isAlarmWaiting ? host.getStoredAlarm() : host.getAlarm()) ?? null;
   }
@@ -128,26 +128,27 @@ export class EntityStorage {
     if (!("alarm" in (instance ?? entityClass.construct.prototype))) {
       throw new TypeError(`setAlarm() requires that ${entityClass.name} has an alarm() method`);
     }
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     host.setAlarm(Math.max(timeMs, Date.now()));
     return Promise.resolve();
   }
 
   async deleteAlarm(): Promise<void> {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     host.setAlarm(undefined);
   }
 
   /** Resolves in a later turn, once the current one is durable. */
   async sync(): Promise<void> {
-    this.#checkOpen();
+    EntityStorage.#checkOpen(this);
     if (openSavepoints.some(({ id }) => id <= getContext().savepointId))
       throw new Error("storage.sync() cannot commit inside a transaction");
     return waitForOperation(host.startSync());
   }
 
-  #checkOpen(): void {
-    enterTransaction(this.#session);
-    if (this.#closedReason !== undefined) throw new Error(this.#closedReason);
+  /** A private method that is not static would add a property to each instance. */
+  static #checkOpen(storage: EntityStorage): void {
+    enterTransaction(storage.#session);
+    if (storage.#closedReason !== undefined) throw new Error(storage.#closedReason);
   }
 }

@@ -67,11 +67,9 @@ impl EntityState {
         let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, method, arguments.as_bytes()));
         if let Some(fingerprint) = &fingerprint
             && let Some(instance) = &mut self.instance
-            && let Some(call_id) = instance.activity.calls_by_key_hash.get(&fingerprint.key_hash)
+            && let Some(first_call) = instance.activity.find_call_by_key(fingerprint.key_hash)
         {
-            let first_call =
-                instance.activity.calls.get_mut(call_id).expect("only unanswered calls are indexed");
-            let first_fingerprint = first_call.fingerprint.as_ref().expect("an indexed call has a key");
+            let first_fingerprint = first_call.fingerprint.as_ref().expect("the call was found by its key");
             return match fingerprint.check_same_request(first_fingerprint).and_then(|()| responder.claim()) {
                 Ok(()) => first_call.retries.push(responder),
                 Err(error) => self.send_response(slot, responder, Err(error)),

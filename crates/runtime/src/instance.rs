@@ -92,7 +92,8 @@ pub(crate) struct RunningAlarm {
 pub(crate) struct Activity {
     /// Calls and operations are boxed, because a node of a map has space for eleven values.
     pub calls: BTreeMap<CallId, Box<PendingCall>>,
-    /// The calls with idempotency keys that outlived their first turn.
+    /// The calls with idempotency keys that outlived their first turn. One that was then the only call is left out,
+    /// which saves most instances this map: it stays the first of `calls`.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
     pub unstored_results: UnstoredResults,
     pub operations: BTreeMap<OperationId, Box<PendingOperation>>,
@@ -117,6 +118,12 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
+    pub fn find_call_by_key(&mut self, key_hash: u128) -> Option<&mut PendingCall> {
+        let call_id = *self.calls_by_key_hash.get(&key_hash).or(self.calls.keys().next())?;
+        let call = self.calls.get_mut(&call_id).expect("only unanswered calls are indexed");
+        (call.fingerprint?.key_hash == key_hash).then_some(call)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.is_empty() && self.operations.is_empty() && !self.is_waiting_for_reservation
     }

@@ -99,9 +99,9 @@ impl<'a> ActiveTurn<'a> {
             && let Some(call) = self.activity.calls.get(&call_id)
         {
             claim_call(Some(call))?;
-            self.activity
-                .calls_by_key_hash
-                .extend(call.fingerprint.map(|fingerprint| (fingerprint.key_hash, call_id)));
+            if let Some(fingerprint) = call.fingerprint.filter(|_| self.activity.calls.len() > 1) {
+                self.activity.calls_by_key_hash.insert(fingerprint.key_hash, call_id);
+            }
         }
         if let Some(result_id) = self.erased_result_id
             && let Err(error) = erase_older_results(&mut self.store, result_id)
@@ -302,11 +302,12 @@ impl<'a> ActiveTurn<'a> {
                 kind,
             }),
         );
-        let task = async move {
-            if let Ok(output) = Abortable::new(operation, registration).await {
+        // An async block would have space for `operation` twice.
+        let task = Abortable::new(operation, registration).map(move |result| {
+            if let Ok(output) = result {
                 slot.enqueue(Job::Completion(operation_id, output));
             }
-        };
+        });
         Ok((operation_id, task.boxed()))
     }
 
