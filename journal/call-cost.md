@@ -247,6 +247,51 @@ against 7.2, and 46 to 57 bytes less. A real store gains less, because it still 
 new format and a memory budget, and a successor would have to read all hashes before its first keyed call. That is too much for about 2%
 of a host, so it was not built. It would also spare standbys and checkpoints a random page per hold, which was not measured.
 
+## Direct calls: everything outside storage
+
+The earlier rounds had looked at functions, and found a flat profile. This one assigned every instruction of a turn to a layer, and gave
+shared code such as `malloc` to its callers. **More than half of a hold was outside storage**, and most of that was not the application's
+method. The built-ins built a handler and a context for each call, and QuickJS freed each object's shape and often its arena with the
+object, and built both again in the next call. We had guessed 42,000 instructions for JavaScript and its bindings; there were 81,000.
+
+The counts are per call, from Callgrind on `Slot::run_slice` in `EVICTION_MIB=1 call_cost` with a last-level cache of 1 MiB and no LTO.
+Each cell has instructions / cache lines.
+
+| Hot hold | QuickJS | Bindings and pool | Runtime | Sum | Storage |
+|---|---|---|---|---|---|
+| `a2ad7a8` | 63,300 / 1,430 | 17,700 / 830 | 8,700 / 740 | 89,800 / 2,990 | 83,100 / 3,630 |
+| Direct calls, the two caches below, a native `SqlStorage`, JSON read from shapes | 25,800 / 790 | 11,400 / 630 | 7,900 / 690 | 45,100 / 2,110 | |
+| Borrowed strings, events not parsed again, `Date` without a proxy, interpreter fast paths | 21,300 / 730 | 9,600 / 600 | 7,800 / 700 | 38,700 / 2,020 | |
+
+The sum fell from 138,900 / 3,910 to 61,500 / 2,810 for a cold hold, and from 48,600 / 2,350 to 16,200 / 1,380 for a hot read.
+
+**Direct calls.** Rust calls the constructor and the method itself, and writes the result. The rules X2 to X4 concern code that fails or runs
+later, so the built-ins begin to track a turn only if it throws, returns an unsettled promise, uses its session or context, or leaves a job,
+a reaction or a rejection. The async context exists beforehand and receives its handler only then. Its reference count shows whether a
+reaction has captured it. We chose this over a second implementation of X2 to X4 in Rust, which was not built.
+
+| Change | Instructions that it saves by itself: hot hold, cold hold, hot read |
+|---|---|
+| A cache of shape transitions in QuickJS | 1,800, 5,000, 1,800 |
+| A cache of freed blocks in QuickJS | 1,800, 4,600, 600 |
+
+Each was switched off in the final build. The other changes were not counted one by one.
+
+| Five alternating runs of `EVICTION_MIB=3 taskset -c 1 call_cost 8000`: median (worst), µs | Hot hold | Cold hold | Hot read |
+|---|---|---|---|
+| `a2ad7a8` | 81 (85) | 108 (118) | 29 (33) |
+| `ff51688` | 64 (64) | 78 (81) | 20 (20) |
+
+These times include storage. The instructions outside storage fell by 57%, but the cache lines by only a third, so with cold caches
+**that part's time was not halved**. The runtime's 700 lines are spread over dozens of functions that each run once. Marking the constructors of errors
+as cold changed nothing there. Of what is left in QuickJS, most is the method itself.
+
+**Which isolate a cold call gets.** Each cold call searched all 32 isolates under the pool's lock. Reusing the thread's last choice removed
+most searches. But in a local `cold-saturation` with four workers, twelve threads each had 5 to 9% of the samples, so a thread says little
+about a core's caches. The choice is now kept per CPU, and only an instance with events less than 10 ms apart drives new ones away. In three
+alternating profiles QuickJS went from 1.09, 1.19 and 1.21 times SQLite's samples to 1.00, 1.04 and 1.01. The later build also had changes
+to the log, so the rates cannot be compared.
+
 ## The default cache size
 
 A host with all 30,000 flights (3 GB) should run in 1 GiB. At the end of a peak run without huge pages its owner had 1,013 MiB

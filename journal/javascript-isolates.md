@@ -32,6 +32,23 @@ worker CPU time before and 12.5 to 15.4 µs after. That includes the async conte
 
 Waiters are woken to try again, and are not handed the isolate. A handoff would leave it unused for as long as the waiter is in the scheduler's queue.
 
+### The memory of an entity in an await
+
+The target of 10 KB is **missed**. We added 24,000 keyed calls that wait for a timer to 6,000 others on a local cluster, through six TypeScript clients.
+With one client a third of the calls never left it, which first gave us figures that were too low.
+
+| Per entity, one run each | `a2ad7a8` | Now |
+|---|---|---|
+| Resident memory, which includes what the allocator keeps of freed blocks | 17.1 KB | 15.2 KB |
+| Live allocations | Not measured | 12.4 KB: 5.7 for the HTTP/2 request, 3.8 of JavaScript heap, 2.9 in the runtime and storage |
+
+The JavaScript heap had been 6.0 KB. Waiting for the method's promise without a derived promise and two closures took it to 4.8 KB, together with
+direct calls. Making a timer its own operation, with one map of timers per isolate, saved 0.8 KB. In the runtime, boxing operations saved 0.2 KB, not
+indexing an instance's only call 0.3 KB, and a combinator in place of an async block 0.15 KB.
+
+The largest part left is the future that serves the request, with 3,960 bytes, because each async function on the way keeps its arguments. Moving the
+first half of `Runtime::execute` into a plain function that returns a future made that task larger: 2,176 bytes instead of 1,536.
+
 ## The earlier design: one isolate per instance, recycled
 
 A host has 30,000 entities and the typical call is cold. A QuickJS runtime has one lock, one job queue and one heap.
@@ -77,7 +94,7 @@ stands out any more. We had guessed that the replacer cost about 0.5 µs; `JSON.
 An earlier prototype's 21 µs for a hold is **not shown**. With the commit, the idempotency key and the thread hand-offs, a hot hold
 took 79 to 89 µs of worker CPU and a cold one 173 to 191 µs, in three runs on a 32-core machine with a load average over 40.
 
-Not tried: building row objects in Rust with cached atoms, and keeping object shapes alive between calls.
+Row objects built in Rust and cached object shapes came [later](call-cost.md).
 
 ## Which instances are kept, and isolates ahead of need
 
