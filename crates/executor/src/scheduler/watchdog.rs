@@ -9,16 +9,22 @@ use tokio::time::Instant;
 use super::{Scheduler, State};
 use crate::runtime_thread::THREAD_STACK_BYTES;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(5);
+const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// A slice that has reached no yield point for this long loses its processor at the next tick.
+const STALL_DURATION: Duration = Duration::from_millis(5);
 /// The watchdog parks after this many ticks without a slice. Waking it costs a slice about as much as a tick does.
-const MAX_IDLE_TICKS: u32 = 4;
+const MAX_IDLE_TICKS: u32 = 2;
 
 impl Scheduler {
     pub(super) fn run_watchdog(self: Arc<Self>) {
         let mut state = self.state.lock();
         let (mut last_slice_id, mut idle_tick_count) = (0, 0);
+        // A tick judges by the time at which it was due. If it is late, the machine may have paused the slice as well.
+        let mut tick_time = Instant::now();
         loop {
-            while let Some(index) = state.processors.find_stalled(Instant::now() - TICK_INTERVAL) {
+            while let Some(index) =
+                state.processors.find_stalled(tick_time.min(Instant::now()) - STALL_DURATION)
+            {
                 state.waiting_slice_count += 1;
                 self.assign_other_thread(&mut state, index);
             }
@@ -30,6 +36,7 @@ impl Scheduler {
                 && state.processors.list_requested().next().is_none();
             idle_tick_count = if is_idle { idle_tick_count + 1 } else { 0 };
             if idle_tick_count < MAX_IDLE_TICKS {
+                tick_time = Instant::now() + TICK_INTERVAL;
                 self.watchdog_wakeup.wait_for(&mut state, TICK_INTERVAL);
             } else if state.is_stopped {
                 return;
