@@ -103,7 +103,8 @@ impl CallRouter {
     }
 
     /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
-    pub async fn route_request(&self, mut request: Request, forwarding: Forwarding) -> CallResult {
+    /// `request` is boxed so that the future of each waiting call has one copy of it, and not one in each caller.
+    pub async fn route_request(&self, mut request: Box<Request>, forwarding: Forwarding) -> CallResult {
         let deadline = self.compute_deadline(request.timeout_ms);
         let mut route = self.cluster.get_route(&request.key);
         let mut earlier_outcome = Outcome::NotApplied;
@@ -111,7 +112,7 @@ impl CallRouter {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
             let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
             let result = match &route {
-                Route::Local { .. } => self.execute_locally(request.clone()).await,
+                Route::Local { .. } => self.execute_locally(&request).await,
                 Route::Remote { node_id, .. } if !is_redirect => {
                     Box::pin(self.forward_request(node_id, &route, &mut request, deadline)).await
                 }
@@ -192,15 +193,15 @@ impl CallRouter {
         }
     }
 
-    async fn execute_locally(&self, request: Request) -> CallResult {
+    async fn execute_locally(&self, request: &Request) -> CallResult {
         let Some(runtime) = &self.runtime else {
             return Err(create_not_owner_error(&request.key));
         };
-        let (deployment_id, timeout_ms) = (self.deployments.get_loaded_id(), request.timeout_ms);
-        match runtime.execute(request).await {
+        let deployment_id = self.deployments.get_loaded_id();
+        match runtime.execute(request.clone()).await {
             // The entity's previous owner may have had a deployment that this host has not loaded yet.
             Err(error) if error.code == ErrorCode::SchemaTooNew => {
-                let deadline = self.compute_deadline(timeout_ms);
+                let deadline = self.compute_deadline(request.timeout_ms);
                 Box::pin(self.deployments.confirm_current(deployment_id, deadline)).await?;
                 Err(error)
             }
@@ -316,10 +317,10 @@ impl CallRouter {
                 let (handler_id, deadline) =
                     (request.get_handler_id(), self.compute_deadline(request.timeout_ms));
                 let result;
-                (result, report) = TimingReport::collect_from(pin!(self.execute_locally(request))).await;
+                (result, report) = TimingReport::collect_from(pin!(self.execute_locally(&request))).await;
                 match result {
                     Err(error) if error.code == ErrorCode::Overloaded => {
-                        drop(payload);
+                        drop((request, payload));
                         self.delay_refusal(deadline).await;
                         return self.encode_refusal(sender.node_id, handler_id, error);
                     }
@@ -356,7 +357,7 @@ struct EntityCallRouter(Arc<CallRouter>);
 impl Router for EntityCallRouter {
     fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
         let router = self.0.clone();
-        Box::pin(async move { router.route_request(request, Forwarding::Enabled).await })
+        Box::pin(async move { router.route_request(Box::new(request), Forwarding::Enabled).await })
     }
 }
 

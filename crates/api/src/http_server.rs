@@ -224,7 +224,12 @@ impl HttpServer {
         }
     }
 
-    async fn serve_request(&self, request: Request<impl ClientBody>, connection: &Connection) -> Response {
+    /// This is no `async fn`, whose future would reserve memory for `request` twice for as long as a call waits.
+    fn serve_request(
+        &self,
+        request: Request<impl ClientBody>,
+        connection: &Connection,
+    ) -> impl Future<Output = Response> {
         connection.request_count.fetch_add(1, Ordering::Relaxed);
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
         let traceparent = Traceparent::from_headers(request.headers());
@@ -233,23 +238,21 @@ impl HttpServer {
         let is_direct_call = request.method() == Method::POST
             && split_call_path(uri.path()).is_some()
             && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
-        let mut response = if is_direct_call {
-            call_method(&self.node, client_id, DrainingBody::wrap_request(request)).await.into_response()
+        let request = DrainingBody::wrap_request(request);
+        let response = if is_direct_call {
+            call_method(&self.node, client_id, request).map(IntoResponse::into_response).left_future()
         } else {
-            let route_request = |mut request: Request<Body>| {
+            let route_request = move |mut request: Request<Body>| {
                 request.extensions_mut().insert(client_id);
                 self.router.clone().call(request).map(|Ok(response)| response).boxed()
             };
-            crate::cors::apply_policy(
-                origins,
-                DrainingBody::wrap_request(request).map(Body::new),
-                route_request,
-            )
-            .await
+            Box::pin(crate::cors::apply_policy(origins, request.map(Body::new), route_request)).right_future()
         };
-        log_request(&mut response, &request_id, traceparent.as_ref(), uri.path());
-        response.headers_mut().insert(REQUEST_ID, request_id);
-        response
+        response.map(move |mut response| {
+            log_request(&mut response, &request_id, traceparent.as_ref(), uri.path());
+            response.headers_mut().insert(REQUEST_ID, request_id);
+            response
+        })
     }
 
     async fn wait_for_closure(&self, connection: &Connection) -> Closure {

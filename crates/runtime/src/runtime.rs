@@ -131,8 +131,8 @@ impl Runtime {
     }
 
     /// Runs `request` if this host owns its entity. Dropping the future cancels a request that has had no effect.
-    pub async fn execute(&self, request: Request) -> Result<Response, CallError> {
-        let handler_id = request.get_handler_id();
+    pub fn execute(&self, request: Request) -> impl Future<Output = Result<Response, CallError>> {
+        let (handler_id, order) = (request.get_handler_id(), request.operation.get_call_order());
         let Request {
             key,
             operation,
@@ -143,15 +143,6 @@ impl Runtime {
             call_depth,
             client_id,
         } = request;
-        idempotency_key.as_deref().map(check_key_length).transpose()?;
-        if idempotency_key.is_some()
-            && !matches!(
-                operation,
-                Operation::Call { .. } | Operation::ReadOnlyCall { .. } | Operation::Sql { .. }
-            )
-        {
-            return Err(CallError::bad_request("this operation accepts no idempotency key"));
-        }
         let submission = Submission {
             handler_id,
             client_id,
@@ -160,16 +151,29 @@ impl Runtime {
             read_policy: ReadPolicy { is_quorum_read, sender_time_ms },
             late_policy: LatePolicy::for_operation(&operation, call_depth),
         };
-        let order = operation.get_call_order();
-        let create_job =
-            |responder| Job::Request(RequestJob { operation, idempotency_key, call_depth, responder });
-        let slot = self.get_slot(&key)?;
-        let submit_request = || slot.submit_request(submission, create_job);
-        match order {
-            Some(order) => {
-                Box::pin(slot.partition.incoming_streams.submit_in_order(order, submit_request())).await
+        // The future of an `async fn` would have three copies of the request's fields.
+        async move {
+            idempotency_key.as_deref().map(check_key_length).transpose()?;
+            if idempotency_key.is_some()
+                && !matches!(
+                    operation,
+                    Operation::Call { .. } | Operation::ReadOnlyCall { .. } | Operation::Sql { .. }
+                )
+            {
+                return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
-            None => submit_request().await,
+            let slot = self.get_slot(&key)?;
+            let create_job = move |responder| {
+                Job::Request(RequestJob { operation, idempotency_key, call_depth, responder })
+            };
+            match order {
+                Some(order) => {
+                    let streams = &slot.partition.incoming_streams;
+                    Box::pin(streams.submit_in_order(order, slot.submit_request(submission, create_job)))
+                        .await
+                }
+                None => slot.submit_request(submission, create_job).await,
+            }
         }
     }
 

@@ -203,7 +203,7 @@ impl NodeQuery for ArchiveEntity {
         // comes last, because the node may have replaced its log since the query arrived.
         let mut request = Request::new(self.0.clone(), Operation::Inspect);
         request.is_quorum_read = true;
-        node.router.route_request(request, Forwarding::Disabled).await?;
+        node.router.route_request(Box::new(request), Forwarding::Disabled).await?;
         node.cluster.get_partition(&self.0).ok_or_else(create_error)
     }
 }
