@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::gate::Output;
-use crate::idempotency::KeyIndex;
+use crate::idempotency::Bucket;
 use crate::initial_database::InitialDatabase;
 use crate::large_buffer::defer_large_release;
 use crate::panic_guard::abort_on_panic;
@@ -32,12 +32,11 @@ pub(crate) struct StoredEntity {
     pub metadata: EntityMetadata,
     /// The `Class::migration_digest` of the migrations that the database is known to have.
     pub migration_digest: Option<u64>,
-    pub key_index: KeyIndex,
 }
 
 impl StoredEntity {
     pub fn new(database: Database, metadata: EntityMetadata) -> Self {
-        Self { database, metadata, migration_digest: None, key_index: KeyIndex::default() }
+        Self { database, metadata, migration_digest: None }
     }
 
     /// An unfinished import leaves pages in an entity that does not exist. That is known only once a transaction
@@ -112,6 +111,8 @@ pub(crate) struct Transaction {
     pub alarm_change: Option<Option<u64>>,
     /// The JSON of the emitted events, separated by commas.
     pub events: String,
+    /// The bucket of the latest idempotency key lookup, until the next insert.
+    pub key_bucket: Option<Bucket>,
 }
 
 /// The part of a [`Store`] that can outlast a job.

@@ -8,7 +8,7 @@ mod key_index;
 
 use bytes::Bytes;
 pub(crate) use erasure::{erase_older_results, erase_results};
-pub(crate) use key_index::KeyIndex;
+pub(crate) use key_index::Bucket;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
@@ -97,9 +97,8 @@ impl Fingerprint {
     fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
         const SELECT: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND key_hash = ? AND key_check = ?";
         let [key_hash, key_check] = self.split_key_hash();
-        store.begin()?;
-        let session = &store.session;
-        for row_id in store.stored.key_index.list_row_ids(session, key_hash as u32)? {
+        let (bucket, session) = (Bucket::read(store.begin()?, key_hash as u32)?, &store.session);
+        for row_id in store.transaction.key_bucket.insert(bucket).list_row_ids(session)? {
             if session.prepare_internal(SELECT)?.exists([row_id, key_hash, key_check])? {
                 return Ok(Some(row_id));
             }
@@ -149,12 +148,15 @@ impl Fingerprint {
         if key_check % INSERTS_PER_EXPIRY == 0 {
             expiry::delete_expired_rows(session, &host.config, now_ms, sequence)?;
         }
-        let (row_id, time) = (key_index::append_hash(session, key_hash as u32)?, expiry::encode_time(now_ms));
-        let row = (row_id, sequence, key_hash, key_check, self.request_hash, time, status, body);
-        session
-            .prepare_internal("INSERT INTO _pindb_results VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?
-            .execute(row)?;
-        Ok(())
+        let row =
+            (sequence, key_hash, key_check, self.request_hash, expiry::encode_time(now_ms), status, body);
+        let row_id = session
+            .prepare_internal("INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)")?
+            .insert(row)?;
+        let bucket =
+            store.transaction.key_bucket.take().filter(|bucket| bucket.was_read_for(key_hash as u32));
+        let bucket = bucket.map_or_else(|| Bucket::read(&store.session, key_hash as u32), Ok)?;
+        Ok(bucket.insert_row_id(&store.session, row_id)?)
     }
 
     pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
