@@ -81,8 +81,8 @@ pub(crate) struct EntityConnection {
     is_reusable: Cell<bool>,
     /// The database version to which SQLite's cached pages belong.
     cached_version: Cell<Option<DatabaseVersion>>,
-    /// Whether the latest transaction began with its database's pages cached.
-    pub(super) has_reused_pages: Cell<bool>,
+    /// How many consecutive transactions have begun with their database's pages cached.
+    pub(super) page_reuse_count: Cell<u8>,
     has_run_schema_statement: Cell<bool>,
     /// The settings that SQLite has now.
     settings: Cell<Settings>,
@@ -124,7 +124,7 @@ impl EntityConnection {
             is_configured: Cell::new(false),
             is_reusable: Cell::new(false),
             cached_version: Cell::new(None),
-            has_reused_pages: Cell::new(false),
+            page_reuse_count: Cell::new(0),
             has_run_schema_statement: Cell::new(false),
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
@@ -150,8 +150,10 @@ impl EntityConnection {
         self.guard.has_analyzed.store(false, Relaxed);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
-        self.has_reused_pages.set(self.cached_version.replace(Some(version)) == Some(version));
-        if !self.has_reused_pages.get() {
+        if self.cached_version.replace(Some(version)) == Some(version) {
+            self.page_reuse_count.update(|count| count.saturating_add(1));
+        } else {
+            self.page_reuse_count.set(0);
             self.drop_cached_pages();
         }
         if !self.is_configured.replace(true) {

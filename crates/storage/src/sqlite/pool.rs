@@ -16,6 +16,8 @@ use crate::database::DatabaseVersion;
 use crate::schema_key::SchemaKey;
 
 const SHARD_COUNT: u8 = 8;
+/// A database counts as busy after this many consecutive transactions on one connection. A first call makes several.
+const MIN_BUSY_REUSE_COUNT: u8 = 6;
 
 static NEXT_SHARD_INDEX: AtomicU8 = AtomicU8::new(0);
 
@@ -26,7 +28,7 @@ thread_local! {
 struct IdleConnection {
     // These two are copies, so that a search does not touch the memory of each connection.
     key: ReuseKey,
-    has_reused_pages: bool,
+    is_database_busy: bool,
     connection: Rc<EntityConnection>,
 }
 
@@ -62,7 +64,7 @@ impl ConnectionPool {
                 // The core still has the most recently used connection cached, but a busy database keeps its own
                 // unless the shard has no room for another.
                 self.take_from_shard(THREAD_SHARD_INDEX.with(u8::clone), |shard| {
-                    (shard.iter().rposition(|idle| !idle.has_reused_pages && can_serve(idle))).or_else(|| {
+                    (shard.iter().rposition(|idle| !idle.is_database_busy && can_serve(idle))).or_else(|| {
                         shard.iter().position(can_serve).filter(|_| shard.len() == self.shard_capacity)
                     })
                 })
@@ -76,7 +78,7 @@ impl ConnectionPool {
             let mut shard = self.shards[usize::from(shard_index)].0.lock();
             shard.push_back(IdleConnection {
                 key,
-                has_reused_pages: connection.has_reused_pages.get(),
+                is_database_busy: connection.page_reuse_count.get() >= MIN_BUSY_REUSE_COUNT,
                 connection,
             });
             let evicted = if shard.len() > self.shard_capacity { shard.pop_front() } else { None };
