@@ -91,6 +91,9 @@ impl Evictor {
                 self.evict_pages(&cache);
             }
             drop(waiters);
+            if cache.needs_prefault() {
+                cache.prefault_next_step();
+            }
             if cache.needs_eviction() {
                 std::thread::sleep(if cache.spill.is_failing() {
                     FAILURE_BACKOFF

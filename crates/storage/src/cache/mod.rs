@@ -26,6 +26,8 @@ use self::{evictor::EvictorHandle, spill::SpillStore, staging::StagingLimit};
 use crate::error::{Result, StorageError};
 use crate::{StorageConfig, StorageUsage};
 
+const PREFAULT_STEP_PAGES: i64 = 128;
+
 /// Called on a thread before and after it waits for the disk or the object store.
 pub trait BlockingObserver: Send + Sync + 'static {
     fn begin_blocking(&self);
@@ -39,6 +41,8 @@ pub(crate) struct Cache {
     pub config: StorageConfig,
     budget_pages: i64,
     resident_pages: AtomicI64,
+    /// The value of `resident_pages` above which the eviction thread prefaults more frames.
+    prefault_threshold_pages: AtomicI64,
     spill: SpillStore,
     evictor: EvictorHandle,
     staging_limits: [StagingLimit; 2],
@@ -58,6 +62,7 @@ impl Cache {
         let cache = Arc::new(Self {
             budget_pages: (config.cache_bytes / PAGE_BYTES as u64) as i64,
             resident_pages: AtomicI64::new(0),
+            prefault_threshold_pages: AtomicI64::new(PREFAULT_STEP_PAGES),
             spill: SpillStore::create(&config)?,
             evictor: handle,
             staging_limits: Default::default(),
@@ -93,6 +98,16 @@ impl Cache {
     pub fn prefault_memory(&self, byte_count: u64) {
         let unused_bytes = convert_to_bytes(-self.count_pages_above(14));
         frame::prefault_frames(byte_count.min(unused_bytes) as usize / PAGE_BYTES);
+    }
+
+    fn needs_prefault(&self) -> bool {
+        self.resident_pages.load(Relaxed) > self.prefault_threshold_pages.load(Relaxed)
+    }
+
+    /// Keeps free frames ahead of a growing cache, because a page fault can stall a virtual machine for milliseconds.
+    fn prefault_next_step(&self) {
+        self.prefault_threshold_pages.store(self.resident_pages.load(Relaxed) + PREFAULT_STEP_PAGES, Relaxed);
+        self.prefault_memory(convert_to_bytes(4 * PREFAULT_STEP_PAGES));
     }
 
     pub fn get_excess_bytes(&self) -> u64 {
@@ -134,7 +149,7 @@ impl Cache {
 
     fn add_resident_pages(&self, difference: i64) {
         self.resident_pages.fetch_add(difference, Relaxed);
-        if difference > 0 && self.needs_eviction() {
+        if difference > 0 && (self.needs_eviction() || self.needs_prefault()) {
             self.evictor.wake();
         }
     }
