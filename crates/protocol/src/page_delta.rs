@@ -231,6 +231,10 @@ impl DeltaBuilder {
         self.previous_index < Some(page_index)
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.encoded.shrink_to_fit();
+    }
+
     pub fn finish(self) -> Bytes {
         self.encoded.into()
     }

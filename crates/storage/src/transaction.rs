@@ -169,10 +169,10 @@ impl Transaction {
         let snapshots = self.database.list_snapshots();
         let large_page_count = self.pending.count_large_pages();
         let _permit = large_page_count.map(|count| cache.acquire_staging_permit(count));
-        // New pages are mostly logged whole, and a large buffer that grows leaves copies of itself behind.
-        let new_bytes = large_page_count.map_or(0, |_| convert_to_bytes(page_count - old_end));
-        let new_bytes = new_bytes.min(cache.config.max_commit_bytes) as usize;
-        let capacity_bytes = INITIAL_DELTA_CAPACITY_BYTES + new_bytes + new_bytes / 64;
+        // A large buffer that grows leaves copies of itself behind, whereas unused capacity takes no memory.
+        let page_bytes =
+            large_page_count.map_or(0, convert_to_bytes).min(cache.config.max_commit_bytes) as usize;
+        let capacity_bytes = INITIAL_DELTA_CAPACITY_BYTES + page_bytes + page_bytes / 64;
         let mut encoder = CommitEncoder::new(self.layout, self.committed_checksum, capacity_bytes);
         self.pending.visit_pages(|page_index, checksum, page| {
             if page_index >= old_end {
@@ -189,6 +189,7 @@ impl Transaction {
             }
             Ok(())
         })?;
+        encoder.builder.shrink_to_fit();
         Ok(encoder)
     }
 }
