@@ -132,6 +132,18 @@ These are three alternating runs of `large-commit --local` for 14 s, with six no
 
 The large commit gains little and the small ones pay for it, so the mean stays. The cause of the slowest commits is still unknown.
 
+Separate 4-core hosts at peak show the same trade-off. Fragments per batch now grow with the [interval](log-batching.md#the-idle-share-of-the-cpu),
+so that fewer batches carry the same bytes. Runs of 12 s; the last two rows also have other changes of that day.
+
+| Build | 100 MB commit: p50, s | Cold p99, ms |
+|---|---|---|
+| 64 KiB per batch, at most 1,000 batches/s | 6.4 | 36.8 |
+| **Larger and fewer batches, 1 ms of queueing allowed (kept)** | 4.2, 4.6 | 31.7, 28.8 |
+| The same with 4 ms allowed | 3.3, 3.6 | 38.4, 48.1 |
+
+Five copies through a network of 230 MB/s take 2.2 s at least. A 2-core owner had little idle CPU time in this case, and a cold p99 of
+79 to 106 ms with each of the three.
+
 ## Other observations
 
 - The hot flight's p99 beside an endless loop was 14.2 ms without any change (floor 11.8), and 27.0 in a noisy run (floor

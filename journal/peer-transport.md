@@ -25,3 +25,7 @@ Tokio's timers round up to 1 ms, which would add up to 2 ms to a simulated round
 target above the floor. Delayed frames therefore wait on one thread with a 10 µs timer slack. The delay is applied by
 the sender, so a killed node loses the frames that a real network would still deliver. That is the harsher case for
 recovery.
+
+Those threads took a fifth of a local cluster's CPU time at 208 holds/s, mostly for the relays' replies. On the lanes for appends and
+leases, the side that opens a connection therefore applies the whole round trip, and replies leave at once. A killed relay's last
+acknowledgements then arrive, as on a real network. [The relay's entry](relay-disk-log.md#one-thread-from-socket-to-acknowledgement) has the figures.

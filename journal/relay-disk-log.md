@@ -43,7 +43,31 @@ alternating runs of 1,000 messages on an idle 8-core virtual machine.
 
 For sockets and buffered files io_uring gains nothing. With direct I/O it saves about a third of the CPU time and no latency. Plain system
 calls on one thread save nearly as much, and about 200 µs of latency, so the cost is the hand-off between threads. We did not adopt
-io_uring. A flusher that reads the appends' sockets itself is the better next step, and is not built.
+io_uring.
+
+## One thread from socket to acknowledgement
+
+The flusher shares an event loop with the connections that bring appends, and blocks it during a sync. Appends that arrive meanwhile
+wake nobody, and share the next sync. Handshakes, heartbeats and seals stay on other threads, so a stalled disk delays none of them.
+
+Nine nodes at 208 holds/s, on each of three 4-core virtual machines. Their speed drifted by more than the effects, so the table divides
+the CPU time of the event loops, flushers and delay threads by that of the lease threads, whose work is constant.
+
+| Each row adds to the one above | Context switches/s of those threads | Relative CPU time |
+|---|---|---|
+| An event loop and a flusher thread | 8,600 to 8,900 | 10.6, 10.6, 10.7 |
+| **One thread** | 7,400 to 7,600 | 10.1, 10.3, 10.0 |
+| `O_DIRECT` | 7,300 to 7,800 | 9.5, 10.2, 10.7 |
+| `O_DSYNC` instead of fdatasync | 7,500 to 7,700 | 10.1, 10.1, 10.2 |
+| [**The simulated round trip on one side**](peer-transport.md) | 6,000 to 6,300 | 7.5, 7.6, 7.5 |
+
+We had expected one thread to save 30% of a relay's CPU time. It saves about 5% of the total here, and nothing measurable on busy
+4-core hosts. Direct I/O again gained nothing, and was dropped. The last row removes a cost of the simulation, which no real cluster has,
+and overstates it, since the lease threads now send their replies themselves. The delay threads fell from 0.16 to 0.07 cores.
+
+A relay still needs about 200 µs for a lone append. Seven tenths of that are in the kernel, and its own code has a flat profile. With
+five relays, a lone hold therefore costs 3,100 to 3,800 µs over all nodes on these machines, against 3,500 to 4,700 before (six
+alternating runs each, with other changes to the call itself).
 
 ## Telling a torn write from corruption
 
