@@ -28,3 +28,16 @@ Refusing whenever a host is saturated would be wrong in a cluster that is busy e
 their data. Asking the standbys for their load at the failure would put a round trip, or a dead standby's timeout, before each failover. A host
 without idle cores therefore asks its relays for theirs every 2 s, and declines a failover's warm-up if most are half idle. The simulation's
 site loss again spares a host that has been busy for 2 s.
+
+## In a dense fleet
+
+The first version failed its rehearsal on 16 hosts with 600,000 flights each ([fleet measurements](fleet-measurements.md)). After the faults, five hosts refused
+calls for up to 150 s, while a host that had been paused and two that had been cut off stood nearly idle. None of 13 moves off a saturated host went to one of those three.
+
+| Cause | Change |
+|---|---|
+| A host accepted 2,500 entities a second, so one partition of 37,500 every 15 s. The rule dates from when a successor restored every entity. | A partition counts as at most 4,000 entities. |
+| After its standbys had refused, a host tried one other host per round, and the rounds were up to 40 s apart. | Each round asks the 16 nearest hosts for their idle cores, and offers what a standby refuses to the least busy. |
+| A host that had given a partition away accepted none for two minutes, even after it had lost all of them. | A new log ends that period. |
+
+The three changes were measured only together.

@@ -26,6 +26,8 @@ const MAX_CALL_CORE_SECONDS: f64 = 1e-3;
 
 /// Optional moves bring a host this many entities a second, after a burst, so that their restores delay no call.
 const RESTORED_ENTITIES_PER_SECOND: f64 = 2_500.0;
+/// A larger partition counts as this many entities. They stay in the disk cache, so only their download takes time.
+const MAX_RESTORED_ENTITIES: u32 = 4_000;
 const RESTORE_BURST: Duration = Duration::from_millis(1_500);
 const FAILOVER_SETTLING_TIME: Duration = Duration::from_secs(8);
 
@@ -66,8 +68,8 @@ impl Reservations {
                 && self.cores.len() < MAX_RESERVATIONS;
             if is_granted {
                 self.cores.push((now + RESERVATION_LIFETIME, cores));
-                let restore_duration =
-                    Duration::from_secs_f64(f64::from(entity_count) / RESTORED_ENTITIES_PER_SECOND);
+                let restored_count = f64::from(entity_count.min(MAX_RESTORED_ENTITIES));
+                let restore_duration = Duration::from_secs_f64(restored_count / RESTORED_ENTITIES_PER_SECOND);
                 self.restore_end_time = self.restore_end_time.max(now) + restore_duration;
             }
             is_granted
@@ -175,6 +177,11 @@ mod tests {
         assert_eq!(
             [0, 0, 1, 2].map(|seconds| count_grants(reservations, demand, 2.0, seconds)),
             [2, 0, 1, 1]
+        );
+        let demand = Demand { cores: 0.0, entity_count: 37_500 };
+        assert_eq!(
+            [10, 10, 11, 12].map(|seconds| count_grants(reservations, demand, 2.0, seconds)),
+            [1, 0, 1, 1]
         );
     }
 }

@@ -11,9 +11,10 @@ use futures::future::join_all;
 use pindb_protocol::{CpuUsage, NodeId, PartitionId};
 
 use super::candidates::list_nearby_hosts;
-use super::capacity::{compute_headroom_cores, count_cores};
+use super::capacity::{Reservations, compute_headroom_cores, count_cores};
 use super::successors::Assignment;
 use crate::Cluster;
+use crate::membership::Membership;
 use crate::messages::{Demand, GetSpareCores, ReserveCapacity, send_request};
 use crate::ownership::owned_log::OwnedLog;
 use crate::ownership::release::{MoveKind, move_partitions};
@@ -28,7 +29,7 @@ const MIN_IDLE_GAP_FRACTION: f64 = 0.15;
 const MAX_DELAY_DOUBLINGS: u32 = 2;
 /// For this long after it has given partitions away, a host accepts no optional move.
 const RECEIVING_DELAY: Duration = Duration::from_secs(120);
-/// The number of nearby hosts that are tried in turn when the standbys refuse.
+/// A partition that its standby refuses is offered to the least busy of this many nearby hosts.
 const NEARBY_HOST_COUNT: usize = 16;
 /// With fewer idle cores than this, a host would need many seconds for the first calls after a failover.
 const EXHAUSTED_IDLE_CORES: f64 = 0.2;
@@ -41,6 +42,8 @@ fn is_saturated(cluster: &Cluster, usage: CpuUsage) -> bool {
 
 pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
+    // A host with a new log owns nothing, so it may accept moves even if it was saturated before.
+    *cluster.reservations.lock() = Reservations::default();
     let (mut start_time, mut refused_round_count) = (membership.get_time(), 0);
     loop {
         membership.sleep_with_jitter(CHECK_INTERVAL).await;
@@ -57,7 +60,7 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
             continue;
         }
         let Ok(_guard) = owned.donation_lock.try_lock() else { continue };
-        let assignment = plan_moves(&cluster, &owned, refused_round_count as usize).await;
+        let assignment = plan_moves(&cluster, &owned).await;
         if assignment.is_empty() {
             refused_round_count += 1;
         } else {
@@ -79,21 +82,35 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
     }
 }
 
-/// Offers the busiest partitions first, until this host would have its headroom again. Even rounds offer a partition to
-/// its standby, which has the data. Odd rounds offer all partitions to one nearby host.
-async fn plan_moves(cluster: &Cluster, owned: &OwnedLog, round: usize) -> Assignment {
+/// Returns the unreserved idle cores of those of `hosts` that answer.
+async fn fetch_spare_cores(membership: &Membership, hosts: Vec<NodeId>) -> Vec<(NodeId, f64)> {
+    let requests = hosts.into_iter().map(|host| async move {
+        let timeout = membership.get_reply_timeout(&host);
+        let cores = send_request(&membership.context, &host, GetSpareCores, timeout).await.ok()?.ok()?;
+        Some((host, cores))
+    });
+    join_all(requests).await.into_iter().flatten().collect()
+}
+
+/// Offers the busiest partitions first, until this host would have its headroom again. Each is offered to its standby,
+/// which has the data, and then to the least busy nearby host that has had no offer yet.
+async fn plan_moves(cluster: &Cluster, owned: &OwnedLog) -> Assignment {
     let (membership, usage) = (&cluster.membership, owned.host.get_cpu_usage());
-    let nearby_host = {
-        let (directory, own_id) = (membership.read_directory(), membership.node_id());
-        let hosts = list_nearby_hosts(&directory, own_id, |host| host.node_id() != own_id);
-        hosts.get(round / 2 % hosts.len().clamp(1, NEARBY_HOST_COUNT)).map(|host| host.node_id().clone())
-    };
     let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
-    let choose_receiver = |partition| {
+    let nearby_hosts = {
+        let (directory, own_id) = (membership.read_directory(), membership.node_id());
+        let hosts = list_nearby_hosts(&directory, own_id, |host| {
+            host.node_id() != own_id && directory.is_available_since(host.node_id(), stable_time)
+        });
+        Vec::from_iter(hosts.into_iter().take(NEARBY_HOST_COUNT).map(|host| host.node_id().clone()))
+    };
+    let mut nearby_hosts = fetch_spare_cores(membership, nearby_hosts).await;
+    nearby_hosts.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let mut nearby_hosts = nearby_hosts.into_iter();
+    let find_standby = |partition| {
         let directory = membership.read_directory();
-        let standby = directory.find_standby(owned.log_id(), partition).filter(|_| round.is_multiple_of(2));
-        let receiver = standby.map(|host| host.node_id()).or(nearby_host.as_ref())?;
-        directory.is_available_since(receiver, stable_time).then(|| receiver.clone())
+        let standby = directory.find_standby(owned.log_id(), partition)?.node_id();
+        directory.is_available_since(standby, stable_time).then(|| standby.clone())
     };
     let (mut assignment, mut idle_cores, mut move_count) = (Assignment::new(), usage.idle_cores, 0);
     for (partition, call_fraction) in list_movable_partitions(cluster, owned) {
@@ -102,15 +119,21 @@ async fn plan_moves(cluster: &Cluster, owned: &OwnedLog, round: usize) -> Assign
         {
             break;
         }
-        let Some(receiver) = choose_receiver(partition) else { continue };
         let cores = call_fraction * usage.busy_cores;
-        let request = ReserveCapacity {
-            demands: vec![Demand { cores, entity_count: owned.count_entities(partition) as u32 }],
-            donor_idle_cores: idle_cores + cores + MIN_IDLE_GAP_FRACTION * count_cores(usage),
+        let demand = Demand { cores, entity_count: owned.count_entities(partition) as u32 };
+        let donor_idle_cores = idle_cores + cores + MIN_IDLE_GAP_FRACTION * count_cores(usage);
+        let offer_partition = |receiver: Option<NodeId>| async move {
+            let (receiver, request) =
+                (receiver?, ReserveCapacity { demands: vec![demand], donor_idle_cores });
+            let timeout = membership.get_reply_timeout(&receiver);
+            let grants = send_request(&membership.context, &receiver, request, timeout).await.ok()?.ok()?;
+            (grants == [true]).then_some(receiver)
         };
-        let reply =
-            send_request(&membership.context, &receiver, request, membership.get_reply_timeout(&receiver));
-        if matches!(reply.await, Ok(Ok(grants)) if grants == [true]) {
+        let receiver = match offer_partition(find_standby(partition)).await {
+            None => offer_partition(nearby_hosts.next().map(|(host, _)| host)).await,
+            standby => standby,
+        };
+        if let Some(receiver) = receiver {
             assignment.entry(receiver).or_default().push(partition);
             (idle_cores, move_count) = (idle_cores + cores, move_count + 1);
         }
@@ -145,12 +168,9 @@ pub(crate) async fn compare_with_relays(cluster: Arc<Cluster>, owned: Arc<OwnedL
             tokio::time::sleep(CHECK_INTERVAL).await;
             continue;
         }
-        let requests = cluster.get_relays().into_iter().map(|relay| async move {
-            send_request(&membership.context, &relay, GetSpareCores, membership.get_reply_timeout(&relay))
-                .await
-        });
-        let spare_cores = Vec::from_iter(join_all(requests).await.into_iter().flatten().flatten());
-        let idle_host_count = spare_cores.iter().filter(|&&cores| 2.0 * cores >= count_cores(usage)).count();
+        let spare_cores = fetch_spare_cores(membership, cluster.get_relays()).await;
+        let idle_host_count =
+            spare_cores.iter().filter(|(_, cores)| 2.0 * cores >= count_cores(usage)).count();
         owned.is_poor_successor.store(2 * idle_host_count > spare_cores.len(), Ordering::Relaxed);
         tokio::time::sleep(COMPARISON_INTERVAL).await;
     }
