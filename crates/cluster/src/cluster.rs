@@ -22,7 +22,7 @@ use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
-use crate::ownership::reclaim::{PreviousOwnership, warm_up_previous_partitions};
+use crate::ownership::reclaim::{PreviousOwnership, follow_previous_partitions};
 use crate::ownership::warm_up::WarmManifests;
 use crate::placement::capacity::Reservations;
 use crate::placement::partition_sizes::ReportedSizes;
@@ -136,12 +136,14 @@ impl Cluster {
             let cluster = self.clone();
             tasks.spawn(async move { initialize_group(&cluster, site.as_ref()).await });
         }
+        if host.is_some() {
+            tasks.spawn(follow_previous_partitions(self.clone(), registration.clone()));
+        }
         membership.wait_for_directory(|directory| directory.site_view().is_complete.then_some(())).await;
         let start_recovery = |&log_id| tasks.spawn(recover_own_log(self.clone(), log_id));
         let recoveries = Vec::from_iter(registration.log_ids.iter().map(start_recovery));
         if let Some(host) = host {
             let partitions = registration.partitions;
-            tasks.spawn(warm_up_previous_partitions(self.clone(), partitions.clone()));
             let previous = (!recoveries.is_empty()).then_some(PreviousOwnership { partitions, recoveries });
             tasks.spawn(run_host(self.clone(), host, previous));
         }

@@ -187,8 +187,15 @@ impl Cluster {
         if find_entry() != stale_entry {
             return;
         }
-        // The host claims the partition if it is released, or if its log is closed or silent (R9).
         let directory = membership.read_directory();
+        // After a restart of all nodes, the owner's new process has the data on its disk.
+        if let Ownership::Owned { node_id, .. } = &manifest.ownership
+            && stale_entry.is_none_or(|entry| entry.log_id().is_none())
+            && directory.get_node(node_id).is_some_and(|entry| entry.record.is_host && entry.is_available())
+        {
+            return send_message(&membership.context, node_id, Claim::new(vec![partition]));
+        }
+        // The host claims the partition if it is released, or if its log is closed or silent (R9).
         let hosts = directory.get_candidate_hosts(partition.group);
         let index = membership.context.environment.generate_random() as usize % hosts.len().max(1);
         if let Some(host) = hosts.get(index) {

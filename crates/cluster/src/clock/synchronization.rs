@@ -52,8 +52,9 @@ async fn collect_samples(
     clock: &ClusterClock,
     peers: &[NodeId],
 ) -> Vec<OffsetBounds> {
+    let is_synchronized = *clock.is_synchronized.borrow();
     let mut replies = FuturesUnordered::from_iter(peers.iter().enumerate().map(|(index, peer)| async move {
-        if index >= peers.len().div_ceil(2) {
+        if is_synchronized && index >= peers.len().div_ceil(2) {
             tokio::time::sleep(OTHER_PEERS_DELAY).await;
         }
         let start_time = membership.get_time();

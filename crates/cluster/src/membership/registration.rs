@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pindb_archive::{Archive, ArchiveError, UpdateError};
-use pindb_protocol::{BootId, LogId, NodeId, PartitionId, SiteId};
+use pindb_protocol::{BootId, EntityKey, LogId, NodeId, PartitionId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -20,6 +20,9 @@ pub(crate) struct Registration {
     /// A hint for a restart of all nodes: the partitions that the node served recently.
     #[serde(default)]
     pub partitions: Vec<PartitionId>,
+    /// Likewise, the hot entities of those partitions.
+    #[serde(default)]
+    pub hot_keys: Vec<EntityKey>,
     /// Whether an operator drained the node.
     pub is_drained: bool,
     /// Whether an operator removed the node permanently.
@@ -50,6 +53,7 @@ pub(crate) async fn register_node(
         site: site.clone(),
         log_ids: Vec::new(),
         partitions: Vec::new(),
+        hot_keys: Vec::new(),
         is_drained: false,
         is_removed: false,
     };

@@ -20,6 +20,8 @@ use crate::placement::saturation::{compare_with_relays, relieve_saturation};
 use crate::retry::retry_until_success;
 use crate::standby::feed::feed_standbys;
 
+const CLOSED_LOG_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 pub(crate) async fn run_host(
     cluster: Arc<Cluster>,
     host: Arc<dyn PartitionHost>,
@@ -157,7 +159,12 @@ async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
 pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) -> Option<Arc<LogManifest>> {
     let membership = cluster.membership.clone();
     let log = retry_until_success(&membership, "recover this node's previous log", || async {
-        match recover_log(&membership.context, &cluster.archive, log_id).await {
+        let result = tokio::select! {
+            biased;
+            result = recover_log(&membership.context, &cluster.archive, log_id) => result,
+            log = wait_until_closed(&cluster, log_id) => Ok(log),
+        };
+        match result {
             Err(RecoveryError::NotFound) => Ok(None),
             result => result.map(|log| Some(Arc::new(log))),
         }
@@ -165,6 +172,18 @@ pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) -> Opt
     .await;
     membership.context.tasks.spawn(retire_log(cluster, log_id, log.clone()));
     log
+}
+
+/// A relay has a long tail on its own disk, and so can close the log well before this node would.
+async fn wait_until_closed(cluster: &Cluster, log_id: LogId) -> LogManifest {
+    loop {
+        tokio::time::sleep(CLOSED_LOG_POLL_INTERVAL).await;
+        if let Ok(Some(log)) = cluster.archive.read_log_manifest(log_id).await
+            && log.is_closed()
+        {
+            return log;
+        }
+    }
 }
 
 async fn retire_log(cluster: Arc<Cluster>, log_id: LogId, log: Option<Arc<LogManifest>>) {

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use pindb_archive::CatchUpMode;
+use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{LogManifest, PartitionId, PlacementGroup};
 use tokio::task::JoinHandle;
 
@@ -17,8 +19,10 @@ use super::warm_up::read_manifest;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::membership::registration::{Registration, update_registration};
-use crate::messages::Claim;
+use crate::messages::{Claim, FollowedPartition, UpdateStandby};
+use crate::placement::host_policy::list_hot_entities;
 use crate::retry::retry_until_success;
+use crate::standby::follower::apply_update;
 
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -33,14 +37,20 @@ pub(crate) struct PreviousOwnership {
 /// Keeps the host's partitions in its registration, since its segments name only those that it has written to.
 pub(crate) async fn register_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
-    let (mut registered, mut previous) = (None, Vec::new());
+    let (mut registered, mut registered_keys, mut previous) = (None, Vec::new(), Vec::new());
     loop {
         membership.sleep_with_jitter(REGISTRATION_INTERVAL).await;
         let partitions = owned.list_served_partitions();
-        if partitions == previous && cluster.is_ready() && registered.as_ref() != Some(&partitions) {
-            let update = |registration: &mut Registration| registration.partitions = partitions.clone();
+        let hot_entities = list_hot_entities(&owned, membership.config.hot_entity_calls_per_second);
+        let hot_keys = Vec::from_iter(hot_entities.into_iter().map(|entity| entity.key));
+        let is_outdated = registered.as_ref() != Some(&partitions)
+            || hot_keys.iter().any(|key| !registered_keys.contains(key));
+        if is_outdated && partitions == previous && cluster.is_ready() {
+            let update = |registration: &mut Registration| {
+                (registration.partitions, registration.hot_keys) = (partitions.clone(), hot_keys.clone());
+            };
             if update_registration(membership, &cluster.archive, update).await.is_ok() {
-                registered = Some(partitions.clone());
+                (registered, registered_keys) = (Some(partitions.clone()), hot_keys);
             }
         }
         previous = partitions;
@@ -57,20 +67,31 @@ fn select_unrouted(cluster: &Cluster, mut partitions: Vec<PartitionId>) -> Vec<P
     partitions
 }
 
-/// Reads the partitions' manifests and indexes while the previous log is recovered. In a large cluster that would
-/// exceed the object store's request limit.
-pub(crate) async fn warm_up_previous_partitions(cluster: Arc<Cluster>, partitions: Vec<PartitionId>) {
-    let has_default_group =
-        |directory: &Directory| directory.routes().get_group(PlacementGroup::DEFAULT).map(drop);
-    cluster.membership.wait_for_directory(has_default_group).await;
-    if cluster.count_partitions() <= MAX_CLUSTER_CLAIMS {
-        let cluster = &cluster;
-        let warm_ups = select_unrouted(cluster, partitions).into_iter().map(|partition| async move {
-            let manifest = read_manifest(cluster, partition).await?;
-            cluster.archive.warm_up_partition(&manifest, &[]).await.ok().map(drop)
-        });
-        join_all(warm_ups).await;
+/// Makes this host the standby of the partitions that are still on its previous log, so that their indexes and the pages
+/// of hot entities are ready when that log is closed. In a large cluster the reads would exceed the object store's
+/// request limit.
+pub(crate) async fn follow_previous_partitions(
+    cluster: Arc<Cluster>,
+    registration: Registration,
+) -> Option<()> {
+    let (cluster, Registration { log_ids, partitions, hot_keys, .. }) = (&cluster, &registration);
+    let count_default_partitions =
+        |directory: &Directory| Some(directory.routes().get_group(PlacementGroup::DEFAULT)?.entry_count());
+    // The sites' groups, which may not be known yet, have as many partitions again.
+    if 2 * cluster.membership.wait_for_directory(count_default_partitions).await > MAX_CLUSTER_CLAIMS {
+        return None;
     }
+    let log = &Arc::new(cluster.archive.read_log_manifest(*log_ids.last()?).await.ok()??);
+    let updates = select_unrouted(cluster, partitions.clone()).into_iter().map(|partition| async move {
+        let manifest = read_manifest(cluster, partition).await?;
+        matches!(manifest.ownership, Ownership::Owned { log_id, .. } if log_id == log.log_id).then(|| {
+            let busy_keys = hot_keys.iter().filter(|key| partition.contains(key)).cloned().collect();
+            let partitions = vec![Arc::new(FollowedPartition { manifest, busy_keys })];
+            apply_update(cluster, UpdateStandby { log: log.clone(), partitions }, CatchUpMode::Move)
+        })
+    });
+    join_all(updates).await;
+    Some(())
 }
 
 /// In a large cluster, hosts take turns in the order of their ranks, so that their claims stay within the object
@@ -120,9 +141,10 @@ async fn claim_partitions_of_log(
             );
         }
     };
-    claim_partitions(registered);
+    claim_partitions(registered.clone());
     let list_partitions = || cluster.archive.list_written_partitions(&log);
-    claim_partitions(
-        retry_until_success(&cluster.membership, "list a log's partitions", list_partitions).await,
-    );
+    let mut written =
+        retry_until_success(&cluster.membership, "list a log's partitions", list_partitions).await;
+    written.retain(|partition| !registered.contains(partition));
+    claim_partitions(written);
 }

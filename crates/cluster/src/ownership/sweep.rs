@@ -35,7 +35,7 @@ pub(super) const MAX_CLUSTER_CLAIMS: usize = 2_048;
 pub(super) const CLUSTER_CLAIM_INTERVAL: Duration = Duration::from_micros(333);
 const MAX_HOST_CLAIMS: usize = 64;
 /// After a restart, hosts have reclaimed what they can once no log has opened and no route has changed for this long.
-pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(1_500);
+pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn sweep_partitions(
     cluster: Arc<Cluster>,

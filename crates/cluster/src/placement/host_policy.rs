@@ -26,9 +26,9 @@ enum Action {
     Split(Vec<u64>),
 }
 
-struct HotEntity {
+pub(crate) struct HotEntity {
     partition: PartitionId,
-    key: EntityKey,
+    pub key: EntityKey,
     calls_per_second: f64,
 }
 
@@ -121,7 +121,7 @@ pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<Owne
 }
 
 /// The hottest comes first.
-fn list_hot_entities(owned: &OwnedLog, min_calls_per_second: f64) -> Vec<HotEntity> {
+pub(crate) fn list_hot_entities(owned: &OwnedLog, min_calls_per_second: f64) -> Vec<HotEntity> {
     let mut entities = Vec::new();
     for load in owned.host.get_partition_loads() {
         let hot = load.hot_entities.into_iter().filter(|&(_, rate)| rate >= min_calls_per_second);
