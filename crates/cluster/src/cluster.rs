@@ -140,6 +140,7 @@ impl Cluster {
             tasks.spawn(follow_previous_partitions(self.clone(), registration.clone()));
         }
         membership.wait_for_directory(|directory| directory.site_view().is_complete.then_some(())).await;
+        tracing::debug!("joined the cluster");
         let start_recovery = |&log_id| tasks.spawn(recover_own_log(self.clone(), log_id));
         let recoveries = Vec::from_iter(registration.log_ids.iter().map(start_recovery));
         if let Some(host) = host {

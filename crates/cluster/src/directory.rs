@@ -273,6 +273,11 @@ impl Directory {
         self.get_node(node_id).is_some_and(|entry| entry.is_available() && entry.available_since <= time)
     }
 
+    /// Whether the node is available, but was not for the whole period since `time`.
+    pub fn has_returned_since(&self, node_id: &NodeId, time: Duration) -> bool {
+        self.get_node(node_id).is_some_and(|entry| entry.is_available() && entry.available_since > time)
+    }
+
     pub fn iter_failovers(&self) -> impl Iterator<Item = &FailoverEvent> {
         self.failovers.iter().map(Arc::as_ref)
     }
@@ -336,10 +341,11 @@ impl Directory {
     pub fn get_home_hosts(&self, group: PlacementGroup) -> &[Arc<NodeRecord>] {
         let hosts = self.available_hosts.get_or_init(|| {
             let mut hosts: BTreeMap<_, Vec<_>> = BTreeMap::new();
-            for entry in self.iter_nodes().filter(|entry| entry.is_available_host()) {
-                for group in [PlacementGroup::DEFAULT, PlacementGroup::for_site(entry.record.site.as_str())] {
-                    hosts.entry(group).or_default().push(entry.record.clone());
-                }
+            for site in self.iter_sites() {
+                let entries = self.iter_site_nodes(site).filter(|entry| entry.is_available_host());
+                let site_hosts = Vec::from_iter(entries.map(|entry| entry.record.clone()));
+                hosts.entry(PlacementGroup::DEFAULT).or_default().extend_from_slice(&site_hosts);
+                hosts.entry(PlacementGroup::for_site(site.as_str())).or_default().extend(site_hosts);
             }
             hosts
         });

@@ -84,6 +84,13 @@ impl GroupTable {
     }
 
     pub fn find_index(&self, hash: u64) -> usize {
+        // Ranges usually have equal widths, and a binary search of a large table misses the CPU cache at most steps.
+        let index = ((u128::from(hash) * self.ranges.len() as u128) >> 64) as usize;
+        if self.ranges[index].first_hash <= hash
+            && self.ranges.get(index + 1).is_none_or(|next| hash < next.first_hash)
+        {
+            return index;
+        }
         self.ranges.partition_point(|range| range.first_hash <= hash) - 1
     }
 

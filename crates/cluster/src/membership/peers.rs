@@ -115,6 +115,7 @@ impl Peers {
             let result = self.poll_peer(membership, node_id, &site, &mut subscription).await;
             if let Some(peer) = self.peers.lock().get_mut(node_id) {
                 if peer.is_connected.replace(result.is_ok()) != Some(result.is_ok()) {
+                    tracing::debug!(peer = %node_id, ?result, "the connection to a coordinator has changed");
                     self.connections_changed.notify_one();
                 }
                 if let Ok(round_trip) = result {

@@ -178,7 +178,8 @@ pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) -> Opt
 async fn wait_until_closed(cluster: &Cluster, log_id: LogId) -> LogManifest {
     loop {
         tokio::time::sleep(CLOSED_LOG_POLL_INTERVAL).await;
-        if let Ok(Some(log)) = cluster.archive.read_log_manifest(log_id).await
+        if !cluster.membership.is_congested()
+            && let Ok(Some(log)) = cluster.archive.read_log_manifest(log_id).await
             && log.is_closed()
         {
             return log;

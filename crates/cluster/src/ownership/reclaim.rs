@@ -45,7 +45,7 @@ pub(crate) async fn register_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedL
         let hot_keys = Vec::from_iter(hot_entities.into_iter().map(|entity| entity.key));
         let is_outdated = registered.as_ref() != Some(&partitions)
             || hot_keys.iter().any(|key| !registered_keys.contains(key));
-        if is_outdated && partitions == previous && cluster.is_ready() {
+        if is_outdated && partitions == previous && cluster.is_ready() && !membership.is_congested() {
             let update = |registration: &mut Registration| {
                 (registration.partitions, registration.hot_keys) = (partitions.clone(), hot_keys.clone());
             };

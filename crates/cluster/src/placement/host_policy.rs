@@ -230,6 +230,10 @@ impl Policy<'_> {
         let route_index =
             self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
         let previous_owner = self.previous_owners.get(partition);
+        if previous_owner.is_some_and(|node_id| self.directory.has_returned_since(node_id, self.stable_time))
+        {
+            return None;
+        }
         let index =
             hosts.iter().position(|host| Some(host.node_id()) == previous_owner).unwrap_or(route_index);
         Some(hosts[(index + rotation) % hosts.len()].node_id().clone())

@@ -18,7 +18,7 @@ use crate::directory::Directory;
 use crate::fact::compute_hash;
 use crate::messages::{Donate, send_request};
 use crate::ownership::release::{MoveKind, move_partitions};
-use crate::routing_table::compute_share;
+use crate::routing_table::{RouteEntry, compute_share};
 
 const MAX_MOVES_PER_RECEIVER: usize = 8;
 const MAX_MOVES_PER_ROUND: usize = 64;
@@ -80,6 +80,14 @@ fn plan_donations(
     let mut hosts: Vec<HostShare> = hosts.collect();
     hosts.sort_by_cached_key(|host| compute_hash((seed, host.node_id)));
     let partition_share = 1.0 / table.entry_count() as f64;
+    // Partitions that return from other sites will fill the emptiest hosts, which may well have their data.
+    let is_returning = |entry: RouteEntry| {
+        directory.get_owner(&entry).is_some_and(|owner| owner.site != *site)
+            && directory.pins().find_pin(&entry.partition).is_none()
+    };
+    if group != PlacementGroup::DEFAULT && table.iter().any(is_returning) {
+        return requests;
+    }
     // Shares are compared in eighths of a partition, so that the random order breaks ties, not rounding errors.
     let get_rank = |host: &HostShare| (8.0 * host.share / partition_share).round() as i64;
     let mean_share = 1.0 / hosts.len() as f64;
@@ -108,8 +116,11 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     let membership = &cluster.membership;
     let Some(owned) = cluster.get_accepting_log() else { return };
     let Ok(_guard) = owned.donation_lock.try_lock() else { return };
-    // The partitions of a host that just failed stay where they are, since it may soon be back.
-    if membership.get_time() < owned.get_last_claim_time() + membership.config.get_rebalance_delay() {
+    // The partitions of a host that just failed stay where they are, since it may soon be able to take them back.
+    let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
+    let previous_owners = owned.previous_owners.lock().clone();
+    let has_just_returned = |node_id| membership.read_directory().has_returned_since(node_id, stable_time);
+    if owned.get_last_claim_time() > stable_time || previous_owners.values().any(has_just_returned) {
         return;
     }
     let loads = owned.host.get_partition_loads();
@@ -129,9 +140,11 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     for (receiver, receiver_share) in request.receivers {
         let narrows_gap =
             |&index: &usize| own_share - receiver_share >= MIN_GAP_FACTOR * compute_share(&partitions[index]);
-        let needs_download =
-            |&index: &usize| !owned.list_hosts_with_data(partitions[index]).contains(&receiver);
-        if let Some(index) = (0..partitions.len()).filter(narrows_gap).min_by_key(needs_download) {
+        let get_rank = |&index: &usize| {
+            let is_previous_owner = previous_owners.get(&partitions[index]) == Some(&receiver);
+            (!is_previous_owner, !owned.list_hosts_with_data(partitions[index]).contains(&receiver))
+        };
+        if let Some(index) = (0..partitions.len()).filter(narrows_gap).min_by_key(get_rank) {
             let partition = partitions.remove(index);
             own_share -= compute_share(&partition);
             assignment.entry(receiver).or_default().push(partition);

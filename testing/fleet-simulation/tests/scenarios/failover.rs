@@ -181,6 +181,39 @@ fn restart_of_all_nodes_keeps_every_write() {
 }
 
 #[test]
+fn hosts_of_a_small_cluster_reclaim_their_partitions_although_a_host_is_missing() {
+    run_scenario(9, 9, async |fleet| {
+        // The failover makes the owners differ from those that the sweep would choose.
+        fleet.crash_node(8);
+        assert_within(fleet, 2, "the failover", is_converged).await;
+        sleep(Duration::from_secs(4)).await;
+        let expected = fleet.list_entities();
+        (0..8).for_each(|index| fleet.crash_node(index));
+        fleet.start_nodes(0..8).await;
+        // The silent coordinator of the ninth site takes `cluster.node_timeout_ms` of this.
+        assert_within(fleet, 4, "the restart", is_converged).await;
+        assert!(fleet.list_entities() == expected);
+    });
+}
+
+#[test]
+fn site_replaces_a_failed_coordinator_before_the_node_timeout() {
+    run_scenario(12, 3, async |fleet| {
+        let coordinator = fleet.list_coordinators(0)[0];
+        fleet.crash_node(coordinator);
+        let timeout = Duration::from_millis(1_400);
+        let observer = (coordinator + 1) % 12;
+        let is_replaced = |fleet: &Fleet| {
+            fleet
+                .list_coordinators(observer)
+                .iter()
+                .any(|&index| index != coordinator && index % 3 == coordinator % 3)
+        };
+        assert!(fleet.wait_until(timeout, is_replaced).await.is_some());
+    });
+}
+
+#[test]
 fn sweep_claims_the_partitions_of_a_node_that_does_not_restart() {
     run_scenario(9, 9, async |fleet| {
         futures::future::join_all((0..9).map(|index| fleet.get_cluster(index).shut_down())).await;

@@ -182,6 +182,24 @@ fn rolling_restart_needs_no_failover() {
 }
 
 #[test]
+fn restarted_host_gets_the_partitions_back_whose_data_it_has() {
+    run_scenario(9, 3, async |fleet| {
+        let expected = list_owned_keys(fleet, 4);
+        fleet.get_cluster(4).shut_down().await;
+        fleet.crash_node(4);
+        fleet.start_node(4).await;
+        let is_balanced = |fleet: &Fleet| list_partition_counts(fleet) == [32; 9] && is_converged(fleet);
+        assert_within(fleet, 30, "rebalancing", is_balanced).await;
+        // The last rounds of rebalancing can also move a partition of the default group between other hosts.
+        let missing = Vec::from_iter(expected.iter().filter(|key| fleet.get_owner(key) != Some(4)));
+        assert!(
+            missing.len() <= expected.len() / 5 && missing.iter().all(|key| key.home_site().is_none()),
+            "{missing:?}"
+        );
+    });
+}
+
+#[test]
 fn versions_reach_every_node() {
     run_scenario(12, 3, async |fleet| {
         fleet.get_cluster(7).publish_version("deployment", 5);
