@@ -166,8 +166,11 @@ impl Archive {
         // The time that the transfer takes at 50 MB/s.
         let transfer_time = Duration::from_micros(content_bytes / 50);
         let start_time = self.get_monotonic_time() + transfer_time;
-        let median_multiple = if self.is_expedited() { 1 } else { 3 };
-        let delay = self.shared.put_latency.get_hedge_delay(median_multiple) + transfer_time;
+        // A move or a takeover waits for two or three puts in a row, the last being the slowest of dozens.
+        let delay = match self.is_expedited() {
+            true => self.shared.put_latency.get_hedge_delay(1) / 3,
+            false => self.shared.put_latency.get_hedge_delay(3),
+        } + transfer_time;
         let response = apply_timeout(content_bytes, self.hedge_request(delay, attempt)).await?;
         self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         Ok(response.into())
