@@ -245,7 +245,7 @@ the turn at about a fifth of the busy time.
 We timed its upper bound, a build that neither reads nor writes the key index: 59 µs against 66 (means of 24 runs of 60,000 holds), 6.2 pages
 against 7.2, and 46 to 57 bytes less. A real store gains less, because it still logs each hash and probes a table in memory. It would need a
 new format and a memory budget, and a successor would have to read all hashes before its first keyed call. That is too much for about 2%
-of a host, so it was not built. It would also spare standbys and checkpoints a random page per hold, which was not measured.
+of a host, so it was not built until [the next round](#an-append-only-key-index-built-then-removed).
 
 ## Direct calls: everything outside storage
 
@@ -291,6 +291,78 @@ most searches. But in a local `cold-saturation` with four workers, twelve thread
 about a core's caches. The choice is now kept per CPU, and only an instance with events less than 10 ms apart drives new ones away. In three
 alternating profiles QuickJS went from 1.09, 1.19 and 1.21 times SQLite's samples to 1.00, 1.04 and 1.01. The later build also had changes
 to the log, so the rates cannot be compared.
+
+## The storage layers
+
+The goal was to halve the time that a hold spends in SQLite, the commit and the idempotency store. **It was missed:** these layers now touch
+23% fewer cache lines. Callgrind counted them per hot hold, with a last-level cache of 128 KiB.
+
+| Layer | Instructions | Lines of code | Lines of data |
+|---|---|---|---|
+| SQLite's virtual machine and b-trees | 28,800 to 24,800 | 984 to 711 | 437 to 380 |
+| Its pager | 5,300 to 5,300 | 156 to 144 | 124 to 131 |
+| Sessions, the VFS, `rusqlite` and keys | 16,900 to 12,800 | 629 to 519 | 253 to 272 |
+| `memcpy`, `memset` and `memcmp`, for all layers | 10,000 to 7,400 | 60 to 51 | 859 to 280 |
+| Comparing pages | 10,100 to 10,400 | 49 to 56 | 475 to 468 |
+| Checksums | 9,500 to 9,500 | 18 to 18 | 456 to 453 |
+
+We had believed that the rollback journal copied each page. It never did. A changed page is now read twice and copied never: once as SQLite
+wrote it, and once as it was committed. Less would need SQLite to report each byte that it writes, where one missed write corrupts the
+log. An incremental XXH3 would need 256 bytes of state per page, and the comparison reads the same lines anyway.
+
+*Alternating* figures are means over nine virtual machines of the median of three `call_cost` runs with `EVICTION_MIB=3`. They differ by
+about 2 µs without any change. *Paired* runs share one core at the same time and agree within 1%, but they evict each other so thoroughly that
+a hold takes 100 to 400 µs.
+
+| Change | Alternating: hot, cold hold, µs | Paired: hot hold |
+|---|---|---|
+| Before | 54.9, 72.3 | |
+| Key buckets through b-tree cursors instead of a `SELECT` and `sqlite3_blob_open`; no statement for `BEGIN`; no checks for hot journals or other writers; one journal write per page instead of three; move-to-front hash chains | 50.7, 69.5 | With the next row, −7% |
+| And small commits apply their deltas to the cached pages in place | 46.6, 68.6 | −2% by itself |
+| And each transaction prefetches the statements and pages of the previous one (`3463c02`, then removed) | 47.7 to 52.2, 68.5 to 75.0 | −1.5 to −2.6% |
+| SQLite at `-O2` or `-Os`, without API armor and test hooks (not kept) | | −1%, +1% |
+
+We had expected most from prefetching, since dependent loads in SQLite's page lookups were an eighth of the profile.
+
+### The order of functions
+
+Paired processes that shared one binary ran a quarter faster than one with a copy of its own, which pointed at fetching code. Huge pages
+for the code had gained nothing, but that does not rule out the TLB: a guest's huge page helps only if the host backs it with one. So
+`build.rs` links the functions that a profile has sampled next to each other, in 3 MB of the binary's 45.
+
+| Paired | Scattered | Together |
+|---|---|---|
+| Hot hold on six machines, µs | 187, 247, 135, 246, 135, 146 | 173, 201, 128, 220, 126, 135 |
+| The owner's whole process: CPU seconds in 21 s of 700 holds/s, with two clusters on the same six 2-core hosts | 7.50, 7.72, 7.88, 7.69, 7.55, 7.58 | 7.16, 7.26, 7.63, 7.38, 7.20, 7.24 |
+
+That is 9% of a turn and 4.5% of the owner, without LTO; with LTO it was not timed. Alternating runs, whose code stays in the third-level
+cache, showed no gain. The list has patterns without symbol hashes, so it survives other compiler versions. Patterns of generic
+functions with more than eight instances are left out, because they matched 8 MB of cold code.
+
+### The hot flight's connection
+
+A thread that runs one turn at a time never had two connections for one schema. Each cold call therefore took the hot flight's, and
+dropped its cached pages. The pool now opens another. Our first rule reserved a connection after two transactions on one database, which
+every first call makes: an owner at peak then opened 1,039 connections in a minute instead of 28. The rule is now six. Its gain was not timed.
+
+### An append-only key index: built, then removed
+
+`3dd16f4` appends each key's 32-bit hash to a chunk of 992, and keeps a hash table of the full chunks in memory. Results were
+already append-only. It has no migration and no memory budget. These are one flight's 450,000 holds:
+
+| | Hash buckets (kept) | Append-only |
+|---|---|---|
+| Log bytes per hold | 666 | 635 |
+| Pages that 3,000 holds change, and their merged deltas | 1,339; 1.06 MB | 255; 0.92 MB |
+| The same for 90,000 holds | 8,332; 29.2 MB | 7,217; 27.6 MB |
+| The database | 150 MB | 147 MB |
+| CPU time per hold, two runs with warm caches | 32, 31 µs | 39, 40 µs |
+| The same with 15,000 holds, paired; cold flights | | −2%; −0.5% |
+| A successor's first keyed call, with all pages in memory | 0.8 ms | 80 ms |
+
+A checkpoint shrinks by only 6%, because the results, and not their index, are the store's bytes: the index is 4% of the flight. A flight at peak has
+four times as many keys, so its successor would wait about 0.3 s, and far longer while 1,800 scattered pages are fetched on demand.
+An entity whose table a memory budget had dropped would pay that on a later call too. The buckets stay.
 
 ## The default cache size
 

@@ -130,7 +130,10 @@ These are three alternating runs of `large-commit --local` for 14 s, with six no
 | **The mean (kept)** | 2.2, 2.5, 2.9 | 5.8, 3.4, 4.0 | 30.9, 22.5, 21.9 | 18.5, 15.8, 16.7 |
 | The fastest batch | 2.4, 1.8, 2.4 | 3.8, 3.5, 2.9 | 27.1, 27.0, 30.9 | 18.5, 16.1, 18.8 |
 
-The large commit gains little and the small ones pay for it, so the mean stays. The cause of the slowest commits is still unknown.
+The large commit gains little and the small ones pay for it, so the mean stays.
+
+On six 2-core hosts, beside 800 holds/s, the calls' timings showed where the time goes. Four commits of 100 MB took 6.7 to 7.5 s: 0.9 to 1.6 s in the
+turn, and 5.6 to 6.4 s at the output gate. That is 17 MB/s, which equals the smallest window of 256 KiB per confirmation of 15 ms.
 
 Separate 4-core hosts at peak show the same trade-off. Fragments per batch now grow with the [interval](log-batching.md#the-idle-share-of-the-cpu),
 so that fewer batches carry the same bytes. Runs of 12 s; the last two rows also have other changes of that day.

@@ -38,6 +38,14 @@ A cold hold takes 11.7 µs in memory and 23.9 µs spilled. Reads that miss the k
   help nor ruled out. The test machine lets pages stay dirty for 600 s instead of the usual 30, so its short benchmarks hardly
   ever include spill writeback.
 
+## At full size
+
+With a cache of 256 MiB, a 2-core owner at peak wrote 1,950 pages a second to the spill files and read 2,300, and the eviction thread took
+0.012 cores. With a quarter of the memory as its cache, and small idle databases dropped instead of spilled, that fell to 260, 300 and 0.002
+cores. So the spill path needed no change. A larger cache grows for longer, and a page fault can stall these virtual machines for
+milliseconds. The eviction thread therefore keeps 2 MiB of frames resident ahead of that growth. This moves the faults off the event loop, saves no CPU time,
+and was not timed by itself.
+
 ## Keeping memory on one core
 
 Publishing first replaced the committed frame with the pending one, which freed another thread's allocation. It then
