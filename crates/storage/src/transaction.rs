@@ -137,6 +137,7 @@ impl Transaction {
             Some((encoder, table)) => (encoder, Some(table)),
             None => (self.encode_pending_pages()?, None),
         };
+        encoder.check_size(self.database.get_cache().config.max_commit_bytes)?;
         let CommitEncoder { builder, checksum, changes_schema, header_page_count, .. } = encoder;
         if builder.get_encoded_bytes() == 0 {
             return Ok(None);
@@ -183,11 +184,7 @@ impl Transaction {
                     encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
                 })?;
             }
-            let limit_bytes = cache.config.max_commit_bytes;
-            if encoder.builder.get_encoded_bytes() as u64 > limit_bytes {
-                return Err(StorageError::CommitTooLarge { limit_bytes });
-            }
-            Ok(())
+            encoder.check_size(cache.config.max_commit_bytes)
         })?;
         encoder.builder.shrink_to_fit();
         Ok(encoder)

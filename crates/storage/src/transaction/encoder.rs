@@ -2,6 +2,7 @@
 
 use pindb_protocol::page_delta::{DeltaBuilder, Page};
 
+use crate::error::{Result, StorageError};
 use crate::layout::{Layout, PAGE_COUNT_OFFSET, SCHEMA_COOKIE_OFFSET, read_header_field};
 
 pub(super) struct CommitEncoder {
@@ -26,6 +27,13 @@ impl CommitEncoder {
             added_page_count: 0,
             header_page_index: layout.file_start,
         }
+    }
+
+    pub fn check_size(&self, limit_bytes: u64) -> Result<()> {
+        if self.builder.get_encoded_bytes() as u64 > limit_bytes {
+            return Err(StorageError::CommitTooLarge { limit_bytes });
+        }
+        Ok(())
     }
 
     /// `base` is the committed page with its checksum, or `None` for a page that extends the file.

@@ -1,6 +1,19 @@
 //! Commits that change the cached pages in place.
 
+use pindb_storage::{Storage, StorageConfig, StorageError};
+
 use crate::support::*;
+
+#[test]
+fn max_commit_bytes_applies_to_a_small_commit() {
+    let config = StorageConfig { max_commit_bytes: 10_000, ..StorageConfig::default() };
+    let entity = TestEntity::with_items(&Storage::new(config, None).unwrap(), 1);
+    assert_eq!(
+        entity.execute(&format_item_insert(11)),
+        Err(StorageError::CommitTooLarge { limit_bytes: 10_000 })
+    );
+    assert_eq!(entity.query_integer("SELECT count(*) FROM items"), 1);
+}
 
 #[test]
 fn commits_on_both_sides_of_the_size_limit_publish_what_they_log() {
