@@ -48,3 +48,32 @@ from collapsing. The target needs fewer [batches](log-batching.md), packets and 
 The old pool served the long turn with the least CPU time first. With 100 ms calls at 1.2 times the capacity, all of them then advance
 together and none finishes. Oldest first has the opposite fault: a 3 ms turn waits for every endless loop. So long turns are grouped into levels by
 the CPU time that they have used, in steps of four. Levels have equal shares, and within one the oldest runs first.
+
+## Scheduling options on a 2-core owner
+
+A call costs three times as much CPU time at peak as in a loop, and the owner's machine makes 29,000 context switches a second. We guessed that a
+better schedule would keep the caches warm. Machines drift within a minute, so a test build switched among the options every two seconds of one
+run at peak. The p99 is the median over the 16 to 40 seconds that each option had. Each group of rows is one run.
+
+| Option | Process, cores | Hot p99, ms |
+|---|---|---|
+| Default, 3,000 small flights | 0.73 | 26 |
+| A worker joins after a backlog of 50 ms instead of 1 | 0.68 | 31 |
+| The same, pinned to one core or the other | 0.66, 0.69 | 40, 35 |
+| The same, pinned, with CUBIC instead of BBR | 0.67 | 36 |
+| The same, pinned, and the loop wakes at most once a millisecond | 0.68 | 48 |
+| Default, full size | 0.79 | 36 |
+| Background threads under `SCHED_IDLE` | 0.82 | 42 |
+| The loop asks the kernel for slices of 100 µs | 0.84 | 40 |
+| Both, and nice −10 | 0.81 | 39 |
+| `SCHED_IDLE`, and a watchdog tick of 20 ms instead of 5 | 0.78 | 34 |
+| Default, full size, with more steal time | 0.89 | 62 |
+| A watchdog tick of 20 ms | 0.86 | 53 |
+
+The guess was wrong: running four calls in a row saves nothing. Huge pages saved nothing on the real host either. In four alternating
+runs the process used 0.75 to 0.80 cores without them, 0.75 to 0.79 with the code on them, and 0.75 to 0.81 with the heap too.
+
+What did show was the network. At 500 batches a second the machine handled 8,000 packets a second, and spent 0.62 cores outside the process. That led to
+[pacing by idle CPU time](log-batching.md). Gaps in the profiler's samples also showed that the hypervisor stops a core for 2 to 13 ms, several times a second.
+After such a pause the watchdog can take a short slice for a stalled one, and move the loop to a thread with cold caches. It now judges by the time at which its tick
+was due, and ticks every 10 ms. That form was not timed by itself.
