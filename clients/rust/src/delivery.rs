@@ -127,7 +127,8 @@ impl Client {
 
 impl<'a> Delivery<'a> {
     async fn run(&mut self) -> Result<Bytes, Error> {
-        let mut changes = self.shared.network.changes.subscribe();
+        let changes = &self.shared.network.changes;
+        let mut change = pin!(changes.notified());
         self.start_next_attempt();
         let mut timer = pin!(tokio::time::sleep_until(self.get_wake_time(self.start_time)));
         loop {
@@ -144,7 +145,7 @@ impl<'a> Delivery<'a> {
                         self.start_next_attempt();
                     }
                 },
-                _ = changes.changed() => {}
+                () = &mut change => change.set(changes.notified()),
                 () = &mut timer => self.handle_timer()?,
             }
             self.bypass_stalled_attempts();

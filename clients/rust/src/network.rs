@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
@@ -34,7 +34,8 @@ pub(crate) struct Network {
     pub http: reqwest::Client,
     pub use_http2: bool,
     /// Signals that a node has become usable or unusable, or that a route has changed.
-    pub changes: watch::Sender<()>,
+    /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
+    pub changes: Notify,
     direct_access: Mutex<DirectAccess>,
 }
 
@@ -83,7 +84,7 @@ impl Network {
             tls: Arc::new(tls_config).into(),
             http,
             use_http2: config.use_http2,
-            changes: watch::Sender::new(()),
+            changes: Notify::new(),
             direct_access: Mutex::new(DirectAccess::Untried),
         })
     }

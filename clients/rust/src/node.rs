@@ -241,7 +241,7 @@ impl Node {
             true
         });
         if self.is_usable() != was_usable {
-            self.network.changes.send_replace(());
+            self.network.changes.notify_waiters();
         }
     }
 }

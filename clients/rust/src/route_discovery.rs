@@ -60,10 +60,12 @@ impl Client {
 
     /// Waits for the first load of the table of `key`, but only for a part of a request's `timeout`.
     pub(crate) async fn wait_for_table(&self, key: &RouteKey, timeout: Duration) {
-        let mut changes = self.shared.network.changes.subscribe();
+        let changes = &self.shared.network.changes;
         let wait_until_initialized = async {
+            let mut change = changes.notified();
             while self.shared.routes.read().get_table(key).is_some_and(|table| !table.is_initialized) {
-                _ = changes.changed().await;
+                change.await;
+                change = changes.notified();
             }
         };
         _ = tokio::time::timeout(MAX_LOAD_WAIT.min(timeout / 4), wait_until_initialized).await;
@@ -82,7 +84,7 @@ impl Client {
         routes.get_table_mut(&key).finish_load(table_routes);
         routes.remove_unused_nodes();
         drop(routes);
-        self.shared.network.changes.send_replace(());
+        self.shared.network.changes.notify_waiters();
     }
 }
 
@@ -154,7 +156,7 @@ impl Entity {
         table.insert_route(route, last_hash);
         drop(routes);
         if has_moved {
-            shared.network.changes.send_replace(());
+            shared.network.changes.notify_waiters();
         }
     }
 }

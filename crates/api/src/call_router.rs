@@ -1,5 +1,6 @@
 //! Delivers a request to its entity's owner, on this node or another, across moves and failovers.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +106,9 @@ impl CallRouter {
     /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
     /// `request` is boxed so that the future of each waiting call has one copy of it, and not one in each caller.
     pub async fn route_request(&self, mut request: Box<Request>, forwarding: Forwarding) -> CallResult {
-        let deadline = self.compute_deadline(request.timeout_ms);
+        let arrival_time = Instant::now();
+        let deadline =
+            arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
         let mut route = self.cluster.get_route(&request.key);
         let mut earlier_outcome = Outcome::NotApplied;
         loop {
@@ -114,7 +117,8 @@ impl CallRouter {
             let result = match &route {
                 Route::Local { .. } => self.execute_locally(&request).await,
                 Route::Remote { node_id, .. } if !is_redirect => {
-                    Box::pin(self.forward_request(node_id, &route, &mut request, deadline)).await
+                    Box::pin(self.forward_request(node_id, &route, &mut request, arrival_time..deadline))
+                        .await
                 }
                 _ => Err(create_not_owner_error(&request.key)),
             };
@@ -147,7 +151,7 @@ impl CallRouter {
                     ..CallError::not_applied(ErrorCode::NoOwner, message)
                 });
             };
-            let next_route = Box::pin(self.refresh_route(&request.key, &route, deadline)).await;
+            let next_route = Box::pin(self.refresh_route(&request.key, &route, arrival_time..deadline)).await;
             route = next_route.map_err(|error| CallError { outcome: earlier_outcome, ..error })?;
         }
     }
@@ -166,7 +170,7 @@ impl CallRouter {
     pub async fn wait_for_route(&self, key: &EntityKey, deadline: Instant) -> Result<Route, CallError> {
         let mut route = self.cluster.get_route(key);
         while route == Route::Unknown {
-            route = self.refresh_route(key, &route, deadline).await?;
+            route = self.refresh_route(key, &route, Instant::now()..deadline).await?;
         }
         Ok(route)
     }
@@ -180,9 +184,10 @@ impl CallRouter {
         &self,
         key: &EntityKey,
         stale_route: &Route,
-        deadline: Instant,
+        Range { start: arrival_time, end: deadline }: Range<Instant>,
     ) -> Result<Route, CallError> {
-        match tokio::time::timeout_at(deadline, self.cluster.refresh_route(key, stale_route, deadline)).await
+        match tokio::time::timeout_at(deadline, self.cluster.refresh_route(key, stale_route, arrival_time))
+            .await
         {
             Ok(Ok(route)) if Instant::now() < deadline => Ok(route),
             Ok(Err(error)) => Err(CallError::not_applied(ErrorCode::BadRequest, error.to_string())),
@@ -214,7 +219,7 @@ impl CallRouter {
         owner: &NodeId,
         route: &Route,
         request: &mut Request,
-        deadline: Instant,
+        Range { start: arrival_time, end: deadline }: Range<Instant>,
     ) -> CallResult {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
@@ -241,7 +246,7 @@ impl CallRouter {
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
             if request.idempotency_key.is_some() || request.operation.is_read_only() {
-                self.cluster.wait_until_route_changes(&request.key, route, deadline).await;
+                self.cluster.wait_until_route_changes(&request.key, route, arrival_time).await;
             } else {
                 self.wait_until_owner_is_replaced(&request.key, route).await;
             }

@@ -74,6 +74,7 @@ pub(crate) struct SharedState {
     pub read_ahead_permits: Semaphore,
     /// No prefetch starts before this monotonic time.
     prefetch_start_time: parking_lot::Mutex<Duration>,
+    background_start_time: parking_lot::Mutex<Duration>,
     pub checkpoint_permits: Semaphore,
     /// Each owned partition whose checkpoints are behind holds a clone.
     pub checkpoint_backlog: Arc<()>,
@@ -120,6 +121,7 @@ impl Archive {
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
             prefetch_start_time: Default::default(),
+            background_start_time: Default::default(),
             checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),
             checkpoint_backlog: Arc::default(),
             upload_urgency: Arc::default(),
@@ -148,8 +150,24 @@ impl Archive {
         *self.shared.prefetch_start_time.lock() = self.get_monotonic_time() + delay;
     }
 
+    /// Starts no checkpoint, compaction or paced download for `delay`, which leaves the CPU to a failover's first calls.
+    pub fn defer_background_work(&self, delay: Duration) {
+        *self.shared.background_start_time.lock() = self.get_monotonic_time() + delay;
+    }
+
+    /// The wait is not extended by later failovers, so they cannot stop maintenance.
+    pub(crate) async fn wait_until_background_work_is_due(&self) {
+        let start_time = *self.shared.background_start_time.lock();
+        self.sleep_until(start_time).await;
+    }
+
     pub async fn wait_until_prefetch_is_due(&self) {
-        let delay = self.shared.prefetch_start_time.lock().saturating_sub(self.get_monotonic_time());
+        let start_time = *self.shared.prefetch_start_time.lock();
+        self.sleep_until(start_time).await;
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        let delay = time.saturating_sub(self.get_monotonic_time());
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

@@ -74,13 +74,13 @@ impl Cluster {
         }
     }
 
-    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms. `deadline` only
+    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms. `arrival_time`
     /// orders the calls that wait.
     pub async fn refresh_route(
         self: &Arc<Self>,
         key: &EntityKey,
         stale: &Route,
-        deadline: tokio::time::Instant,
+        arrival_time: tokio::time::Instant,
     ) -> Result<Route, RouteError> {
         let (group, hash) = (key.placement_group(), key.partition_hash());
         let entry = self.membership.read_directory().routes().find_entry(group, hash);
@@ -92,7 +92,8 @@ impl Cluster {
             _ => {}
         }
         let _ =
-            tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale, deadline)).await;
+            tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale, arrival_time))
+                .await;
         Ok(self.get_route(key))
     }
 

@@ -77,9 +77,14 @@ pub(crate) enum Restore {
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
 /// left out.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
-    tokio::time::sleep(partition.owned.source.get_prefetch_delay()).await;
+    let delay = partition.owned.source.get_prefetch_delay();
+    let mut withheld_count = MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH;
+    if !delay.is_zero() {
+        partition.restore_permits.add_permits(std::mem::take(&mut withheld_count));
+    }
+    tokio::time::sleep(delay).await;
     _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
-    partition.restore_permits.add_permits(MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH);
+    partition.restore_permits.add_permits(withheld_count);
 }
 
 /// Keeps resident memory free for the first calls to `entity_count` entities. In a virtual machine, the first touch

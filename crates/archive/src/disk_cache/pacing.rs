@@ -37,6 +37,7 @@ impl Archive {
         if !self.is_background || size_bytes == 0 {
             return;
         }
+        self.wait_until_background_work_is_due().await;
         let (pacer, now) = (&self.shared.download_pacer, self.get_monotonic_time());
         let mib_per_second =
             self.config().standby_download_mib_per_second.max(1) as f64 * *pacer.rate_fraction.lock();

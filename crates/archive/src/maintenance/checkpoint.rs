@@ -25,6 +25,10 @@ const MAX_INPUT_BYTES: u64 = 64 << 20;
 const QUERY_BYTES: u64 = 256 << 10;
 /// A standby has applied a busy entity's segments before a failover, so their size then hardly affects it.
 const STANDBY_REPLAY_FACTOR: u64 = 4;
+/// A restore decodes all of an entity's commits in segments, but of a layer only the chunks that a call reads. Commits of
+/// this many further blocks, which is about 2 MiB, are therefore checkpointed once no more have followed for a while.
+const BULK_WRITE_BLOCK_COUNT: usize = 16;
+const BULK_WRITE_QUIET_MS: u64 = 10_000;
 /// Opening a partition reads one log manifest for each range.
 const MAX_REPLAY_RANGES: usize = 4;
 
@@ -34,7 +38,12 @@ pub(crate) fn is_checkpoint_due(reader: &PartitionReader, scale: f64) -> bool {
     if view.ranges.len() > MAX_REPLAY_RANGES {
         return true;
     }
-    let Some(oldest) = view.log_runs.first() else { return false };
+    let Some(oldest) = view.log_runs.first() else {
+        // Each new standby or owner would read the directory of every segment of the earlier owners.
+        let earlier_ranges = view.ranges.values().rev().skip(1);
+        return earlier_ranges.map(|range| range.segments.len() as u64).sum::<u64>()
+            > config.checkpoint_segment_count;
+    };
     let age_seconds = reader.archive.get_wall_time_ms().abs_diff(oldest.run.summary.time_ms) / 1000;
 
     let segments = view.ranges.values().flat_map(|range| &range.segments);
@@ -46,6 +55,18 @@ pub(crate) fn is_checkpoint_due(reader: &PartitionReader, scale: f64) -> bool {
     ]
     .iter()
     .any(|&(value, threshold)| value as f64 >= threshold as f64 * scale)
+        || has_finished_bulk_write(&view, reader.archive.get_wall_time_ms())
+}
+
+fn has_finished_bulk_write(view: &View, now_ms: u64) -> bool {
+    let mut total_block_count = 0;
+    for summary in view.log_runs.iter().rev().map(|log_run| &log_run.run.summary) {
+        if summary.continuation_block_count > 0 && now_ms.abs_diff(summary.time_ms) < BULK_WRITE_QUIET_MS {
+            return false;
+        }
+        total_block_count += summary.continuation_block_count;
+    }
+    total_block_count >= BULK_WRITE_BLOCK_COUNT
 }
 
 fn get_replay_limit_bytes(reader: &PartitionReader) -> u64 {

@@ -112,6 +112,8 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
     loop {
         let changed = reader.changed.notified();
         if is_checkpoint_due(reader, scale) {
+            archive.wait_until_background_work_is_due().await;
+            archive.wait_until_prefetch_is_due().await;
             let is_large = compute_replay_bytes(&reader.get_view()) >= LARGE_CHECKPOINT_BYTES;
             let permit_count = if is_large { 1 } else { CONCURRENT_CHECKPOINTS };
             let guard = archive.shared.checkpoint_permits.acquire_many(permit_count).await;
@@ -158,6 +160,7 @@ async fn run_compactions(reader: &Arc<PartitionReader>) {
     loop {
         let changed = reader.changed.notified();
         if select_layers(reader, &reader.state.read(), LayerKind::Compaction).is_some() {
+            reader.archive.wait_until_background_work_is_due().await;
             let guard = reader.archive.shared.compaction_lock.lock().await;
             let start_time = reader.archive.get_monotonic_time();
             let result = Box::pin(compact_layers(reader, LayerKind::Compaction)).await;

@@ -34,6 +34,8 @@ pub(crate) struct RunSummary {
     /// The uncompressed size of all blocks.
     pub content_bytes: u64,
     pub has_deletions: bool,
+    /// The number of blocks that lie between the first and the last block of one entity.
+    pub continuation_block_count: usize,
     /// Why the summary had to be rebuilt from the blocks.
     pub index_damage: Option<Box<ArchiveError>>,
     pub started_commits: Vec<(EntityKey, Sequence)>,
@@ -79,6 +81,7 @@ impl RunSummary {
             time_ms,
             content_bytes: blocks.iter().map(|block| u64::from(block.content_bytes)).sum(),
             has_deletions: updates.iter().any(|(_, metadata)| metadata.page_count == 0),
+            continuation_block_count: spans.windows(3).filter(|window| window[0].0 == window[2].0).count(),
             index_damage: None,
             started_commits,
             finished_commits,

@@ -22,6 +22,8 @@ use crate::messages::{Claim, Notify, Release, send_message, send_message_back};
 use crate::retry::retry_until_success;
 use crate::routing_table;
 
+/// How long the calls that waited for a failover, and the first calls to the other entities, keep a successor busy.
+pub(crate) const FIRST_CALL_PERIOD: Duration = Duration::from_millis(2500);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_LOCK_RETRIES: u32 = 100;
 
@@ -159,6 +161,9 @@ impl ClaimBatch {
         let _guard = cluster.followers.is_seeded(partition).then(|| cluster.archive.expedite_requests());
         if let Some(log) = &self.previous_log {
             cluster.followers.start_takeover(partition, log, start_time);
+        }
+        if self.get_closed_log().is_some() {
+            cluster.archive.defer_background_work(FIRST_CALL_PERIOD);
         }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
         let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{BootId, NodeId, PartitionId, ProtocolVersion};
+use pindb_protocol::{BootId, Epoch, NodeId, PartitionId, ProtocolVersion};
 
 use super::StandbyStatus;
 use super::selection::StandbySelection;
 use crate::Cluster;
 use crate::fact::{Fact, StandbyList, compute_hash};
 use crate::messages::{FollowedPartition, StandbyReport, UpdateStandby, send_request};
+use crate::ownership::claim::FIRST_CALL_PERIOD;
 use crate::ownership::owned_log::OwnedLog;
 use crate::placement::successors::Assignment;
 
@@ -21,8 +22,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// An unchanged update is repeated this often. That costs the standby no request to the object store. The interval is
 /// longer than that between segments, so a host with writes repeats none.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
-/// A partition with data gets its standby this long after its claim, so that seeding does not slow a failover down.
-const SEEDING_DELAY: Duration = Duration::from_secs(2);
 /// A standby that has been behind for longer is not ready.
 const MAX_READY_LAG: Duration = Duration::from_secs(30);
 /// A standby prepares the pages of an entity with this fraction of `cluster.hot_entity_calls_per_second`.
@@ -67,14 +66,22 @@ pub(crate) async fn feed_standbys(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
 impl StandbyFeed {
     fn update_assignment(&mut self) {
         let (membership, owned) = (&self.cluster.membership, &self.owned);
-        let settled =
-            owned.list_partitions_claimed_before(membership.get_time().saturating_sub(SEEDING_DELAY));
+        let list_claimed =
+            |age| owned.list_partitions_claimed_before(membership.get_time().saturating_sub(age));
+        let (settled, checkpointed) = (list_claimed(FIRST_CALL_PERIOD), list_claimed(2 * FIRST_CALL_PERIOD));
         let mut partitions = owned.list_held_partitions();
         partitions.retain(|partition| {
+            if self.assignment.values().flatten().any(|other| other.overlaps(partition)) {
+                return true;
+            }
+            let due = match owned.get_source(*partition).filter(|source| source.count_entities() == 0) {
+                Some(_) if owned.get_served_epoch(*partition) == Some(Epoch(1)) => return true,
+                // Its first checkpoint saves the standby from reading the previous owner's whole log.
+                Some(_) => &checkpointed,
+                None => &settled,
+            };
             // In a congested cluster, partitions soon change their owner again.
-            settled.contains(partition) && !membership.is_congested()
-                || self.assignment.values().flatten().any(|other| other.overlaps(partition))
-                || owned.get_source(*partition).is_some_and(|source| source.count_entities() == 0)
+            due.contains(partition) && !membership.is_congested()
         });
         if partitions.is_empty() && self.assignment.is_empty() {
             // While the cluster starts, a choice would know only the first hosts.

@@ -37,7 +37,7 @@ pub struct LogWriterConfig {
     pub max_unarchived_mib: u64,
     /// The age of the oldest unarchived batch at which every write is refused.
     pub max_unarchived_seconds: u64,
-    /// A segment is uploaded when it reaches this size.
+    /// A segment is uploaded when it reaches this size. A failover must first upload up to this much.
     pub segment_kib: u64,
     /// A segment is uploaded when its first batch reaches this age.
     pub segment_interval_ms: u64,
@@ -64,7 +64,7 @@ impl Default for LogWriterConfig {
             max_commit_mib: 128,
             max_unarchived_mib: 256,
             max_unarchived_seconds: 1800,
-            segment_kib: 16 * 1024,
+            segment_kib: 8 * 1024,
             segment_interval_ms: 10_000,
             max_concurrent_uploads: 4,
         }
