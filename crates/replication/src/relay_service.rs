@@ -31,6 +31,8 @@ use crate::wakeup::Wakeup;
 use crate::{RelayConfig, read_operator_decisions, recover_log};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Requests are expedited for this long after a port has closed, since the recovery waits for a manifest read.
+const CRASH_READ_PERIOD: Duration = Duration::from_millis(150);
 const MAX_QUEUED_EVENTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_PREPARED_TAILS: usize = 8;
@@ -267,7 +269,14 @@ impl Relay {
     async fn handle_closed_ports(self: Arc<Self>, mut processes: broadcast::Receiver<NodeInstance>) {
         loop {
             match processes.recv().await {
-                Ok(process) => self.update_core(|core, now| core.handle_closed_port(now, &process)),
+                Ok(process) => {
+                    let guard = self.archive.expedite_requests();
+                    self.context.tasks.spawn(async move {
+                        tokio::time::sleep(CRASH_READ_PERIOD).await;
+                        drop(guard);
+                    });
+                    self.update_core(|core, now| core.handle_closed_port(now, &process));
+                }
                 // The failure timeout covers the missed reports.
                 Err(broadcast::error::RecvError::Lagged(_)) => {}
                 Err(broadcast::error::RecvError::Closed) => return,

@@ -143,7 +143,11 @@ impl Archive {
         let _permit = permits.acquire().await;
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
-        let delay = client.get_latency.get_hedge_delay(if self.is_expedited() { 1 } else { 2 });
+        let delay = match self.is_expedited() {
+            true if options.range.is_none() => client.get_latency.get_hedge_delay(1) / 2,
+            true => client.get_latency.get_hedge_delay(1),
+            false => client.get_latency.get_hedge_delay(2),
+        };
         let request = self.hedge_request(delay, || client.store.get_opts(path, options.clone()));
         let response = apply_timeout(0, request).await?;
         client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
