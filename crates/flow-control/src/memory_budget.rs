@@ -36,8 +36,14 @@ impl MemoryBudget {
     /// it holds, so it cannot keep the others out.
     pub fn has_space(&self, byte_count: usize, held_bytes: usize) -> bool {
         let holder_bytes = held_bytes + byte_count;
-        let reserved_bytes = if holder_bytes > MAX_SMALL_HOLDER_BYTES { self.max_bytes / 4 } else { 0 };
-        self.get_used_bytes() + holder_bytes + reserved_bytes <= self.max_bytes
+        let is_large = holder_bytes > MAX_SMALL_HOLDER_BYTES;
+        self.get_used_bytes() + holder_bytes
+            <= if is_large { self.get_unreserved_bytes() } else { self.max_bytes }
+    }
+
+    /// The most that large charges can have together.
+    pub fn get_unreserved_bytes(&self) -> usize {
+        self.max_bytes - self.max_bytes / 4
     }
 
     /// Whether clients that do not read their output should be disconnected soon.

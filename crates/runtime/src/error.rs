@@ -262,6 +262,7 @@ impl From<StorageError> for CallError {
                 ErrorCode::TooLarge
             }
             StorageError::Sql(_) | StorageError::TransactionAborted => ErrorCode::SqlError,
+            StorageError::MemoryShortage => return Self::overloaded(&error.to_string()),
             StorageError::InvalidImport(_) => ErrorCode::BadRequest,
             StorageError::Corrupt(_) | StorageError::InvalidState(_) => ErrorCode::Internal,
             _ => ErrorCode::Unavailable,

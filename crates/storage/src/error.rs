@@ -13,6 +13,9 @@ pub enum StorageError {
     /// A later attempt may succeed, once databases have been dropped.
     #[error("the page cache has no free memory and no free disk space")]
     CacheFull,
+    /// A later attempt may succeed, once other requests have ended.
+    #[error("other requests hold the memory that a SQL statement needs (node.memory_mib)")]
+    MemoryShortage,
     /// The database must be dropped once its commits are archived, and restored again.
     #[error("a cached page was lost on the local disk: {0}")]
     CacheDamaged(String),

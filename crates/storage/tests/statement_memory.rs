@@ -1,7 +1,7 @@
 //! This test has its own process, because the limit needs `Storage` to initialize SQLite.
 
 use pindb_flow_control::MemoryBudget;
-use pindb_storage::{Storage, StorageConfig, set_statement_memory_budget};
+use pindb_storage::{Storage, StorageConfig, StorageError, set_statement_memory_budget};
 use rusqlite::ErrorCode;
 
 #[test]
@@ -38,6 +38,10 @@ fn a_statement_cannot_exceed_its_memory_limit() {
     let other_charge = budget.charge_bytes(10 << 20);
     assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Err(Some(ErrorCode::OutOfMemory)));
     assert_eq!(execute("SELECT randomblob(1000000)"), Ok(()));
+    session.begin().unwrap();
+    session.execute_batch(&format!("SELECT {blob}, {blob}")).unwrap_err();
+    assert_eq!(session.get_failure(), Some(StorageError::MemoryShortage));
+    session.rollback();
     drop(other_charge);
     assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Ok(()));
     assert_eq!(budget.get_used_bytes(), 0);

@@ -28,6 +28,7 @@ use super::blob::{read_blob, write_blob};
 use super::catalog::filter_catalog;
 use super::counters::CounterBaseline;
 use super::guard::{Guard, READ_ONLY_MESSAGE, StatementTraits, TRANSACTION_MESSAGE, describe_reserved_name};
+use super::heap::get_memory_shortage;
 use super::math::install_math_functions;
 use super::random::install_random_functions;
 use super::settings::{Setting, Settings};
@@ -393,6 +394,13 @@ impl EntityConnection {
 
     pub(super) fn limit_heap(&self) -> HeapLimit {
         HeapLimit::new(self.inner.get_files().cache.config.max_statement_memory_bytes)
+    }
+
+    /// Fails the transaction after a memory shortage, so that no application can take the host's load for its own error.
+    pub(super) fn record_memory_shortage(&self) {
+        if let Some(error) = get_memory_shortage() {
+            self.inner.get_files().failure.get_or_init(|| error);
+        }
     }
 
     fn has_open_statements(&self) -> bool {

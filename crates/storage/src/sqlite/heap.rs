@@ -11,6 +11,8 @@ use std::sync::{Arc, Once, OnceLock};
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use rusqlite::ffi;
 
+use crate::StorageError;
+
 /// Each allocation starts with its size. SQLite needs no stricter alignment than this.
 const HEADER_BYTES: usize = 8;
 const UNLIMITED_BYTES: i64 = i64::MAX / 2;
@@ -23,6 +25,7 @@ thread_local! {
     /// The part of the limit that has not been added to `REMAINING_BYTES`.
     static UNGRANTED_BYTES: Cell<i64> = const { Cell::new(0) };
     static CHARGE: Cell<Option<MemoryCharge>> = const { Cell::new(None) };
+    static HAS_SHORTAGE: Cell<bool> = const { Cell::new(false) };
     static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
     static LIMIT_COUNT: Cell<u32> = const { Cell::new(0) };
 }
@@ -30,6 +33,11 @@ thread_local! {
 /// Makes the large statements of this process share `budget`. Only the first call has an effect.
 pub fn set_statement_memory_budget(budget: Arc<MemoryBudget>) {
     _ = MEMORY_BUDGET.set(budget);
+}
+
+/// Returns an error if an allocation under the current [`HeapLimit`] has failed only because of other requests.
+pub(super) fn get_memory_shortage() -> Option<StorageError> {
+    HAS_SHORTAGE.get().then_some(StorageError::MemoryShortage)
 }
 
 /// Limits SQLite's net allocation on this thread while it exists. Limits that overlap share the first budget.
@@ -51,6 +59,7 @@ impl Drop for HeapLimit {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() - 1) == 1 {
             REMAINING_BYTES.set(UNLIMITED_BYTES);
             CHARGE.take();
+            HAS_SHORTAGE.set(false);
         }
     }
 }
@@ -96,13 +105,21 @@ fn reserve_bytes(byte_count: c_int) -> bool {
 fn grant_bytes(missing_bytes: i64) -> bool {
     let (byte_count, budget) =
         (missing_bytes.max(GRANT_BYTES).min(UNGRANTED_BYTES.get()), MEMORY_BUDGET.get());
-    if byte_count < missing_bytes || budget.is_some_and(|budget| !budget.has_space(byte_count as usize, 0)) {
+    if byte_count < missing_bytes {
         return false;
     }
     if let Some(budget) = budget {
         let mut charge = CHARGE.take().unwrap_or_else(|| budget.charge_bytes(0));
-        charge.add_bytes(byte_count as usize);
+        let has_space = budget.has_space(byte_count as usize, 0);
+        if has_space {
+            charge.add_bytes(byte_count as usize);
+        } else if charge.get_byte_count() + byte_count as usize <= budget.get_unreserved_bytes() {
+            HAS_SHORTAGE.set(true);
+        }
         CHARGE.set(Some(charge));
+        if !has_space {
+            return false;
+        }
     }
     UNGRANTED_BYTES.set(UNGRANTED_BYTES.get() - byte_count);
     REMAINING_BYTES.set(byte_count - missing_bytes);

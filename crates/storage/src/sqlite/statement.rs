@@ -140,6 +140,7 @@ impl Drop for Statement<'_> {
         self.compiled.statement.set(Some(statement));
         self.compiled.is_in_use.set(false);
         self.connection.count_open_statement(self.saved_counters.is_some(), -1);
+        self.connection.record_memory_shortage();
         if has_run {
             self.connection.finish_statement(&self.compiled, self.saved_counters);
         }

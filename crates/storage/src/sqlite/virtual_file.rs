@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pindb_protocol::PAGE_BYTES;
 
 use super::TemporaryFile;
+use super::heap::get_memory_shortage;
 use super::journal::{Journal, JournalFile};
 use crate::cache::Cache;
 use crate::error::{Result, StorageError};
@@ -77,6 +78,6 @@ impl FileSet {
 
     /// Prefers the error of a file to SQLite's report of it.
     pub fn explain_error(&self, error: impl Into<StorageError>) -> StorageError {
-        self.failure.get().cloned().unwrap_or_else(|| error.into())
+        self.failure.get().cloned().or_else(get_memory_shortage).unwrap_or_else(|| error.into())
     }
 }
