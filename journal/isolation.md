@@ -134,6 +134,7 @@ The large commit gains little and the small ones pay for it, so the mean stays.
 
 On six 2-core hosts, beside 800 holds/s, the calls' timings showed where the time goes. Four commits of 100 MB took 6.7 to 7.5 s: 0.9 to 1.6 s in the
 turn, and 5.6 to 6.4 s at the output gate. That is 17 MB/s, which equals the smallest window of 256 KiB per confirmation of 15 ms.
+Sizing the delta buffer by all of a commit's pages changed the median turn from 0.54 to 0.51 s in five commits each, which is within the noise.
 
 Separate 4-core hosts at peak show the same trade-off. Fragments per batch now grow with the [interval](log-batching.md#the-idle-share-of-the-cpu),
 so that fewer batches carry the same bytes. Runs of 12 s; the last two rows also have other changes of that day.

@@ -46,6 +46,9 @@ cores. So the spill path needed no change. A larger cache grows for longer, and 
 milliseconds. The eviction thread therefore keeps 2 MiB of frames resident ahead of that growth. This moves the faults off the event loop, saves no CPU time,
 and was not timed by itself.
 
+After ten minutes of peak load, with 1.8 million holds on the hot flight, the owner spilled 480 pages a second and read 120. It used 0.77 cores,
+and the hot and cold p99 were 36 and 33 ms, with no hold above 53 ms (one run on six 2-core hosts).
+
 ## Keeping memory on one core
 
 Publishing first replaced the committed frame with the pending one, which freed another thread's allocation. It then
