@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::http::{Method, Request, StatusCode, header};
 use axum::response::Response;
@@ -28,6 +29,10 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// A connection looks at the clock once it has read this much, which is a few dozen calls.
 const READ_QUOTA_BYTES: usize = 4 << 10;
+/// It also does so after this many responses.
+const RESPONSE_QUOTA: usize = 16;
+/// Responses wait this long for those that are still to be encoded. A client takes a long pause for a failure.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(30);
 
 impl HttpServer {
     pub(super) async fn serve_http2(
@@ -51,7 +56,7 @@ impl HttpServer {
                 () = self.ping_until_failure(ping_pong) => Closure::Immediate,
             }
         }]);
-        let mut exchanges = FuturesUnordered::new();
+        let (mut exchanges, mut write_deadline) = (FuturesUnordered::new(), Instant::now());
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
             match closures.poll_next_unpin(context) {
@@ -59,19 +64,24 @@ impl HttpServer {
                 Poll::Ready(Some(Closure::Graceful)) => session.graceful_shutdown(),
                 _ => {}
             }
-            let start_time = Instant::now();
+            let end_time = Instant::now() + SLICE_DURATION;
             loop {
-                while let Poll::Ready(Some(_)) = exchanges.poll_next_unpin(context) {}
+                if !advance_exchanges(&mut exchanges, end_time, context) && end_time < write_deadline {
+                    return Poll::Ready(true);
+                }
+                write_deadline = end_time + MAX_WRITE_DELAY;
                 connection.read_quota.store(READ_QUOTA_BYTES, Relaxed);
                 while let Poll::Ready(accepted) = session.poll_accept(context) {
                     let Some(Ok((request, responder))) = accepted else { return Poll::Ready(false) };
                     exchanges.push(self.serve_stream(request, responder, connection));
                 }
-                while let Poll::Ready(Some(_)) = exchanges.poll_next_unpin(context) {}
+                if !advance_exchanges(&mut exchanges, end_time, context) {
+                    return Poll::Ready(true);
+                }
                 if connection.read_quota.load(Relaxed) > 0 {
                     return Poll::Pending;
                 }
-                if start_time.elapsed() >= SLICE_DURATION {
+                if Instant::now() >= end_time {
                     return Poll::Ready(true);
                 }
             }
@@ -118,6 +128,21 @@ impl HttpServer {
         let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
         if has_body { send_body(stream, body, connection).await } else { Ok(()) }
     }
+}
+
+/// Returns whether all woken exchanges were polled before `end_time`. One batch can confirm thousands of a hot entity's
+/// calls, whose responses must not hold up other connections.
+fn advance_exchanges(
+    exchanges: &mut FuturesUnordered<impl Future>,
+    end_time: Instant,
+    context: &mut Context<'_>,
+) -> bool {
+    while (0..RESPONSE_QUOTA).all(|_| matches!(exchanges.poll_next_unpin(context), Poll::Ready(Some(_)))) {
+        if Instant::now() >= end_time {
+            return false;
+        }
+    }
+    true
 }
 
 async fn send_body(
