@@ -1,6 +1,5 @@
 //! Accepts client connections: TLS, HTTP/1.1 and HTTP/2, connection limits and graceful shutdown.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -63,8 +62,6 @@ pub struct HttpServer {
     connections: TaskTracker,
     max_connections: usize,
     connection_refused: Notify,
-    /// For each event loop, the HTTP/2 connections that have used up a slice wait for its mutex.
-    slice_queues: parking_lot::Mutex<HashMap<tokio::runtime::Id, Arc<tokio::sync::Mutex<()>>>>,
     shutdown: CancellationToken,
 }
 
@@ -111,7 +108,6 @@ impl HttpServer {
         let server = Arc::new(Self {
             max_connections: node.http_config.max_connections.min(descriptor_limit / 4 * 3),
             connection_refused: Notify::new(),
-            slice_queues: Default::default(),
             read_timeout: Duration::from_millis(node.http_config.read_timeout_ms),
             idle_timeout: Duration::from_millis(node.http_config.idle_timeout_ms),
             router,

@@ -88,16 +88,8 @@ impl HttpServer {
         };
         // tokio's own budget would end a poll after 128 responses, before they are written.
         while tokio::task::unconstrained(poll_fn(&mut poll_session)).await {
-            self.wait_for_next_slice().await;
+            tokio::task::yield_now().await;
         }
-    }
-
-    /// Resumes one busy connection in each iteration of the event loop, so that their number does not delay the others.
-    async fn wait_for_next_slice(&self) {
-        let loop_id = tokio::runtime::Handle::current().id();
-        let queue = self.slice_queues.lock().entry(loop_id).or_default().clone();
-        let _turn = queue.lock().await;
-        tokio::task::yield_now().await;
     }
 
     /// Detects a client that has vanished.
