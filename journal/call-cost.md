@@ -345,6 +345,9 @@ A thread that runs one turn at a time never had two connections for one schema. 
 dropped its cached pages. The pool now opens another. Our first rule reserved a connection after two transactions on one database, which
 every first call makes: an owner at peak then opened 1,039 connections in a minute instead of 28. The rule is now six. Its gain was not timed.
 
+Under the first rule, a 4-core host with Zipf-distributed keys opened 150 to 750 connections a second. Reservations never expire, so they filled each shard,
+and every connection that changed shards closed another. A shard now reuses its oldest reserved connection once it is half full.
+
 ### An append-only key index: built, then removed
 
 `3dd16f4` appends each key's 32-bit hash to a chunk of 992, and keeps a hash table of the full chunks in memory. Results were

@@ -62,10 +62,10 @@ impl ConnectionPool {
         self.take_from_shard(last_shard_index, |shard| shard.iter().rposition(|idle| idle.key == exact_key))
             .or_else(|| {
                 // The core still has the most recently used connection cached, but a busy database keeps its own
-                // unless the shard has no room for another.
+                // until the shard is half full. Without that slack, each connection that changes shards would close one.
                 self.take_from_shard(THREAD_SHARD_INDEX.with(u8::clone), |shard| {
                     (shard.iter().rposition(|idle| !idle.is_database_busy && can_serve(idle))).or_else(|| {
-                        shard.iter().position(can_serve).filter(|_| shard.len() == self.shard_capacity)
+                        shard.iter().position(can_serve).filter(|_| 2 * shard.len() >= self.shard_capacity)
                     })
                 })
             })
