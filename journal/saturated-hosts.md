@@ -40,4 +40,11 @@ calls for up to 150 s, while a host that had been paused and two that had been c
 | After its standbys had refused, a host tried one other host per round, and the rounds were up to 40 s apart. | Each round asks the 16 nearest hosts for their idle cores, and offers what a standby refuses to the least busy. |
 | A host that had given a partition away accepted none for two minutes, even after it had lost all of them. | A new log ends that period. |
 
-The three changes were measured only together.
+The three changes were measured only together, on 24 hosts. A paused host then had its load back 35 s after it resumed. Those runs led to two more changes.
+
+- **The threshold is 75% instead of 85%, and a dip of five points does not restart the delay.** Hosts that refused calls were only 83 to 87% busy, since
+  their event loops saturate before all four cores do. The p99 was about 30 ms at 60%, and 50 to 130 ms at 73%.
+- **A saturated host accepts no optional move.** One host refused calls for 50 s, and meanwhile accepted three partitions, because
+  their senders had as few idle cores. Each claim also restarted its own delay, so it gave nothing away.
+
+Not changed: the hosts whose standby has died all replace it with the next host of its site, which then follows about 60 partitions instead of 32.

@@ -48,7 +48,7 @@ impl Default for ClusterConfig {
             rebalance_delay_ms: 10_000,
             rebalance_interval_ms: 2_000,
             hot_entity_calls_per_second: 2_000.0,
-            saturation_percent: 85,
+            saturation_percent: 75,
             standby_hosts: 8,
             shutdown_timeout_ms: 20_000,
         }

@@ -186,6 +186,8 @@ impl Fleet {
                 initial_hosts: self.config.host_count,
                 initial_site_hosts: self.config.host_count.div_ceil(self.config.site_count),
                 standby_hosts: self.config.standby_hosts,
+                // The scenarios choose their call rates around this threshold.
+                saturation_percent: 85,
                 ..ClusterConfig::default()
             },
             log_config: LogConfig::default(),

@@ -82,6 +82,12 @@ pub(super) fn count_cores(usage: CpuUsage) -> f64 {
     usage.busy_cores + usage.idle_cores
 }
 
+/// Returns the percentage points by which `usage` exceeds `cluster.saturation_percent`.
+pub(super) fn compute_excess_percent(cluster: &Cluster, usage: CpuUsage) -> f64 {
+    let busy_fraction = usage.busy_cores / count_cores(usage).max(f64::MIN_POSITIVE);
+    100.0 * busy_fraction - f64::from(cluster.membership.config.saturation_percent)
+}
+
 /// The number of cores that this host tries to keep idle.
 pub(super) fn compute_headroom_cores(config: &ClusterConfig, usage: CpuUsage) -> f64 {
     let idle_percent = 100.0 - f64::from(config.saturation_percent) + HEADROOM_MARGIN_PERCENT;
@@ -108,6 +114,10 @@ pub(crate) fn handle_reservation(
     request: &ReserveCapacity,
 ) -> Result<Vec<bool>, NotAccepting> {
     let (membership, usage) = (&cluster.membership, get_cpu_usage(cluster)?);
+    // Overloaded hosts all have about the same idle cores, so a comparison with the donor would not refuse the move.
+    if compute_excess_percent(cluster, usage) > 0.0 {
+        return Ok(vec![false; request.demands.len()]);
+    }
     let required_cores = compute_required_cores(&membership.config, usage, request.donor_idle_cores);
     let mut reservations = cluster.reservations.lock();
     Ok(reservations.grant_demands(&request.demands, usage.idle_cores, required_cores, membership.get_time()))

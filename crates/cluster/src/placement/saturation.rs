@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_protocol::{CpuUsage, NodeId, PartitionId};
+use pindb_protocol::{NodeId, PartitionId};
 
 use super::candidates::list_nearby_hosts;
-use super::capacity::{Reservations, compute_headroom_cores, count_cores};
+use super::capacity::{Reservations, compute_excess_percent, compute_headroom_cores, count_cores};
 use super::successors::Assignment;
 use crate::Cluster;
 use crate::membership::Membership;
@@ -20,6 +20,8 @@ use crate::ownership::owned_log::OwnedLog;
 use crate::ownership::release::{MoveKind, move_partitions};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A period of saturation ends only when the usage falls this many percentage points below the threshold.
+const HYSTERESIS_PERCENT: f64 = 5.0;
 const MAX_MOVES_PER_ROUND: usize = 4;
 /// A partition with a lower fraction of the host's calls is not worth a move.
 const MIN_CALL_FRACTION: f64 = 0.015;
@@ -36,10 +38,6 @@ const EXHAUSTED_IDLE_CORES: f64 = 0.2;
 /// A host without idle cores compares itself with its relays at this interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 
-fn is_saturated(cluster: &Cluster, usage: CpuUsage) -> bool {
-    100.0 * usage.busy_cores > f64::from(cluster.membership.config.saturation_percent) * count_cores(usage)
-}
-
 pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
     // A host with a new log owns nothing, so it may accept moves even if it was saturated before.
@@ -48,7 +46,8 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
     loop {
         membership.sleep_with_jitter(CHECK_INTERVAL).await;
         let now = membership.get_time();
-        if !is_saturated(&cluster, owned.host.get_cpu_usage()) {
+        let excess_percent = compute_excess_percent(&cluster, owned.host.get_cpu_usage());
+        if excess_percent < -HYSTERESIS_PERCENT {
             (start_time, refused_round_count) = (now, 0);
             continue;
         }
@@ -56,7 +55,7 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
         start_time = start_time.max(owned.get_last_claim_time());
         let delay =
             membership.config.get_rebalance_delay() * (1 << MAX_DELAY_DOUBLINGS.min(refused_round_count));
-        if now < start_time + delay || cluster.get_accepting_log().is_none() {
+        if excess_percent <= 0.0 || now < start_time + delay || cluster.get_accepting_log().is_none() {
             continue;
         }
         let Ok(_guard) = owned.donation_lock.try_lock() else { continue };
@@ -163,7 +162,7 @@ pub(crate) async fn compare_with_relays(cluster: Arc<Cluster>, owned: Arc<OwnedL
     let membership = &cluster.membership;
     loop {
         let usage = owned.host.get_cpu_usage();
-        if usage.idle_cores >= EXHAUSTED_IDLE_CORES || !is_saturated(&cluster, usage) {
+        if usage.idle_cores >= EXHAUSTED_IDLE_CORES || compute_excess_percent(&cluster, usage) <= 0.0 {
             owned.is_poor_successor.store(false, Ordering::Relaxed);
             tokio::time::sleep(CHECK_INTERVAL).await;
             continue;
