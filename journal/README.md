@@ -45,6 +45,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
+| | [http2](http2.md) | The cost of the `h2` crate, and an implementation of our own that was removed |
 | Overload | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |

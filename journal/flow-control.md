@@ -47,8 +47,70 @@ traffic of `peak`, misses the aim of 90% of `saturation`, which has none:
 | One core of that machine, 30,000 holds/s offered | 14,317 | 9,343, with 350 refusals a second | 41 (22 at `peak`) |
 | A separate 2-core machine with 0.15 to 0.22 cores of steal, 20,000 offered | 12,199 | 5,961; forwarded 5,122 | 62; 85 (42 to 132 at `peak`) |
 
-So few refusals cannot explain the gap. Its cause was not found. On one core, a read quota of 32 KiB instead of 4 gave 8,023 and 11,478 writes/s
-against 7,696 and 8,328, and changed nothing at `peak`. Two pairs are too few, so it is not adopted yet.
+So few refusals cannot explain the gap. The next section has its cause.
+
+## An overloaded flight on two cores
+
+A client's queue for an entity was FIFO. In a lasting overload every call therefore left it with a tenth of its timeout, 100 ms in `overload`.
+At best the owner refused those that waited 22 ms, which kept its queue too short to be efficient. At worst they timed out before any 429
+arrived, and each cancellation *widened* the client's window. The owner then spent its time on reading calls that were already
+reset, which it also started and counted as `bad_request`.
+
+These runs of 12 s had six 2-core hosts and 3,000 small flights. Other changes made turns cheaper meanwhile, and the machines became noisier,
+so only the figures within a row are comparable.
+
+| Change | Holds/s before | After | Cold p99 before, ms | After |
+|---|---|---|---|---|
+| The newest call goes first while the oldest is late, and timeouts narrow the window | 6,360 | 7,968 | 58 | 81 |
+| The same with only cold holds and reads beside it, where a closed loop reached 12,202 | 7,031 | 10,701 | 48 | 71 |
+| The window grows by 1/32 per response instead of 1/8, which halves the refusals | 10,344; 10,720 | 14,249; 11,840 | 55; 50 | 47; 54 |
+| A connection also yields between its responses | 16,626; 18,365 | 15,676; 15,182 | 95; 95 | 73; 71 |
+| All of these and the cheaper turns, in a noisy period in which `peak` had 41 ms | 998; 2,634 | 16,794; 11,093 | 497; 349 | 100; 205 |
+
+In that period a closed loop reached 13,140 holds/s, and an overload with the same cold traffic 13,090. In a quiet period the
+former build did not collapse: it had 7,246 holds/s and a cold p99 of 49 ms. One run of the final code at full size for 60 s had 16,200 holds/s, a
+cold p99 of 94 ms and timeouts for 0.02% of the calls, and no `bad_request` or `connection_failed`.
+
+- Growth of 1/32 is too slow for the detector, so the queue could creep up to the deadline. A response that took a quarter of its timeout now
+  widens nothing. One of under 100 ms still adds 1/8, so a window recovers quickly.
+- The first version that yielded wrote nothing until all responses were encoded. In one run 87 calls ended as `connection_failed`. We infer, without a
+  log, that the client took the owner for silent, and that they expired while it connected to the standby. The delay is now at most 30 ms. The last row had 5 ms.
+
+### Why the cold p99 still rises
+
+These virtual machines behave as if they had a CPU quota. With under 0.2 idle cores, a profile shows both cores frozen together every 100 ms, and a
+real-time thread's wake-up has a p99 of 10 to 17 ms. With 0.45 idle cores that is 0.2 ms. The event loop also shares its core with the network, and that
+core is full for hundreds of milliseconds at a time. Everything that lowered the p99 further cost goodput:
+
+| Not kept | Holds/s | Cold p99, ms |
+|---|---|---|
+| For comparison; `peak` had 28 ms | 16,136; 16,692 | 99; 104 |
+| The worker sleeps for 0.4 of its running time | 10,063; 11,490 | 133; 51 |
+| The worker sleeps for as long as it runs | 7,373; 8,800 | 29; 28 |
+| The worker yields its core after each slice | 11,899; 11,404 | 77; 73 |
+| For comparison, later | 18,230; 18,432; 14,771 | 84; 91; 98 |
+| One busy connection per iteration of the loop (`d88fa0e`) | 11,066; 21,150; 15,328 | 61; 50; 49 |
+
+The last one took `cold-saturation` from 21,059 to 16,099 holds/s. It also left the backlog in the sockets, where calls timed out instead of getting 429.
+We suspected urgent segment uploads too, which take a core for 100 ms, but keeping them in the background changed nothing.
+
+### Other neighbours
+
+One run of 12 s each, with the TypeScript client, a timeout of 3 s and 600 entities, beside 300 cold holds and 300 reads a second. The server had
+[our own HTTP/2](http2.md). Alone, the cold holds had a p99 of 18 ms.
+
+| Beside | Capacity, calls/s | Goodput at 1.2 times that | Cold p99, ms |
+|---|---|---|---|
+| 0.1 ms calls | 5,008 | 5,044 | 45 |
+| 1 ms calls | 1,081 | 979 | 45 |
+| 10 ms calls | 81 | 89 | 21 |
+| The same, forwarded | | 82 | 21 |
+| 100 ms calls | 9.6 | 11.4 | 20 |
+| An endless turn | | | 18 |
+| 600 endless alarms | | | 19 |
+
+Long turns leave the loop's core partly idle, and short ones fill both. With the load of `peak`, the cold p99 was 92 ms beside 100 MB commits, and
+396 ms in the noisy period beside the scan of a 1 GB entity that had just moved in. Neither was diagnosed.
 
 ## HTTP/2 without a task per call
 

@@ -8,7 +8,7 @@ indexes `authorization` or `:path`. None of this can be configured.
 
 ## Our own implementation: built, then removed
 
-`7880a63` replaced `h2` in the server and the Rust client with one state machine without locks, of about 1,100 lines, and a driver for each side. Its
+`7880a63` replaced `h2` in the server and the Rust client with one state machine without locks, of about 1,250 lines, and a driver for each side. Its
 header tables held parsed fields, it sent plain strings, and a body that arrived with its headers needed no channel. An idle connection had no buffers,
 and the memory budget counted those of a busy one exactly. It passed the tests against `hyper` and `reqwest`, and manual checks with curl and nghttp2.
 
@@ -33,6 +33,6 @@ generators or clients become the limit, the client's half could be restored alon
 |---|---|
 | A read quota of 32 KiB instead of 4, in `overload` | 15,426 and 16,641 holds/s, against 16,335, 13,455 and 17,596 |
 | A client's writes 1/6 of the latency apart instead of 1/16, and delayed up to 16 KiB instead of 1, at `peak` | The owner's machine used 1.27 and 1.35 cores against 1.29 and 1.29. The hot p99 was 43 and 38 ms against 28 and 32. |
-| Writes up to 8 ms apart instead of 2, and delayed up to 12 KB, in `overload` | WRITES |
+| Writes up to 8 ms apart instead of 2, and delayed up to 12 KB, in `overload` | 15,295 and 14,442 holds/s against 15,676 and 15,182, with no lower cold p99 |
 
 Smaller headers were not built on `h2`. All repeating ones but the token are indexed already, and the path, the token and the key are most of the rest.
