@@ -37,6 +37,20 @@ One run of 60 s each, 5 s after the bulk load, before the [limit on the batch ra
 
 So segment uploads are not what separates this host from a p99 of 30 ms.
 
+## A page-in beside peak load
+
+A large entity that had just moved to a host was paged in with up to 48 concurrent reads, whatever the host's load. The limit is now 32 reads for each idle core
+beyond half a core, and at least one. An entity with eight waiting calls is exempt, so that a hot flight without a standby recovers as before; that case was not timed again.
+These are alternating runs of `pindb bench page-in` on six 2-core hosts, with 2,000 small flights for 20 s.
+
+| Build | Hot p99, ms | Cold p99, ms | Scans of 4 MB a second | Steal, cores |
+|---|---|---|---|---|
+| Limited | 65 | 57 | 9 | 0.08 |
+| Before | 4,903 | 270 | 12 | 0.23 |
+| Limited | 113 | 82 | 3 | 0.14 |
+
+The builds also differ in some changes to failover and to the HTTP/2 server. The cold p99 is still more than 10 ms above its usual 30 ms.
+
 ## Not built
 
 - **Rarer checkpoints.** A successor without a standby would replay more of the log, and its failover must not become slower.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use pindb_executor::Group;
+use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
 use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -30,6 +31,9 @@ pub(crate) const BUSY_JOB_COUNT: usize = 8;
 const MIN_PREFETCH_IDLE_CORES: f64 = 2.0;
 const MAX_PREFETCH_PAUSE: Duration = Duration::from_secs(3);
 const PREFETCH_PAUSE_STEP: Duration = Duration::from_millis(100);
+/// A page-in leaves this much CPU time to the calls of other entities (journal/archive-interference.md).
+const PAGE_IN_RESERVED_CORES: f64 = 0.5;
+const PAGE_IN_READS_PER_IDLE_CORE: f64 = 32.0;
 /// The pages that a typical entity's first call brings into the cache.
 const PREFAULTED_BYTES_PER_ENTITY: u64 = 64 << 10;
 /// First calls take a few seconds to fill this much.
@@ -149,12 +153,27 @@ async fn run_queued_restore(slot: Arc<Slot>) {
     }
 }
 
+/// The concurrent reads with which the database of `key` may be paged in. A busy entity has no limit, because its backlog
+/// grows with each page fault.
+fn compute_page_in_concurrency(partition: &Arc<Partition>, key: &EntityKey) -> usize {
+    let request_bytes = partition.get_slot(key).map_or(0, |slot| slot.request_bytes.load(Ordering::Relaxed));
+    if request_bytes >= BUSY_JOB_COUNT * MemoryBudget::REQUEST_OVERHEAD_BYTES {
+        return usize::MAX;
+    }
+    ((partition.host.cpu_usage.lock().idle_cores - PAGE_IN_RESERVED_CORES) * PAGE_IN_READS_PER_IDLE_CORE)
+        as usize
+}
+
 async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: Database) {
     tokio::time::sleep(partition.owned.source.get_prefetch_delay()).await;
     let host = partition.host.clone();
     let _permit = host.activation.page_ins.acquire().await;
-    let should_continue = move || !partition.is_closed() && partition.host.storage.get_excess_bytes() == 0;
-    match host.tasks.to_background_scope().run_blocking(move || database.page_in(&should_continue)).await {
+    let paged_key = key.clone();
+    let page_in = move || {
+        let should_continue = || !partition.is_closed() && partition.host.storage.get_excess_bytes() == 0;
+        database.page_in(&should_continue, &|| compute_page_in_concurrency(&partition, &paged_key))
+    };
+    match host.tasks.to_background_scope().run_blocking(page_in).await {
         Ok(()) => tracing::debug!(entity = %key, "paged in a database"),
         Err(error) => tracing::debug!(entity = %key, %error, "the remaining pages will be fetched on demand"),
     }

@@ -127,8 +127,12 @@ impl Database {
     }
 
     /// Fetches the pages that are only in the object store, while sessions go on. It blocks until it is done,
-    /// the spill files are nearly full or `should_continue` returns false.
-    pub fn page_in(&self, should_continue: &dyn Fn() -> bool) -> Result<()> {
+    /// the spill files are nearly full or `should_continue` returns false. `get_max_concurrency` limits its concurrent reads.
+    pub fn page_in(
+        &self,
+        should_continue: &dyn Fn() -> bool,
+        get_max_concurrency: &dyn Fn() -> usize,
+    ) -> Result<()> {
         let Some(source) = &self.0.source else { return Ok(()) };
         let stripe_pages = self.lock_state().page_count.div_ceil(PAGE_IN_STRIPE_COUNT);
         let fetch_stripe = async |stripe_index: u32| {
@@ -154,7 +158,8 @@ impl Database {
                 let fault_count =
                     self.0.fault_count.load(Ordering::Relaxed).saturating_sub(IGNORED_FAULT_COUNT);
                 let concurrency = MIN_PAGE_IN_CONCURRENCY + PAGE_IN_CONCURRENCY_PER_FAULT * fault_count;
-                running.extend(waiting.by_ref().take(concurrency - running.len()));
+                let concurrency = concurrency.min(get_max_concurrency()).max(1);
+                running.extend(waiting.by_ref().take(concurrency.saturating_sub(running.len())));
                 match ready!(running.poll_next_unpin(context)) {
                     Some(Ok(())) => {}
                     result => return Poll::Ready(result.unwrap_or(Ok(()))),

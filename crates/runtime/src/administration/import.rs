@@ -160,7 +160,7 @@ impl Runtime {
                 );
                 return Err(CallError::not_applied(ErrorCode::NotFound, message));
             }
-            database.page_in(&|| true)?;
+            database.page_in(&|| true, &|| usize::MAX)?;
             edit_database(storage, database, |session| prepare_archived_state(session, class, options))
         };
         self.replace_database(key, options, load_database).await

@@ -106,7 +106,7 @@ fn damaged_copies_of_archived_pages_are_fetched_again() {
         page_count,
         checksum,
     );
-    database.page_in(&|| true).unwrap();
+    database.page_in(&|| true, &|| usize::MAX).unwrap();
     assert_eq!(database.get_cached_bytes(), database.get_size_bytes());
     list_spilled_pages(&storage).into_iter().for_each(|(file, offset)| flip_bit(file, offset + 2000));
     assert!(read_data(&storage, &database) == Ok(expected));

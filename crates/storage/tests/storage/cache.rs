@@ -145,7 +145,7 @@ fn a_database_takes_writes_while_it_is_paged_in() {
             true
         };
         let database = &entity.database;
-        scope.spawn(move || database.page_in(&pause).unwrap());
+        scope.spawn(move || database.page_in(&pause, &|| usize::MAX).unwrap());
         for index in 0..100 {
             entity
                 .execute(&format!(
