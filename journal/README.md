@@ -19,6 +19,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
+| | [takeover](takeover.md) | The CPU time and the waits between a fault and normal latency |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [return-after-faults](return-after-faults.md) | Restarts under load, a freed disk, and the relays' reserve |
 | | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |

@@ -37,6 +37,13 @@ A relay probes the port when the heartbeats' connection ends. A probe at the fir
 but would start the tail's upload 187 ms later. A closed port counts only after the relay has read the manifest, so the votes also show
 which member can recover the log. Two relays behind a rejecting firewall cause nothing.
 
+## Closing ports early
+
+On a host with the full 3 GB, the port closed 982 ms after SIGKILL, long after the failure timeout. Linux frees a process's memory before it closes any
+file, and the unlinked spill files were among those files. Named spill files would leave gigabytes behind after an exit, and would not help with the memory.
+A child that is cloned with the same address space, and keeps the unlinked files open, makes both releases trivial for the node. Relays then find the port closed
+after 7 to 150 ms, by clocks that differ by about 100 ms. It does not help if the child is killed first or at the same time, as by the out-of-memory killer.
+
 ## After a false suspicion
 
 The tail used to be uploaded at most once in 10 s, and the first member reused a manifest that was up to 2 s old. A death soon after a

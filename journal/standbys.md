@@ -49,7 +49,7 @@ The p99 of the holds that were scheduled at each time after the death, in millis
 **The targets are missed.** Data no longer matters: a claim is one put (16 to 221 ms), opening a partition takes a few milliseconds, and the padded hot
 flight fetched no page from the object store. What remains is the lease, and CPU time. The hot flight needs about 1.5 s to work off its backlog. A
 successor ran 900 to 2,100 first calls a second with 70 to 98% of both cores busy. Its profile is flat, except that the kernel's zeroing of fresh pages
-takes 11 to 19%; the restore's own functions take under 1% each. Faulting the page cache's frames in before the failover was not tried.
+takes 11 to 19%; the restore's own functions take under 1% each. Faulting the page cache's frames in before the failover was not tried. [The next entry](takeover.md) continues from here.
 
 With the object store at 1 s per request and 3,000 small flights, the slowest hold took 5,173 ms and all were written after 5,141 ms, against 8,462 and
 6,144 ms for 70c0a7b. Four requests are serial: the log's manifest, the tail, the closing put and the claim.
