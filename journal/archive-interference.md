@@ -51,8 +51,48 @@ These are alternating runs of `pindb bench page-in` on six 2-core hosts, with 2,
 
 The builds also differ in some changes to failover and to the HTTP/2 server. The cold p99 is still more than 10 ms above its usual 30 ms.
 
+## Fewer bytes
+
+The target is 1 KB uploaded per hold over 30 minutes of peak. The eleventh minute had 1.43 KB, of which segments were about a quarter. The hot flight
+logs 12 MiB in a few seconds, so its partition was checkpointed after nearly every segment, and a compaction rewrote the layers at each doubling.
+
+- **While a standby is ready,** a checkpoint waits for four times the log bytes, and large layers are merged when outweighed six times instead of once. Without one,
+  both thresholds are as before. They return a minute after the standby's last report, so that a takeover starts no compaction.
+- **The largest input must be outweighed,** and no longer the oldest. After the bulk load, five of 16 partitions were rewritten whole once they had four layers,
+  most likely because their first layer was small.
+
+One run of 30 minutes each on six 2-core hosts, at full size, a few seconds after the bulk load. Both verified their 5.9 million holds.
+
+| KB per hold | Segments | Checkpoints | Compactions | All uploads | Downloads |
+|---|---|---|---|---|---|
+| The first change, with segments of 16 MiB | 0.28 | 0.11 | 0.31 | 0.70 | 0.003 |
+| Both changes, with segments of 8 MiB | 0.28 | 0.12 | 0.23 | 0.62 | 0.004 |
+
+At 208 holds a second, two minutes without a checkpoint had 1.1 PUTs per 1,000 writes. The owner sent 0.25 GETs a second, and each of its five standbys 0.15.
+
+## Short bursts
+
+Checkpoints and compactions now read their input from the [disk cache](density.md). A profile by windows of 20 ms showed that the slow calls came from runs of 60 to 160 ms without
+an idle core, in which a background thread compressed or merged, in spite of its low priority. Encoding a segment, writing a layer and copying either
+to the disk therefore pause for 3 ms after each millisecond, and layers are sent at 6 MB/s per core. These changes were not timed apart.
+
+At full size, one run of 60 s then had a p99 of 37 ms for hot holds and 32 ms for cold ones. **Checkpoints and compactions still raise the p99.** Alternating runs of 55 s on
+3,000 small flights, as the hot p99 in milliseconds with the owner's steal time in cores:
+
+| Maintenance | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| No checkpoints | 26 (0.00) | 102 (0.19) | 54 (0.10) |
+| Default | 36 (0.01) | 141 (0.25) | 63 (0.13) |
+| No standbys, and so four times the checkpoints | 48 (0.17) | 116 (0.12) | 43 (0.10) |
+
+Steal time decides most of these figures. The one pair without it differs by 9 ms and by 0.09 cores. The signing of an upload, and the reading of a step's 8 MiB, are still
+single bursts.
+
+The second run of 30 minutes had a p99 of 78 ms for hot holds and 58 ms for cold ones. The median second's hot p99 was 26 to 36 ms in each of the first 15 minutes, with or without a
+compaction of 60 MB, and 55 to 80 ms in each later minute. **That step is not diagnosed.** It came three minutes before the one large compaction, no node logged anything, and the owner's
+steal time of 0.09 cores is known only as an average. The first run, on other machines and with unpaced segments, had 454 and 74 ms.
+
 ## Not built
 
-- **Rarer checkpoints.** A successor without a standby would replay more of the log, and its failover must not become slower.
-- **Checkpoints from segments in memory, and paced downloads.** A checkpoint still reads its input back at the link's full rate.
+- **Fewer checkpoints by segment count while a standby is ready.** They are about 0.03 KB per hold, and each new standby would read four times as many segments.
 - **Unsigned payloads.** They would save a SHA-256 pass, but the store could then acknowledge a segment that was damaged in transit.
