@@ -229,6 +229,10 @@ impl Fleet {
         *self.bucket.median_latency.lock() = median_latency;
     }
 
+    pub fn limit_store_gets(&self, gets_per_second: u32) {
+        self.bucket.limit_gets(gets_per_second);
+    }
+
     pub fn get_node_id(&self, index: usize) -> NodeId {
         format_node_id(index)
     }

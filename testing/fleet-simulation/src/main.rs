@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
+use pindb_cluster::Role;
 use pindb_fleet_simulation::{Copies, Fleet, FleetConfig, NodeUsage, RestoreModel, run_in_virtual_time};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -23,7 +24,7 @@ struct Arguments {
     sites: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Go from the steady state straight to the restart of all nodes
+    /// Go from the cold start straight to the restart of all nodes
     #[arg(long)]
     no_faults: bool,
     #[command(flatten)]
@@ -183,27 +184,37 @@ async fn run_experiment(arguments: Arguments) {
         standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
         seed,
     };
-    let mut experiment = Experiment { arguments, fleet: Fleet::start(config).await };
+    let mut fleet = Fleet::new(config);
+    fleet.limit_store_gets(arguments.restore_model.store_gets_per_second);
+    fleet.add_nodes(host_count, &[Role::Host, Role::Relay]).await;
+    let mut experiment = Experiment { arguments, fleet };
     experiment.run_phase("cold start", wait_until_ready).await;
-    let fleet = &experiment.fleet;
-    let has_standbys = |index| fleet.get_cluster(index).get_standby_status().ready_partition_count > 0;
-    tokio::join!(sleep(Duration::from_secs(15)), wait_for_each_node(fleet, has_standbys));
-    experiment.fleet.take_usage();
-    let wait = async |_: &mut Fleet| {
-        sleep(Duration::from_secs(30)).await;
-        Convergence::default()
-    };
-    experiment.run_phase("steady state", wait).await;
-
+    sleep(Duration::from_secs(15)).await;
     if !no_faults {
+        run_steady_state(&mut experiment).await;
         run_faults(&mut experiment).await;
     }
+    experiment.fleet.take_usage();
     let restart_fleet = async |fleet: &mut Fleet| {
         (0..host_count).for_each(|index| fleet.crash_node(index));
         fleet.start_nodes(0..host_count).await;
         wait_until_ready(fleet).await
     };
     experiment.run_phase("restart of all nodes", restart_fleet).await;
+}
+
+async fn run_steady_state(experiment: &mut Experiment) {
+    let fleet = &experiment.fleet;
+    wait_for_each_node(fleet, |index| {
+        fleet.get_cluster(index).get_standby_status().ready_partition_count > 0
+    })
+    .await;
+    fleet.take_usage();
+    let wait = async |_: &mut Fleet| {
+        sleep(Duration::from_secs(30)).await;
+        Convergence::default()
+    };
+    experiment.run_phase("steady state", wait).await;
 }
 
 async fn run_faults(experiment: &mut Experiment) {

@@ -12,7 +12,7 @@ use pindb_protocol::PartitionId;
 use tokio::time::Instant;
 
 use crate::host::Takeover;
-use crate::store::{MAX_GETS_PER_SECOND, MEDIAN_LATENCY};
+use crate::store::{DEFAULT_GETS_PER_SECOND, MEDIAN_LATENCY};
 
 /// The size of the ranges in which a restore reads.
 const READ_MB: f64 = 2.0;
@@ -22,6 +22,9 @@ pub type Copies = BTreeSet<(PartitionId, usize)>;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RestoreModel {
+    /// The object store's limit, in the simulation and for restore times
+    #[arg(long, default_value_t = DEFAULT_GETS_PER_SECOND, value_parser = clap::value_parser!(u32).range(1..))]
+    pub store_gets_per_second: u32,
     /// For restore times: the number of entities of each host
     #[arg(long, default_value_t = 30_000)]
     pub host_entities: u32,
@@ -61,7 +64,7 @@ impl RestoreModel {
             let (network, cores) = hosts.entry(host_index).or_default();
             if !copies.contains(&(partition, host_index)) {
                 let request_end_time =
-                    store.add_job(time, size_mb / READ_MB / f64::from(MAX_GETS_PER_SECOND));
+                    store.add_job(time, size_mb / READ_MB / f64::from(self.store_gets_per_second));
                 let transfer_end_time =
                     network.add_job(time, size_mb / f64::from(self.network_mb_per_second));
                 time = request_end_time.max(transfer_end_time) + MEDIAN_LATENCY;
@@ -82,6 +85,7 @@ mod tests {
     fn the_slowest_resource_sets_the_time() {
         // A partition has 100 entities and 110 MB.
         let model = RestoreModel {
+            store_gets_per_second: 5_500,
             host_entities: 3_200,
             host_archive_mb: 3_520,
             network_mb_per_second: 110,

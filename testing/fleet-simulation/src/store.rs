@@ -20,7 +20,8 @@ use pindb_executor::Environment;
 pub(crate) const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
 /// Of a log-normal distribution whose 99th percentile is five times its median.
 const LATENCY_SIGMA: f64 = 0.692;
-pub(crate) const MAX_GETS_PER_SECOND: u32 = 5_500;
+/// Amazon S3 allows this many for each prefix.
+pub const DEFAULT_GETS_PER_SECOND: u32 = 5_500;
 const MAX_PUTS_PER_SECOND: u32 = 3_500;
 
 pub(crate) struct Bucket {
@@ -33,20 +34,23 @@ pub(crate) struct Bucket {
 
 /// Refuses requests beyond the rate, after a burst of one second's worth.
 struct RateLimit {
-    interval: Duration,
+    interval: Mutex<Duration>,
     next_time: Mutex<Duration>,
 }
 
 impl RateLimit {
     fn new(requests_per_second: u32) -> Self {
-        Self { interval: Duration::from_secs(1) / requests_per_second, next_time: Mutex::default() }
+        Self {
+            interval: Mutex::new(Duration::from_secs(1) / requests_per_second),
+            next_time: Mutex::default(),
+        }
     }
 
     fn try_admit(&self, now: Duration) -> bool {
         let mut next_time = self.next_time.lock();
         let is_admitted = *next_time < now + Duration::from_secs(1);
         if is_admitted {
-            *next_time = now.max(*next_time) + self.interval;
+            *next_time = now.max(*next_time) + *self.interval.lock();
         }
         is_admitted
     }
@@ -54,8 +58,12 @@ impl RateLimit {
 
 impl Bucket {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
-        let (gets, puts) = (RateLimit::new(MAX_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
+        let (gets, puts) = (RateLimit::new(DEFAULT_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
         Self { objects: InMemory::new(), environment, median_latency: MEDIAN_LATENCY.into(), gets, puts }
+    }
+
+    pub fn limit_gets(&self, gets_per_second: u32) {
+        *self.gets.interval.lock() = Duration::from_secs(1) / gets_per_second;
     }
 
     fn sample_latency(&self) -> Duration {

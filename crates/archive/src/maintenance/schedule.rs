@@ -57,13 +57,19 @@ pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<Kn
 }
 
 async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
+    let mut retry_delay = RETRY_DELAY;
     loop {
         let changed = log.changed.notified();
         match reader.read_with_reload(|| reader.update_view(None, LogSource::Known(&[]))).await {
-            Ok(()) => changed.await,
+            Ok(()) => {
+                retry_delay = RETRY_DELAY;
+                changed.await;
+            }
             Err(error) => {
                 report_failure("segment_index", reader.partition, error);
                 sleep(RETRY_DELAY).await;
+                _ = timeout(retry_delay - RETRY_DELAY, changed).await;
+                retry_delay = FAILED_JOB_DELAY.min(2 * retry_delay);
             }
         }
     }

@@ -208,7 +208,8 @@ impl Archive {
                 return result;
             }
             self.wait_for_backoff(failure_count).await;
-            if !self.shared.retry_budget.try_withdraw(0) {
+            // Background work leaves a part of the budget to the requests that calls wait for.
+            if !self.shared.retry_budget.try_withdraw(if self.is_background { MAX_TOKENS / 4 } else { 0 }) {
                 return result;
             }
             failure_count += 1;

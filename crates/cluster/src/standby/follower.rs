@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_archive::{CatchUpMode, PartitionStandby};
+use pindb_archive::{ArchiveError, CatchUpMode, PartitionStandby};
 use pindb_protocol::{CpuUsage, LogManifest, PartitionId};
 use tokio::sync::watch;
 
@@ -18,6 +18,10 @@ use crate::messages::{FollowedPartition, StandbyReport, UpdateStandby};
 const UNASSIGNED_LIFETIME: Duration = Duration::from_secs(30);
 /// For this long after a request for a move or a takeover, ordinary updates are handled in that mode too.
 const MODE_LIFETIME: Duration = Duration::from_secs(3);
+/// A standby backs off while the object store refuses its reads. The retries of a whole fleet's standbys would otherwise
+/// keep the store above its request limit, and no claimed partition could be opened.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(4);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(64);
 /// With fewer idle cores than this, a standby reports that it is overloaded.
 const MIN_IDLE_CORES: f64 = 0.2;
 
@@ -144,7 +148,7 @@ async fn run_follower(
     mut targets: watch::Receiver<Target>,
     progress: watch::Sender<Progress>,
 ) {
-    let mut has_failed = false;
+    let (mut has_failed, mut retry_delay) = (false, MIN_RETRY_DELAY);
     while targets.changed().await.is_ok() {
         let Target { number, partition, log, mode } = targets.borrow_and_update().clone();
         let start_time = membership.get_time();
@@ -169,6 +173,7 @@ async fn run_follower(
             }
         }
         has_failed = result.is_err();
+        let is_store_unavailable = matches!(result, Err(ArchiveError::Unavailable(_)));
         progress.send_modify(|progress| match result {
             Ok(true) => {
                 *progress = Progress { finished_number: number, behind_since: None, has_caught_up: true }
@@ -176,6 +181,16 @@ async fn run_follower(
             Ok(false) => {}
             Err(_) => progress.finished_number = number,
         });
+        if is_store_unavailable {
+            let is_urgent = |target: &Target| target.number > number && target.mode > CatchUpMode::Background;
+            tokio::select! {
+                biased;
+                () = async { _ = later_targets.wait_for(is_urgent).await } => {}
+                () = membership.sleep_with_jitter(retry_delay) => {}
+            }
+        }
+        retry_delay =
+            if is_store_unavailable { MAX_RETRY_DELAY.min(2 * retry_delay) } else { MIN_RETRY_DELAY };
     }
 }
 

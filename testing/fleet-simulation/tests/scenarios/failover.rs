@@ -292,6 +292,20 @@ fn cluster_recovers_after_an_overload_of_all_nodes() {
 }
 
 #[test]
+fn standbys_back_off_while_the_object_store_is_throttled() {
+    run_scenario(9, 9, async |fleet| {
+        fleet.limit_store_gets(4);
+        sleep(Duration::from_secs(70)).await;
+        fleet.take_usage();
+        sleep(Duration::from_secs(20)).await;
+        let request_count: u64 = fleet.take_usage().iter().map(|usage| usage.store_request_count).sum();
+        assert!(request_count < 9 * 20 * 30, "{request_count} requests are over 30 per node and second");
+        fleet.limit_store_gets(5_500);
+        assert_within(fleet, 90, "catching up", are_standbys_ready).await;
+    });
+}
+
+#[test]
 fn hosts_of_a_large_cluster_reclaim_their_partitions_after_a_restart() {
     run_in_virtual_time(async {
         let mut fleet = Fleet::start(build_config(80, 8, 0)).await;
