@@ -158,7 +158,9 @@ impl ClaimBatch {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
         let start_time = membership.get_time();
-        let _guard = cluster.followers.is_seeded(partition).then(|| cluster.archive.expedite_requests());
+        // Duplicate requests would only add to the load of a congested cluster.
+        let is_expedited = cluster.followers.is_seeded(partition) && !membership.is_congested();
+        let _guard = is_expedited.then(|| cluster.archive.expedite_requests());
         if let Some(log) = &self.previous_log {
             cluster.followers.start_takeover(partition, log, start_time);
         }
