@@ -36,7 +36,11 @@ Milliseconds. The slowest call is that of any stream. *Hot normal* is when the h
 | 6: m | A | Crash | 643 | 2,558 | 750 |
 | | A | Death, 16 s after another machine was lost | 913 | 2,716 | 1,250 |
 | **7: earlier duplicates of manifest requests** | A | Death | 729 | 2,662 | 1,250 |
+| | A | Death | 1,073 | 2,370 | 1,750 |
+| | B | Death, after 338 s of load | 840 | 2,589 | 1,500 |
+| | A | Pause | 831 | 2,466 | 1,000 |
 | | A | Crash | 561 | 2,099 | 1,000 |
+| | A | Crash | 643 | 2,101 | 1,000 |
 
 A pause is no slower than a death on the same machines. A pause of 400 ms, with 3,000 small flights, caused no failover.
 
@@ -65,7 +69,7 @@ A successor's cores were full, but calls got under a third of them. Fresh memory
 | h | Fairness is by client, but a tenth of the ordinary calls met an entity that the bulk writer had queued. | A second client's call promotes the entity. | Cold calls after the claims fell from 1,580 to 170 ms on set B. |
 | i | Waiting calls resumed connection by connection, so one client's first call came behind 2,000 of another. The Rust client also resent in a random order. | Both keep the order of arrival. | The hot flight's slowest read fell from 1,327 to 905 ms. |
 | j | A tail of up to 16 MiB took up to 382 ms to upload. | Segments have 8 MiB. | 90 to 260 ms. A busy host sends twice as many segments. |
-| k | A large flight whose bulk load was still in segments had to be decoded whole: 70 ms of CPU time for 5 MB. | Bulk writes are checkpointed after 10 s. | The 1 GB flight's first write, once 4.7 s, came after 0.7 to 1.0 s in builds 6 and 7. |
+| k | A large flight whose bulk load was still in segments had to be decoded whole: 70 ms of CPU time for 5 MB. | Bulk writes are checkpointed after 10 s. | The 1 GB flight's first write, once 4.7 s, came after 0.6 to 1.5 s in builds 6 and 7. |
 | l | Checkpoints and downloads ran during the first calls. | They wait for 2.5 s, and so does the choice of new standbys, which waited for 5. | See m. |
 | m | Half of a host's partitions are empty. They got new standbys at once, which read the directory of every segment of the dead host, up to 55 MB per host. | They are checkpointed first. | With l, background threads fell from up to 0.37 cores to none. |
 
@@ -74,9 +78,14 @@ A successor's cores were full, but calls got under a third of them. Fresh memory
 The other design feeds standbys from the relays' copy of the log. It would save the standby's download and decoding of the tail, and nothing else: the tail
 must still be uploaded before the log is closed (R8). Its gain is therefore at most the time for which a claimed partition waits for the tail, which
 `pindb_archive_restore_phase_seconds` measures as `open` and `prepared_pages`.
-In builds 6 and 7 the hot flight waited at most 0.3 ms. The slowest partition of a run opened in 2 to 5 ms after a death, and in 3 to 27 ms after a crash.
-With 16 MiB segments, or with the whole reads below, the hot flight waited 38 to 184 ms after a crash. That does not pay for only five successors, which
-would raise each one's share of the first calls by half, so it was not built.
+
+| Builds 6 and 7 | The hot flight's wait | The slowest partition's |
+|---|---|---|
+| Five deaths and pauses | Under 0.1 ms | 2 to 5 ms, and once 67 |
+| Three crashes | 0, 0.2 and 163 ms | 3 to 27 ms |
+
+It would gain almost nothing after a death. In the worst crash it could have cut the slowest call from 643 ms to the 545 ms of the slowest cold hold, which meets the target. But it allows
+only five successors, which would raise each one's share of the first calls by half or more, so it was not built. A relay could instead send the tail straight to the standbys; that was not tried.
 
 ## Other cases
 
@@ -89,8 +98,8 @@ would raise each one's share of the first calls by half, so it was not built.
 | Death, with all 3,300 hot calls a second forwarded by a host that is also a successor | 4 | 4,391 | 3,975 |
 
 In builds 6 and 7, a script also sent 60 HTTP/1.1 calls a second to the failed host's flights through random survivors, without retries. Every call with an idempotency
-key succeeded, the slowest in 758 and 824 ms after a death, and in 701 and 731 ms after a crash. Calls without a key succeeded after a crash. After a death, those that had been
-forwarded got 503 within 961 ms, since their outcome is unknown.
+key succeeded, the slowest in 758 to 925 ms after a death, 1,008 ms after a pause, and 643 to 731 ms after a crash. Calls without a key succeeded after a crash. Otherwise, those that had been
+forwarded got 503 within 1,045 ms, since their outcome is unknown.
 
 **The large hot flight misses its target** of normal latency within 2 s. Its pages were ready 2 ms after the claim, and 12 reads waited for the disk, but its new owner
 had no idle CPU time, refused 989 calls, and needed 8 s. That build still had cause m. The kernel had also dropped the idle files of the disk cache, so one successor
@@ -107,6 +116,6 @@ restored 863 flights through other threads.
 
 ## What remains
 
-All flights are written 1.6 to 1.9 s after the last claim, at 16,000 to 21,000 a second. Restoring is now 3 to 4% of a successor; the rest is the ordinary cost of a call, and packets. The flights
+All flights are written 1.5 to 1.9 s after the last claim, at 16,000 to 25,000 a second. Restoring is now 3 to 4% of a successor; the rest is the ordinary cost of a call, and packets. The flights
 are in 16 partitions, so one of seven successors gets three, and the slowest machine ends last. After a death the generator also starts its writes only at 0.75 s,
 since it notices the fault after 0.5 s, and its new clients then wait 0.25 s for the dead owner.
