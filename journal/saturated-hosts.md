@@ -21,6 +21,16 @@ Only the chosen options were built. The others were rejected by calculation.
 Optional moves had required 0.65 idle cores of any receiver. On four cores that is 84% busy, so rebalancing would have filled a relieved host up
 to the threshold again. The headroom is now a fraction of the cores.
 
+## One host among idle ones
+
+One of nine 2-core machines owned 10,000 flights, with 3,000 holds a second on one and 3,000 over the others by a Zipf exponent of 0.8. Each row is one run
+of 70 s of a draft of e602dc3, and both verified their holds.
+
+| | Partitions moved | Failed calls | Hot p50 | Cold p99 |
+|---|---|---|---|---|
+| Without the rule | 0 | 13,175 | 4,842 ms | 22 s |
+| With it | 14, in four rounds | 0 | 227 ms | 2.9 s, mostly before the first round |
+
 ## A saturated standby
 
 A standby is chosen long before a failure, and was replaced only after 30 s without idle cores. A site's loss in those 30 s gave it more partitions.
