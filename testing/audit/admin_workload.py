@@ -14,9 +14,11 @@ from ledger_workload import Worker, choose_name
 from lifecycle_workload import create_event
 from record import OK, UNKNOWN, Event
 
+TOKEN_LIFETIME_SECONDS = 3
 # The report prints these counters, to show which mechanisms a run has exercised.
 COUNTER_PATTERN = (
     r"^pindb_(log_throttled_commits|cache_spill_read_pages|cache_page_fetches|host_dropped_databases"
+    r"|archive_restored_entities|cluster_saturation_moves"
     r"|archive_disk_cache_failures|standby_prepared_restores|host_\w+_durable_calls|http_stalled_connections)_total (\d+)"
 )
 
@@ -45,11 +47,9 @@ def run_deployments(client: Client) -> Worker:
         deploy_application(client, version)
 
 
-def use_token(client: Client, creation: Event, node: str) -> None:
+def use_token(client: Client, creation: Event, node: str, kind: str = "token_use") -> None:
     headers = {"Authorization": f"Bearer {creation.result['token']}"}
-    client.send_request(
-        Event("token_use", id=creation.id, node=node), "GET", "/v1/nodes", headers=headers
-    ).result = None
+    client.send_request(Event(kind, id=creation.id, node=node), "GET", "/v1/nodes", headers=headers).result = None
 
 
 def run_tokens(client: Client) -> Worker:
@@ -70,6 +70,20 @@ def run_tokens(client: Client) -> Worker:
             for node in client.nodes:
                 use_token(client, revoked, node)
                 use_token(client, random.choice(creations), node)
+
+
+def run_expiring_tokens(client: Client) -> Worker:
+    """Tries each token on every node in turn until after its expiry, whose monotonic time is in `arguments`."""
+    while True:
+        yield 0.3
+        creation = create_event(client, "expiring_token_create")
+        creation.arguments = time.monotonic() + TOKEN_LIFETIME_SECONDS
+        body = {"scopes": ["call"], "expiry_time_ms": int((time.time() + TOKEN_LIFETIME_SECONDS) * 1000)}
+        client.send_request(creation, "POST", f"/v1/tokens/{creation.id}", body)
+        while creation.outcome == OK and time.monotonic() < creation.arguments + 1.5:
+            for node in client.nodes:
+                use_token(client, creation, node, "expiring_token_use")
+            yield 0.3
 
 
 def run_locations(client: Client) -> Worker:

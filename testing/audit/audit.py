@@ -34,8 +34,8 @@ SETTINGS = [
     "archive.checkpoint_replay_kib=2048",
     "archive.garbage_collection_interval_seconds=30",
 ]
-# This lets one Python process overload a host. An earlier version may refuse the key.
-OVERLOAD_SETTINGS = ["host.worker_threads=4"]
+# These let one Python process overload a host, and that host move partitions. An earlier version may refuse the keys.
+OVERLOAD_SETTINGS = ["host.worker_threads=4", "cluster.saturation_percent=90"]
 
 
 def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:

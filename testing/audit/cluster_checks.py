@@ -7,6 +7,8 @@ from lifecycle_workload import LARGE_PADDING_COUNTS
 from record import NOT_APPLIED, OK, UNKNOWN, Event
 
 DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
+# The permitted difference between cluster time and the client's clock.
+CLOCK_TOLERANCE_SECONDS = 0.5
 PERMANENT_ERRORS = (
     "internal",
     "sql_error",
@@ -53,6 +55,8 @@ def check_availability(history: History) -> Assertions:
     for event in history.events:
         if event.code:
             is_expected = event.code == "sql_error" and event.kind == "failing_sql"
+            if event.kind == "expiring_token_create" and event.end > event.arguments - CLOCK_TOLERANCE_SECONDS:
+                is_expected = event.message.startswith("expiry_time_ms must be")
             yield (
                 is_expected or event.code.lower() not in PERMANENT_ERRORS,
                 event,
@@ -80,6 +84,16 @@ def check_tokens(history: History) -> Assertions:
             )
         elif (revocation is None or revocation.start > event.end) and is_in_force(history, creations[event.id], event):
             yield event.code != "unauthorized", event, "a valid token was refused"
+
+
+def check_token_expiry(history: History) -> Assertions:
+    creations = {event.id: event for event in history.select_events("expiring_token_create")}
+    for event in history.select_events("expiring_token_use"):
+        creation = creations[event.id]
+        if event.start > creation.arguments + CLOCK_TOLERANCE_SECONDS:
+            yield event.outcome != OK, event, f"accepted after its expiry at {creation.arguments:.3f}"
+        elif event.end < creation.arguments - CLOCK_TOLERANCE_SECONDS and is_in_force(history, creation, event):
+            yield event.code != "unauthorized", event, f"refused before its expiry at {creation.arguments:.3f}"
 
 
 def check_secrets(history: History) -> Assertions:

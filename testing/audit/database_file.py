@@ -1,5 +1,6 @@
 """Writes and reads SQLite files with the application's schema, using Python's SQLite and not pindb's."""
 
+import re
 import sqlite3
 import tempfile
 from contextlib import closing
@@ -8,6 +9,8 @@ from typing import Any
 
 APPLICATION_SOURCE = Path(__file__).with_name("application.js").read_text()
 SCHEMA = APPLICATION_SOURCE.split("const SCHEMA = `")[1].split("`")[0]
+# Only the padding of a row repeats a request id.
+PADDING_PATTERN = re.compile(rb"(r\d{7})\1{2,}")
 
 
 def create_database(ids: list[str], padding_count: int) -> bytes:
@@ -22,7 +25,7 @@ def create_database(ids: list[str], padding_count: int) -> bytes:
 
 
 def describe_database(content: bytes) -> dict[str, Any]:
-    """Returns the entries as [position, id, nonce, parent_nonce, note], the migration runs and any damage."""
+    """Returns the entries as [position, id, nonce, parent_nonce, note], migration runs, padding ids and damage."""
     with tempfile.NamedTemporaryFile() as file:
         Path(file.name).write_bytes(content)
         with closing(sqlite3.connect(f"file:{file.name}?immutable=1", uri=True)) as connection:
@@ -37,6 +40,7 @@ def describe_database(content: bytes) -> dict[str, Any]:
                 return {
                     "entries": [list(row) for row in entries],
                     "migrations": select_column("SELECT version FROM migration_runs ORDER BY rowid"),
+                    "padding_ids": sorted({text.decode() for text in PADDING_PATTERN.findall(content)}),
                     "damage": [message for message in select_column("PRAGMA integrity_check") if message != "ok"]
                     + select_column("SELECT 'padding of ' || id FROM entries WHERE replace(padding, id, '') <> ''"),
                 }

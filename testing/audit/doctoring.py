@@ -118,10 +118,6 @@ class Forger:
         yield "connections", "broken connection", lambda: self.change_burst_call(False, code="connection")
         yield "connections", "broken WebSocket", lambda: self.change_burst_call(False, kind="socket_close")
 
-    def change_blob(self, field: str) -> list[Event]:
-        event = self.find_event("blob_exchange")
-        return self.change_event(event, result=event.result | {field: "other"})
-
     def succeed_in_failed_turn(self) -> list[Event]:
         turn = self.find_event("appendInSharedTurn").result
         return self.add_copy(self.find_event("throwInSharedTurn", bool), message=f"deliberate failure in {turn}")
@@ -138,17 +134,31 @@ class Forger:
         yield "change_feed", "reversed page", lambda: self.change_feed_page(lambda changes: changes[::-1])
         yield "change_feed", "rolled back event", lambda: self.change_feed_page(add_events)
 
+    def change_result(self, kind: str, **changes: Any) -> list[Event]:
+        event = self.find_event(kind)
+        return self.change_event(event, result=event.result | changes)
+
+    def list_copy_forgeries(self) -> Iterator[Forgery]:
+        yield "C1", "sealed log", lambda: self.change_result("coexistence", lost_logs=[{"node-1": 0}, {"node-1": 1}])
+        yield "C1", "forwarded write", lambda: self.add_row(self.find_event("clone_write", bool), ".clone")
+        yield "C2", "superseded node", lambda: self.change_result("coexistence", exited_nodes=["node-1"])
+        yield "C2", "accepted start", lambda: self.change_event(self.find_event("copy_start"), result=None)
+        yield "C2", "dropped file", lambda: self.change_event(self.find_event("copy_start"), arguments=[{"a": ""}, {}])
+
     def list_forgeries(self) -> Iterator[Forgery]:
         find = self.find_event
         yield from self.list_burst_forgeries()
         yield from self.list_feed_forgeries()
+        yield from self.list_copy_forgeries()
+        yield "erasure", "kept bytes", lambda: self.change_result("table_export", padding_ids=["r0000000"])
+        yield "token_expiry", "accepted expired token", lambda: self.repeat_at_end(find("expiring_token_use"))
         yield "shared_turns", "success in a rolled back turn", self.succeed_in_failed_turn
         yield "durable", "lost step", lambda: self.lose_returned_row("appendDurably")
         yield "durable", "second step key", lambda: self.add_row(find("appendDurably"), ".step.other")
         yield "rollback", "kept indirect write", lambda: self.keep_failed_write("throwAfterTimerIndirectly")
         yield "rollback", "kept unawaited write", lambda: self.keep_failed_write("appendAroundUnawaitedFailure")
-        yield "blobs", "changed argument", lambda: self.change_blob("digest")
-        yield "blobs", "lost blob", lambda: self.change_blob("previous")
+        yield "blobs", "changed argument", lambda: self.change_result("blob_exchange", digest="other")
+        yield "blobs", "lost blob", lambda: self.change_result("blob_exchange", previous="other")
         yield "secrets", "lost secret", lambda: self.change_event(find("secret_read"), result=None)
         yield "secrets", "accepted old secret", lambda: self.change_event(find("retired_secret_start"), result=None)
         yield "P1", "lost write", lambda: self.lose_returned_row("append")

@@ -3,10 +3,12 @@
 A fault is a generator: it injects, yields the nodes that cannot reach a quorum meanwhile, and then repairs.
 """
 
+import os
 import random
 import resource
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -18,6 +20,8 @@ from lifecycle_workload import DOCUMENTS
 from local_cluster import OBJECT_STORE, LocalCluster
 
 FAULT_SECONDS = 3.0
+# Three times cluster.rebalance_delay_ms.
+SATURATION_SECONDS = 30
 BUSIEST_ENTITY = f"Ledger/{LEDGER_NAMES[0]}"
 Fault = Iterator[list[str]]
 
@@ -222,6 +226,18 @@ def move_entities(cluster: LocalCluster, victims: Victims) -> Fault:
     yield []
 
 
+def saturate_owner(cluster: LocalCluster, victims: Victims) -> Fault:
+    """Confines the owner to one busy core. It moves partitions away if the machine's other cores are idle enough."""
+    cores, pid = list(map(str, os.sched_getaffinity(0))), str(cluster.processes[victims.owner]["pid"])
+    # `taskset` also fails if a thread ends meanwhile.
+    subprocess.run(["taskset", "-apc", cores[-1], pid], capture_output=True, check=False)
+    spin_command = ["taskset", "-c", cores[-1], "nice", "-n", "19", "sh", "-c", "while :; do :; done"]
+    with suppress(subprocess.TimeoutExpired):
+        subprocess.run(spin_command, timeout=SATURATION_SECONDS, check=True)
+    subprocess.run(["taskset", "-apc", ",".join(cores), pid], capture_output=True, check=False)
+    yield []
+
+
 def kill_owner_during_store_errors(cluster: LocalCluster, victims: Victims) -> Fault:
     cluster.set_object_store_faults(error_fraction=0.15, lost_response_fraction=0.2, latency_ms=10, latency_p99_ms=300)
     time.sleep(2)
@@ -274,6 +290,7 @@ FAULTS: dict[str, FaultFunction] = {
         drain_owner,
         restart_owner_gracefully,
         move_entities,
+        saturate_owner,
         kill_owner_during_store_errors,
         drain_owner_during_store_errors,
         kill_owner_during_backpressure,

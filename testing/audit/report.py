@@ -9,6 +9,7 @@ from multiprocessing import get_context
 import blob_checks
 import burst_checks
 import cluster_checks
+import copy_checks
 import feed_checks
 import ledger_checks
 import lifecycle_checks
@@ -28,6 +29,8 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "P3": (ledger_checks.check_single_owner, "An entity has one acknowledging owner"),
     "P4": (ledger_checks.check_prefix, "Every state that was read is a prefix of the final one"),
     "P5": (cluster_checks.check_quorum, "No acknowledgement without a quorum; the backlog is bounded"),
+    "C1": (copy_checks.check_acceptance, "Nodes on a copy of the bucket seal no log and forward no call"),
+    "C2": (copy_checks.check_supersession, "They supersede no node, and drop nothing from a data directory"),
     "archive": (cluster_checks.check_archive, "The bucket alone holds every write in the end"),
     "availability": (cluster_checks.check_availability, "Faults cause only transient errors"),
     "not_applied": (ledger_checks.check_not_applied, "A request with this outcome never has an effect"),
@@ -41,6 +44,7 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     "entity_calls": (ledger_checks.check_entity_calls, "A call between entities reveals only durable writes"),
     "call_order": (ledger_checks.check_call_order, "Calls from one instance to one entity arrive once, in order"),
     "tables": (table_checks.check_tables, "Overwrites and deletions survive eviction, failover and archiving"),
+    "erasure": (table_checks.check_erasure, "An export has no bytes of overwritten or deleted rows"),
     "web_sockets": (ledger_checks.check_web_sockets, "Messages reveal only durable writes, in order and without gaps"),
     "alarms": (lifecycle_checks.check_alarms, "An alarm fires without a request, unless it was deleted"),
     "data_tools": (
@@ -49,6 +53,7 @@ PROMISES: dict[str, tuple[Callable[[History], Assertions], str]] = {
     ),
     "listing": (lifecycle_checks.check_listings, "A listing is complete and ordered, or fails"),
     "tokens": (cluster_checks.check_tokens, "A token change holds on every node that is not reported as pending"),
+    "token_expiry": (cluster_checks.check_token_expiry, "A token is valid until its expiry time, and never after it"),
     "deployments": (cluster_checks.check_deployments, "A deploy switches every host; each migration runs once"),
     "secrets": (cluster_checks.check_secrets, "A rotation keeps the application's secrets, and retires the old secret"),
     "blobs": (blob_checks.check_blobs, "Blobs in arguments, storage and results keep their bytes"),

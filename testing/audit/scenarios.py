@@ -6,8 +6,10 @@ import time
 from contextlib import ExitStack
 
 from bursts import BURSTS, run_burst
+from cache_faults import CACHE_FAULTS
 from client import Target
 from cluster_faults import CLUSTER_FAULTS, UPGRADES
+from copy_faults import COPY_FAULTS
 from faults import BUSIEST_ENTITY, FAULT_SECONDS, FAULTS, Victims
 from local_cluster import LocalCluster, wait_until
 from record import UNKNOWN, Event, Recorder
@@ -16,10 +18,9 @@ from standby_faults import STANDBY_FAULTS
 # The previous version runs for this long before an upgrade, so that it writes segments and checkpoints.
 UPGRADE_DELAY_SECONDS = 35
 REMOTE_BURST_INTERVAL_SECONDS = 10
+ALL_FAULTS = FAULTS | CLUSTER_FAULTS | STANDBY_FAULTS | CACHE_FAULTS | COPY_FAULTS
 SCENARIOS = [
-    *FAULTS,
-    *CLUSTER_FAULTS,
-    *STANDBY_FAULTS,
+    *ALL_FAULTS,
     *BURSTS,
     "fast_calls+restart_owner_gracefully",
     "entity_overload+kill_owner_and_two_relays",
@@ -43,7 +44,7 @@ def is_healthy(cluster: LocalCluster) -> bool:
 
 
 def inject_fault(cluster: LocalCluster, name: str, victims: Victims) -> None:
-    for nodes_without_quorum in (FAULTS | CLUSTER_FAULTS | STANDBY_FAULTS | UPGRADES)[name](cluster, victims):
+    for nodes_without_quorum in (ALL_FAULTS | UPGRADES)[name](cluster, victims):
         event = Event(
             "fault", BUSIEST_ENTITY, name, start=time.monotonic(), arguments=vars(victims), result=nodes_without_quorum
         )

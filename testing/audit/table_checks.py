@@ -25,3 +25,9 @@ def check_tables(history: History) -> Assertions:
                 yield not event.result["damage"], event, f"the export is damaged: {event.result['damage'][:3]}"
             expected = [sorted(row for row in state.values() if row[2]) for state in (confirmed, pending)]
             yield rows in expected, event, f"expected the rows {expected[0]}"
+
+
+def check_erasure(history: History) -> Assertions:
+    for event in history.select_successes("table_export", "table_archive_export", "export"):
+        erased_ids = set(event.result.get("padding_ids", [])) - {entry[1] for entry in event.result["entries"]}
+        yield not erased_ids, event, f"the file has padding of the erased rows {sorted(erased_ids)}"

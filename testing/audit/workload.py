@@ -12,12 +12,12 @@ import pindb
 import admin_workload as admin
 import ledger_workload as ledger
 import lifecycle_workload as lifecycle
+import table_workload as tables
 from blob_workload import SECRET_VALUE, run_blob_exchanges, run_secret_reads
 from client import Client, Target
 from feed_workload import FeedConsumer
 from python_client_workload import PYTHON_CLIENT_KINDS, run_python_client_calls
 from record import OK, Event, Recorder
-from table_workload import run_table_writes
 from turn_workload import run_after_upgrade, run_durable_calls, run_shared_turns
 
 RECOVERY_TIMEOUT_SECONDS = 30
@@ -50,7 +50,8 @@ def create_workers(
         (lifecycle.run_document_replacements, 5),
         (ledger.run_ordered_calls, 3),
         (ledger.run_unawaited_failures, 1),
-        (run_table_writes, 8),
+        (lambda client: tables.run_table_writes(client, tables.LARGE_TABLE_COUNT, tables.LARGE_PADDING_COUNTS), 8),
+        (lambda client: tables.run_table_writes(client, tables.SMALL_TABLE_COUNT, tables.SMALL_PADDING_COUNTS), 12),
         (run_blob_exchanges, 2),
         (run_secret_reads, 1),
         (lifecycle.run_idempotent_replacements, 4),
@@ -66,6 +67,7 @@ def create_workers(
     later_workers = [run_shared_turns(create_client()) for _ in range(8)]
     later_workers += [run_durable_calls(create_client(), has_key=index < 5) for index in range(8)]
     later_workers += [run_python_client_calls(create_client(), shipped_client, ["appendDurably"]) for _ in range(2)]
+    later_workers.append(admin.run_expiring_tokens(create_client()))
     return workers + [run_after_upgrade(create_client(), worker) for worker in later_workers]
 
 
