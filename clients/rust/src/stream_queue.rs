@@ -19,6 +19,7 @@ type Turn = (usize, u64, u64);
 
 /// A window shrinks by one per refusal, so it settles where the server refuses about one call in 33.
 fn compute_window_growth(latency: Duration, remaining_time: Duration) -> f64 {
+    // Over a third of the remaining time is over a quarter of the time that the request had when it was sent.
     if latency > remaining_time / 3 {
         0.0
     } else if latency > MAX_FAST_LATENCY {

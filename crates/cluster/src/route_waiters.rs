@@ -62,14 +62,14 @@ impl RouteWaiters {
     }
 
     /// Removes the waiters whose route has changed, the earliest first.
-    fn take_changed(&self, get_route: impl Fn(&EntityKey) -> Route) -> Vec<oneshot::Sender<()>> {
+    fn take_changed_waiters(&self, get_route: impl Fn(&EntityKey) -> Route) -> Vec<oneshot::Sender<()>> {
         let mut waiters = self.waiters.lock();
         let changed = waiters.extract_if(.., |_, waiter| get_route(&waiter.key) != waiter.stale_route);
         changed.map(|(_, waiter)| waiter.wakeup).collect()
     }
 }
 
-async fn wake_in_order(wakeups: Vec<oneshot::Sender<()>>) {
+async fn wake_calls_in_order(wakeups: Vec<oneshot::Sender<()>>) {
     for (index, wakeup) in wakeups.into_iter().enumerate() {
         drop(wakeup);
         if (index + 1).is_multiple_of(WAKE_GROUP_SIZE) {
@@ -92,9 +92,9 @@ impl Cluster {
     pub(crate) async fn wake_route_waiters(self: Arc<Self>) {
         self.membership
             .wait_for_directory(|directory| {
-                let wakeups = self.route_waiters.take_changed(|key| self.find_route(directory, key));
+                let wakeups = self.route_waiters.take_changed_waiters(|key| self.find_route(directory, key));
                 if !wakeups.is_empty() {
-                    self.membership.context.tasks.spawn(wake_in_order(wakeups));
+                    self.membership.context.tasks.spawn(wake_calls_in_order(wakeups));
                 }
                 None
             })
@@ -123,7 +123,7 @@ mod tests {
             })
         });
         tokio::time::sleep(Duration::from_millis(1)).await;
-        wake_in_order(waiters.take_changed(|key| match key.name() {
+        wake_calls_in_order(waiters.take_changed_waiters(|key| match key.name() {
             "moved" => Route::Local { epoch: Epoch(2) },
             _ => Route::Unknown,
         }))

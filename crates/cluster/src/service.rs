@@ -125,8 +125,9 @@ fn handle_request(
             send_reply::<messages::Locate>(responder, facts);
         }
         Request::WarmUp(request) => {
-            let owned =
-                cluster.get_accepting_log().filter(|owned| !owned.is_poor_successor.load(Ordering::Relaxed));
+            let owned = cluster
+                .get_accepting_log()
+                .filter(|owned| !owned.should_decline_warm_up.load(Ordering::Relaxed));
             let reply = owned.map(|owned| start_warm_up(&cluster, &owned, request.partitions));
             send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
         }

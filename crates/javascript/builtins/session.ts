@@ -51,7 +51,7 @@ export interface Session {
 type CompletionCallback = (value: unknown, error: Error | undefined) => void;
 
 export interface Operation {
-  /** That of the code that started the operation. */
+  /** The context of the code that started the operation. */
   context: Context;
   onCompleted: CompletionCallback;
 }
@@ -70,7 +70,7 @@ function discardWork(session: Session): void {
   enqueueJob(createContext(session), () => work);
 }
 
-/** `session` is not the current one. */
+/** `session` must not be in its constructor, during which it has no instance. */
 export function isSessionOpen(session: Session): boolean {
   return session.instance !== undefined;
 }

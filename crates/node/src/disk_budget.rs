@@ -2,10 +2,12 @@
 
 use crate::NodeConfig;
 
-/// Stands for the size of a file system that reports none.
+/// The size that is assumed for a file system that reports none.
 const ASSUMED_DISK_MIB: u64 = 64 << 10;
 /// Each spilled page of 4 KiB takes 24 bytes of memory, so this ratio spends up to a tenth of the memory budget.
 const MAX_SPILL_TO_MEMORY_RATIO: u64 = 16;
+/// `MAX_SPILL_TO_MEMORY_RATIO` never limits the spill files to less than this.
+const MIN_SPILL_LIMIT_MIB: u64 = 32 << 10;
 
 /// Replaces the limits that are 0. `node.memory_mib` must have its final value.
 pub(crate) fn apply_disk_budget(config: &mut NodeConfig) {
@@ -21,7 +23,7 @@ fn divide_disk(config: &mut NodeConfig, disk_mib: u64) {
     }
     if config.host.spill_mib == 0 {
         let max_mib =
-            config.node.memory_mib.saturating_mul(MAX_SPILL_TO_MEMORY_RATIO).max(ASSUMED_DISK_MIB / 2);
+            config.node.memory_mib.saturating_mul(MAX_SPILL_TO_MEMORY_RATIO).max(MIN_SPILL_LIMIT_MIB);
         config.host.spill_mib = (disk_mib * 3).div_ceil(4).min(max_mib);
     }
 }

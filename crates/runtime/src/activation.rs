@@ -82,6 +82,8 @@ pub(crate) enum Restore {
 /// left out.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
     let delay = partition.owned.source.get_prefetch_delay();
+    // The partition starts with `MAX_RESTORES_DURING_PREFETCH` permits. It gets the others after the prefetch, or at
+    // once if that is delayed.
     let mut withheld_count = MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH;
     if !delay.is_zero() {
         partition.restore_permits.add_permits(std::mem::take(&mut withheld_count));

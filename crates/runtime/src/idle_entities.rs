@@ -45,6 +45,7 @@ struct EvictionClock {
 enum VisitReason {
     /// The slot is new. The call that created it does not count as a recent use.
     Admission,
+    /// There is no pressure. The visit only finds a deletion or a changed size.
     Inspection,
     /// Small databases exceed their share of the memory.
     MemoryPressure,
@@ -104,7 +105,7 @@ fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
         return None;
     }
     // On a busy host, most new slots still wait for their first turn. An unknown size counts as the largest, since too
-    // low a sum would stop the hand that corrects it.
+    // low a `small_database_bytes` would end the passes that correct it.
     let Some(mut state) = slot.state.try_lock() else { return Some(MAX_SMALL_DATABASE_BYTES) };
     let counted_bytes = match state.stored {
         None if reason == VisitReason::Admission => MAX_SMALL_DATABASE_BYTES,
@@ -148,6 +149,7 @@ impl EntityState {
             }
             _ => false,
         };
+        // An admission or a visit under pressure clears the reference bit of the CLOCK algorithm.
         self.is_recently_used &= reason == VisitReason::Inspection;
         if is_victim && self.try_drop_database(slot) { 0 } else { counted_bytes }
     }

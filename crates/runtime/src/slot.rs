@@ -113,13 +113,13 @@ impl Slot {
             inbox.is_scheduled
                 && responder.is_some_and(|responder| responder.flow.client_id != inbox.flow.client_id)
         };
-        let has_become_busy = !inbox.has_run && (inbox.jobs.len() == BUSY_JOB_COUNT || has_second_client());
+        let needs_promotion = !inbox.has_run && (inbox.jobs.len() == BUSY_JOB_COUNT || has_second_client());
         if !std::mem::replace(&mut inbox.is_scheduled, true) {
             inbox.is_slice_due = true;
-        } else if !(inbox.is_slice_due && (has_new_handler || has_become_busy)) {
+        } else if !(inbox.is_slice_due && (has_new_handler || needs_promotion)) {
             return;
         }
-        let may_need_activation = !inbox.has_run && !has_become_busy;
+        let may_need_activation = !inbox.has_run && !needs_promotion;
         drop(inbox);
         let group =
             if may_need_activation && self.is_only_archived() { Group::Activation } else { Group::Short };

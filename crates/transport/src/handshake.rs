@@ -236,7 +236,7 @@ fn configure_socket(socket: TcpStream, lane: Lane) -> io::Result<Socket> {
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE_TIME)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_DATA_TIMEOUT_MS)?;
-    // Every read bypasses a buffer of one byte.
+    // `BufReader` bypasses a buffer that is no larger than the read, so one byte turns buffering off.
     let buffer_bytes = if matches!(lane, Lane::Log | Lane::Bulk) { TLS_READ_BUFFER_BYTES } else { 1 };
     Ok(BufReader::with_capacity(buffer_bytes, socket))
 }

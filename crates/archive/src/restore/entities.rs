@@ -26,7 +26,7 @@ pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
     metadata.page_count <= MAX_COMPLETE_PAGES
 }
 
-fn is_small(metadata: &EntityMetadata) -> bool {
+fn is_small_database(metadata: &EntityMetadata) -> bool {
     u64::from(metadata.page_count) * PAGE_BYTES as u64 <= MAX_SYNCHRONOUS_BYTES
 }
 
@@ -66,7 +66,7 @@ impl PartitionReader {
     /// Restores an entity on the calling thread, if that decodes few bytes and none of them needs I/O.
     pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
         let plan = self.plan_restore(key);
-        if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small(&plan.metadata) {
+        if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small_database(&plan.metadata) {
             return None;
         }
         let mut blocks = self.archive.get_cached_blocks(&plan.query.blocks)?;
@@ -87,7 +87,7 @@ impl PartitionReader {
         let all_chunks = 0..=metadata.page_count.saturating_sub(1) / CHUNK_PAGES;
         let mut query = PieceQuery::new(key, all_chunks, view.iterate_runs());
         let is_on_disk = !self.is_snapshot && query.blocks.iter().all(BlockAddress::is_on_disk);
-        let mut is_complete = is_small(&metadata);
+        let mut is_complete = is_small_database(&metadata);
         if !is_complete {
             let first_chunk = PieceQuery::new(key, 0..=0, view.iterate_runs());
             // The deltas from segments would stay in memory, outside the page cache's budget.

@@ -34,9 +34,9 @@ pub(crate) struct PartitionReader {
     pub last_suspect_layer: Mutex<Option<LayerId>>,
     /// Whether the latest checkpoint failed because of damage.
     pub is_checkpoint_blocked: AtomicBool,
-    /// Maintenance counts on a standby until this monotonic time.
+    /// Checkpoints and compactions assume a ready standby until this monotonic time.
     pub standby_expiry_time: Mutex<Duration>,
-    /// The first keys of `state.entities`, up to the latest listing.
+    /// A sorted copy of the keys that `state.entities` had at the latest `visit_key_range`.
     ordered_keys: Mutex<BTreeSet<EntityKey>>,
     update_lock: tokio::sync::Mutex<()>,
 }

@@ -179,9 +179,9 @@ impl Archive {
         let (delay, check) = (self.shared.put_latency.get_hedge_delay(1), &check);
         let start_times = if self.is_expedited() { EXPEDITED_EARLY_READ_TIMES } else { EARLY_READ_TIMES };
         let mut checks = FuturesUnordered::new();
-        for &start_time in start_times {
+        for &half_delay_count in start_times {
             checks.push(async move {
-                tokio::time::sleep(delay * start_time / 2).await;
+                tokio::time::sleep(delay * half_delay_count / 2).await;
                 self.try_pay_for_duplicate() && check().await
             });
         }

@@ -144,6 +144,7 @@ impl Archive {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_time = self.get_monotonic_time();
         let delay = match self.is_expedited() {
+            // A read without a range is usually of a manifest, whose duplicate costs few bytes.
             true if options.range.is_none() => client.get_latency.get_hedge_delay(1) / 2,
             true => client.get_latency.get_hedge_delay(1),
             false => client.get_latency.get_hedge_delay(2),

@@ -91,6 +91,11 @@ impl Membership {
         self.context.environment.get_monotonic_time()
     }
 
+    /// The time `cluster.rebalance_delay_ms` ago. A node that has been available since then counts as stable.
+    pub fn get_stable_time(&self) -> Duration {
+        self.get_time().saturating_sub(self.config.get_rebalance_delay())
+    }
+
     /// Sleeps for 0.75 to 1.25 times `duration`.
     pub async fn sleep_with_jitter(&self, duration: Duration) {
         let permille = 750 + (self.context.environment.generate_random() % 500) as u32;

@@ -71,6 +71,7 @@ impl Peers {
             return;
         }
         if let Some(peer) = peers.get(node_id) {
+            // Only a higher `term` notifies the task that follows the peer.
             peer.term.send_if_modified(|known| std::mem::replace(known, term.max(*known)) < term);
             return;
         }

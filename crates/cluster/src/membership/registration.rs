@@ -20,7 +20,7 @@ pub(crate) struct Registration {
     /// A hint for a restart of all nodes: the partitions that the node served recently.
     #[serde(default)]
     pub partitions: Vec<PartitionId>,
-    /// Likewise, the hot entities of those partitions.
+    /// The hot entities of `partitions`, whose pages the next process prepares.
     #[serde(default)]
     pub hot_keys: Vec<EntityKey>,
     /// Whether an operator drained the node.

@@ -16,7 +16,7 @@ use crate::membership::registration::update_registration;
 use crate::placement::host_policy::run_host_policy;
 use crate::placement::partition_sizes::report_partition_sizes;
 use crate::placement::relay_selection::DirectorySelector;
-use crate::placement::saturation::{compare_with_relays, relieve_saturation};
+use crate::placement::saturation::{compare_load_with_relays, relieve_saturation};
 use crate::retry::retry_until_success;
 use crate::standby::feed::feed_standbys;
 
@@ -44,7 +44,7 @@ pub(crate) async fn run_host(
         owned.tasks.spawn(sweep_partitions(cluster.clone(), owned.clone(), previous.take()));
         owned.tasks.spawn(run_host_policy(cluster.clone(), owned.clone()));
         owned.tasks.spawn(relieve_saturation(cluster.clone(), owned.clone()));
-        owned.tasks.spawn(compare_with_relays(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(compare_load_with_relays(cluster.clone(), owned.clone()));
         owned.tasks.spawn(start_standbys(cluster.clone(), owned.clone()));
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));

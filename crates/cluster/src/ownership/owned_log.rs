@@ -47,7 +47,7 @@ pub(crate) struct OwnedLog {
     /// When an optional move was first postponed since the last timely one.
     pub postponement_time: Mutex<Option<Duration>>,
     /// Whether this host has no idle cores while nearby ones have plenty. It then declines to warm up for a failover.
-    pub is_poor_successor: AtomicBool,
+    pub should_decline_warm_up: AtomicBool,
     pub standby_reports: Mutex<StandbyReports>,
     /// The hosts from which partitions came. Their disk caches have most of the data for some minutes.
     pub previous_owners: Mutex<BTreeMap<PartitionId, NodeId>>,
@@ -63,7 +63,7 @@ impl OwnedLog {
             donation_lock: tokio::sync::Mutex::default(),
             open_timeout_count: AtomicU32::new(0),
             postponement_time: Mutex::default(),
-            is_poor_successor: AtomicBool::new(false),
+            should_decline_warm_up: AtomicBool::new(false),
             standby_reports: Mutex::default(),
             previous_owners: Mutex::default(),
             partitions: Mutex::default(),

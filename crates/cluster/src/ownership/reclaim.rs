@@ -26,11 +26,11 @@ use crate::standby::follower::apply_update;
 
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What the earlier processes of this node left behind.
+/// The partitions and logs of the earlier processes of this node.
 pub(crate) struct PreviousOwnership {
     /// The partitions in the node's registration.
     pub partitions: Vec<PartitionId>,
-    /// Each task yields a closed log.
+    /// Each task yields the result of `recover_own_log`, or an outer `None` if it was cancelled.
     pub recoveries: Vec<JoinHandle<Option<Option<Arc<LogManifest>>>>>,
 }
 
@@ -57,8 +57,8 @@ pub(crate) async fn register_partitions(cluster: Arc<Cluster>, owned: Arc<OwnedL
     }
 }
 
-/// A partition whose route names a log is served, or is left to the failover of that log.
-fn select_unrouted(cluster: &Cluster, mut partitions: Vec<PartitionId>) -> Vec<PartitionId> {
+/// Returns those of `partitions` whose route names no log. Any other one is served, or is left to the failover of that log.
+fn select_unrouted_partitions(cluster: &Cluster, mut partitions: Vec<PartitionId>) -> Vec<PartitionId> {
     let directory = cluster.membership.read_directory();
     let find_log = |partition: &PartitionId| {
         directory.routes().find_entry(partition.group, partition.first_hash)?.log_id()
@@ -82,14 +82,15 @@ pub(crate) async fn follow_previous_partitions(
         return None;
     }
     let log = &Arc::new(cluster.archive.read_log_manifest(*log_ids.last()?).await.ok()??);
-    let updates = select_unrouted(cluster, partitions.clone()).into_iter().map(|partition| async move {
-        let manifest = read_manifest(cluster, partition).await?;
-        matches!(manifest.ownership, Ownership::Owned { log_id, .. } if log_id == log.log_id).then(|| {
-            let busy_keys = hot_keys.iter().filter(|key| partition.contains(key)).cloned().collect();
-            let partitions = vec![Arc::new(FollowedPartition { manifest, busy_keys })];
-            apply_update(cluster, UpdateStandby { log: log.clone(), partitions }, CatchUpMode::Move)
-        })
-    });
+    let updates =
+        select_unrouted_partitions(cluster, partitions.clone()).into_iter().map(|partition| async move {
+            let manifest = read_manifest(cluster, partition).await?;
+            matches!(manifest.ownership, Ownership::Owned { log_id, .. } if log_id == log.log_id).then(|| {
+                let busy_keys = hot_keys.iter().filter(|key| partition.contains(key)).cloned().collect();
+                let partitions = vec![Arc::new(FollowedPartition { manifest, busy_keys })];
+                apply_update(cluster, UpdateStandby { log: log.clone(), partitions }, CatchUpMode::Move)
+            })
+        });
     join_all(updates).await;
     Some(())
 }
@@ -131,7 +132,7 @@ async fn claim_partitions_of_log(
     registered: Vec<PartitionId>,
 ) {
     let claim_partitions = |partitions| {
-        let partitions = select_unrouted(cluster, partitions);
+        let partitions = select_unrouted_partitions(cluster, partitions);
         if cluster.membership.is_active() {
             start_claims(
                 cluster,

@@ -230,6 +230,7 @@ impl Policy<'_> {
         let route_index =
             self.directory.routes().get_group(partition.group)?.find_index(partition.first_hash);
         let previous_owner = self.previous_owners.get(partition);
+        // A previous owner that has just returned has the data, so the partition waits until that host is stable.
         if previous_owner.is_some_and(|node_id| self.directory.has_returned_since(node_id, self.stable_time))
         {
             return None;

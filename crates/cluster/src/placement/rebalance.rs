@@ -34,7 +34,7 @@ pub(crate) async fn run_rebalancer(cluster: Arc<Cluster>) {
         if membership.get_coordinator().is_err() {
             continue;
         }
-        let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
+        let stable_time = membership.get_stable_time();
         let seed = context.environment.generate_random();
         let requests =
             [PlacementGroup::DEFAULT, PlacementGroup::for_site(context.site.as_str())]
@@ -117,7 +117,7 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     let Some(owned) = cluster.get_accepting_log() else { return };
     let Ok(_guard) = owned.donation_lock.try_lock() else { return };
     // The partitions of a host that just failed stay where they are, since it may soon be able to take them back.
-    let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
+    let stable_time = membership.get_stable_time();
     let previous_owners = owned.previous_owners.lock().clone();
     let has_just_returned = |node_id| membership.read_directory().has_returned_since(node_id, stable_time);
     if owned.get_last_claim_time() > stable_time || previous_owners.values().any(has_just_returned) {

@@ -28,7 +28,7 @@ impl RelaySelector for DirectorySelector {
             current,
             excluded,
         };
-        selection.select_relays(membership.get_time().saturating_sub(membership.config.get_rebalance_delay()))
+        selection.select_relays(membership.get_stable_time())
     }
 }
 

@@ -25,7 +25,8 @@ const HYSTERESIS_PERCENT: f64 = 5.0;
 const MAX_MOVES_PER_ROUND: usize = 4;
 /// A partition with a lower fraction of the host's calls is not worth a move.
 const MIN_CALL_FRACTION: f64 = 0.015;
-/// After a move, a receiver without headroom must have this fraction of the donor's cores more idle than the donor.
+/// An offer adds this fraction of the donor's cores to its idle cores. The receiver subtracts `IDLE_TOLERANCE_FRACTION`,
+/// so without its headroom it must have a tenth of the cores more idle than the donor after the move.
 const MIN_IDLE_GAP_FRACTION: f64 = 0.15;
 /// The delay between rounds doubles up to this many times while no host accepts a partition.
 const MAX_DELAY_DOUBLINGS: u32 = 2;
@@ -95,7 +96,7 @@ async fn fetch_spare_cores(membership: &Membership, hosts: Vec<NodeId>) -> Vec<(
 /// which has the data, and then to the least busy nearby host that has had no offer yet.
 async fn plan_moves(cluster: &Cluster, owned: &OwnedLog) -> Assignment {
     let (membership, usage) = (&cluster.membership, owned.host.get_cpu_usage());
-    let stable_time = membership.get_time().saturating_sub(membership.config.get_rebalance_delay());
+    let stable_time = membership.get_stable_time();
     let nearby_hosts = {
         let (directory, own_id) = (membership.read_directory(), membership.node_id());
         let hosts = list_nearby_hosts(&directory, own_id, |host| {
@@ -157,20 +158,20 @@ fn list_movable_partitions(cluster: &Cluster, owned: &OwnedLog) -> Vec<(Partitio
     partitions
 }
 
-/// Keeps `OwnedLog::is_poor_successor` current. The relays are the sample of other hosts, since they are connected.
-pub(crate) async fn compare_with_relays(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+/// Keeps `OwnedLog::should_decline_warm_up` current. The relays are the sample of other hosts, since they are connected.
+pub(crate) async fn compare_load_with_relays(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let membership = &cluster.membership;
     loop {
         let usage = owned.host.get_cpu_usage();
         if usage.idle_cores >= EXHAUSTED_IDLE_CORES || compute_excess_percent(&cluster, usage) <= 0.0 {
-            owned.is_poor_successor.store(false, Ordering::Relaxed);
+            owned.should_decline_warm_up.store(false, Ordering::Relaxed);
             tokio::time::sleep(CHECK_INTERVAL).await;
             continue;
         }
         let spare_cores = fetch_spare_cores(membership, cluster.get_relays()).await;
         let idle_host_count =
             spare_cores.iter().filter(|(_, cores)| 2.0 * cores >= count_cores(usage)).count();
-        owned.is_poor_successor.store(2 * idle_host_count > spare_cores.len(), Ordering::Relaxed);
+        owned.should_decline_warm_up.store(2 * idle_host_count > spare_cores.len(), Ordering::Relaxed);
         tokio::time::sleep(COMPARISON_INTERVAL).await;
     }
 }

@@ -74,14 +74,15 @@ impl StandbyFeed {
             if self.assignment.values().flatten().any(|other| other.overlaps(partition)) {
                 return true;
             }
-            let due = match owned.get_source(*partition).filter(|source| source.count_entities() == 0) {
-                Some(_) if owned.get_served_epoch(*partition) == Some(Epoch(1)) => return true,
-                // Its first checkpoint saves the standby from reading the previous owner's whole log.
-                Some(_) => &checkpointed,
-                None => &settled,
-            };
+            let due_partitions =
+                match owned.get_source(*partition).filter(|source| source.count_entities() == 0) {
+                    Some(_) if owned.get_served_epoch(*partition) == Some(Epoch(1)) => return true,
+                    // Its first checkpoint saves the standby from reading the previous owner's whole log.
+                    Some(_) => &checkpointed,
+                    None => &settled,
+                };
             // In a congested cluster, partitions soon change their owner again.
-            due.contains(partition) && !membership.is_congested()
+            due_partitions.contains(partition) && !membership.is_congested()
         });
         if partitions.is_empty() && self.assignment.is_empty() {
             // While the cluster starts, a choice would know only the first hosts.

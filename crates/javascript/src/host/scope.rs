@@ -99,6 +99,7 @@ pub(crate) fn run_in_scope<'a, T>(
     if let Some(payload) = scope.panic_payload.take() {
         std::panic::resume_unwind(payload);
     }
+    // This call stores an exceeded heap limit in `scope.failure`.
     scope.has_failed();
     scope.failure.map_or(result, Err)
 }

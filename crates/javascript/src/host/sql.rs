@@ -17,7 +17,7 @@ use crate::raw::{Call, Kind, NativeClass, OwnedValue, RawResult, RawValue, Throw
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
-/// In place of a pointer, an object holds twice the id of its instance, plus `Query::binds_integers`.
+/// An object's pointer is not an address: bit 0 is `Query::binds_integers`, and the higher bits are the instance's id.
 static STORAGE_CLASS: NativeClass = NativeClass::new();
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> rquickjs::Result<()> {

@@ -265,7 +265,7 @@ impl From<OwnedValue<'_>> for StoredValue {
 
 impl Drop for StoredValue {
     fn drop(&mut self) {
-        // SAFETY: this owns one reference, and see the type.
+        // SAFETY: `self` owns one reference, and is dropped before its runtime by the thread that has the runtime.
         unsafe { qjs::JS_FreeValueRT(self.runtime, self.value) }
     }
 }

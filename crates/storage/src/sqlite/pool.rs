@@ -61,8 +61,8 @@ impl ConnectionPool {
         let can_serve = |idle: &IdleConnection| idle.key.can_serve(schema_key, version);
         self.take_from_shard(last_shard_index, |shard| shard.iter().rposition(|idle| idle.key == exact_key))
             .or_else(|| {
-                // The core still has the most recently used connection cached, but a busy database keeps its own
-                // until the shard is half full. Without that slack, each connection that changes shards would close one.
+                // The most recently used connection is still in the core's caches. That of a busy database is taken only once
+                // the shard is half full, because each connection that enters a full shard closes another.
                 self.take_from_shard(THREAD_SHARD_INDEX.with(u8::clone), |shard| {
                     (shard.iter().rposition(|idle| !idle.is_database_busy && can_serve(idle))).or_else(|| {
                         shard.iter().position(can_serve).filter(|_| 2 * shard.len() >= self.shard_capacity)
