@@ -3,15 +3,15 @@
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. An entry's
 figures are those of its time; [Performance](../docs/performance.md) has the current ones. Models wrote the code, the
 entries and the reviews that they mention. P1 to P5 are the [promises](../docs/guarantees.md#promises), R1 to R12 the
-[rules](../docs/protocol.md#rules), and the *floor* is a [bare quorum write](../docs/benchmarks.md#the-workload).
+[rules](../docs/protocol.md#rules), T1 to T10 the [targets](../docs/performance.md), and the *floor* is a [bare quorum write](../docs/benchmarks.md#the-workload).
 
 | Area | Entry | Subject |
 |---|---|---|
-| Replication | [log-batching](log-batching.md) | When the log forms a batch |
+| Replication | [log-batching](log-batching.md) | When the log forms a batch, pacing by idle CPU time, and sending to fewer relays |
 | | [batch-compression](batch-compression.md) | lz4, zstd and context from earlier batches |
 | | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
-| | [relay-disk-log](relay-disk-log.md) | How a relay writes, and tells a torn write from corruption |
+| | [relay-disk-log](relay-disk-log.md) | How a relay writes on one thread, and tells a torn write from corruption |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [short-leases](short-leases.md) | A lease that is shorter than the failure timeout, and closed ports |
@@ -21,10 +21,11 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
 | | [takeover](takeover.md) | The CPU time and the waits between a fault and normal latency |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
-| | [return-after-faults](return-after-faults.md) | Restarts under load, a freed disk, and the relays' reserve |
+| | [return-after-faults](return-after-faults.md) | Full and rolling restarts under load, a freed disk, and the relays' reserve |
+| Cluster | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |
-| | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
+| | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
@@ -32,22 +33,20 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [density](density.md) | 600,000 entities on one host, served from the disk cache |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
-| | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
+| | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
+| Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
-| | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | | [change-feed](change-feed.md) | Where events are stored, and what a cursor holds |
-| | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
-| | [call-cost](call-cost.md) | The CPU time of a call, and why commit groups were removed |
+| | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
-| | [http2](http2.md) | The cost of the `h2` crate, and an implementation of our own that was removed |
 | Overload | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
@@ -59,6 +58,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
+| | [http2](http2.md) | The cost of the `h2` crate, and an implementation of our own that was removed |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
 | | [script-clients](script-clients.md) | HTTP/2 in the TypeScript and Python clients |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |

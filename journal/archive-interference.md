@@ -48,7 +48,7 @@ These are alternating runs of `pindb bench page-in` on six 2-core hosts, with 2,
 | Limited | 65 | 57 | 9 | 0.08 |
 | Before | 4,903 | 270 | 12 | 0.23 |
 | Limited | 113 | 82 | 3 | 0.14 |
-| Before | 5,161 | 256 | not read | 0.24 |
+| Before | 5,161 | 256 | Not recorded | 0.24 |
 
 The builds also differ in some changes to failover and to the HTTP/2 server. The cold p99 is still more than 10 ms above its usual 30 ms.
 

@@ -1,6 +1,6 @@
 # First use and the upgrade from 0.1.0
 
-A model that wrote none of the code followed the README, built a lending library, and upgraded data from 0.1.0 (7eb0119).
+A model that wrote none of the code followed the README, built a lending library, and upgraded data from a late build of 0.1.0 (7eb0119).
 All runs shared 12 busy cores, with their data in RAM.
 
 ## What was tried

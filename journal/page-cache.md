@@ -38,6 +38,22 @@ A cold hold takes 11.7 µs in memory and 23.9 µs spilled. Reads that miss the k
   help nor ruled out. The test machine lets pages stay dirty for 600 s instead of the usual 30, so its short benchmarks hardly
   ever include spill writeback.
 
+## The storage layer alone
+
+These figures predate in-place commits and the [dropping of small databases](density.md). The machine was a heavily loaded 32-core AMD EPYC virtual
+machine. A hold is one read and three writes, with a new session, the commit and the deltas.
+
+```sh
+cargo run --release -p pindb-storage --example benchmark -- hot   # or cold, search, threads, host, large 1
+```
+
+| Measurement | Result |
+|---|---|
+| Memory per spilled 52 KB database (one run) | 631 B |
+| Peak RSS with 29,000 × 52 KB, 900 × 250 KB, 99 × 5 MB and 1 × 1 GB, a 512 MiB cache and 100 MB commits (worst of three) | 793 MiB |
+| Cold hold p99 there, alone and beside those commits (worst of three) | 61 µs, 74 µs |
+| 10.5 GB with a 128 MiB cache (one run): load, index 10 million rows, export | 51 s, 17 s, 5.7 s; peak RSS 411 MiB |
+
 ## At full size
 
 With a cache of 256 MiB, a 2-core owner at peak wrote 1,950 pages a second to the spill files and read 2,300, and the eviction thread took
