@@ -17,7 +17,7 @@ Only the chosen options were built. The others were rejected by calculation.
 | Election | A node stays with a coordinator that answers; the lower term yields when two meet | Following the manifest, which makes the halves of a split site depose each other for ever |
 | Ownerless partitions | Entry `i` belongs to host `i % n`, which needs no message | Assignment by coordinators, which a cold start would have to wait for |
 
-The median node exchanges 4 messages and about 100 B a second at 120 hosts and at 2,400.
+Without standbys and cluster time, the median node exchanged 4 messages and about 100 B a second at 120 hosts and at 2,400.
 
 ## Planned moves
 
@@ -65,6 +65,36 @@ last log, which two writes a second make common. Since b119fce a list of partiti
 of a put after each change of ownership. It gave 10.0 s at 600 hosts, but only 59 s at 2,400: 5% of the partitions still come last, at 170 a
 second, so that guess was at most part of the cause. Pacing the sweep at 3,000 claims a second took a first start from
 33 s to 30 s.
+
+### With standbys
+
+600 hosts took 23 s again. These runs allowed 5,500 GETs a second, and each row includes those above it.
+
+| Change | 600 hosts |
+|---|---|
+| A host reclaims with the result of its own log's recovery, and does not ask the relays whether that log is silent | 23.9 s, no gain |
+| Standbys are chosen once at most 2,048 partitions lack an owner | 25.5 s, no gain |
+| Standbys are chosen after the last claim, each host's at a random time | 10.2 s |
+
+About 97% of the partitions had an owner after 10 s in the first two rows. The standbys' reads then exceeded the request limit, and the last claims failed with them. The
+second row did cut a cold start's traffic from 6.7 to 1.7 MB per node, since hosts had published their standbys again after each claim.
+
+## What standbys cost a fleet
+
+The median node's messages rose from 4 to 10 a second, and its object store requests from 0.5 to 1.4. By calculation, eight standbys account for 3.2 messages and 0.8
+GETs, since each is told about each segment and reads it, and cluster time for 2.4 messages. Asking three peers for the time instead of six, and repeating no update between
+two segments, gave 8.7 messages. The GETs stay. Reading only merged segments would save most of them, but would leave up to a minute of the log to a takeover.
+
+At 2,400 hosts those GETs are most of a limit of 5,500 a second. A run with that limit collapsed after its cold start, and claimed partitions could not be opened for
+30 s. 24 hosts with the same limit per host reproduced it after 70 s of throttling. A standby that is not ready is updated every second, and each attempt read all
+segments that it had missed. The requests grew from 2,500 to 8,000 a second in 160 s. With a backoff of 4 to 64 s they stayed between 40 and 430, but the standbys did
+not all become ready at that limit. The run of 2,400 hosts was repeated only with 11,000 GETs a second; [Placement](../docs/placement.md#simulated-fleet) has it. It was
+stopped after the host's loss.
+
+## Replacing a coordinator
+
+A site's nodes waited 2 s for a dead coordinator, although its relays had closed its log after 0.6 s. The relay now tells them. At 600 hosts all nodes had the new
+routes after 1.5 s instead of 2.6 s.
 
 ## Merges in lockstep
 
