@@ -65,11 +65,23 @@ async fn bench_verifies_holds_and_detects_lost_ones() {
         assert!(count_successes(name) > 0, "{name}");
     }
 
+    let expiring_arguments = [&arguments[..], &["--hold-ttl=120"]].concat();
+    let report: Report =
+        serde_json::from_str(&cluster.run_command(&expiring_arguments).await.expect_success()).unwrap();
+    let hold_counts =
+        ["hot_hold", "cold_hold"].map(|name| report.find_stream(name).unwrap().latency.count_successes());
+    assert_eq!(report.verification.verified_write_count, hold_counts[0] + hold_counts[1]);
+    let query = "SELECT count(*) > 0 AS has_short_holds FROM holds WHERE expires_at < (SELECT max(expires_at) FROM holds) - 3600000";
+    let output = cluster.run_command(&["sql", "Flight", "bench-cold-0", query, "--format=csv"]).await;
+    assert_eq!(output.expect_success(), "has_short_holds\n1\n");
+
     let trigger = "CREATE TRIGGER lose_holds AFTER UPDATE ON seats BEGIN DELETE FROM holds; END";
     cluster.run_command(&["sql", "Flight", "bench-cold-0", trigger]).await.expect_success();
-    let output = cluster.run_command(&arguments).await;
-    assert!(output.stdout.contains("is lost"), "{}", output.stderr);
-    output.expect_failure("verification found");
+    for arguments in [&arguments[..], &expiring_arguments] {
+        let output = cluster.run_command(arguments).await;
+        assert!(output.stdout.contains("is lost"), "{}", output.stderr);
+        output.expect_failure("verification found");
+    }
     cluster.run_command(&["bench", "host-death"]).await.expect_failure("only with --local");
 }
 

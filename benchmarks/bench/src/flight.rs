@@ -1,8 +1,9 @@
 //! A flight as the benchmark knows it: the holds that were sent to it, and what became of each.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -15,6 +16,8 @@ use crate::report::{Verification, create_wrong_answer};
 
 /// The example's maximum, so that no hold expires before it is verified.
 const LONG_TTL_MS: u64 = 86_400_000;
+/// A hold that still exists this long after its expiry is a violation.
+pub const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(120);
 pub const MIN_SEAT_COUNT: u32 = 180;
 const MAX_NEW_SEATS_PER_CALL: u32 = 200_000;
 pub const HOLDS_PER_PAGE: usize = 10_000;
@@ -94,11 +97,20 @@ enum HoldState {
     NotApplied,
 }
 
+#[derive(Clone, Copy)]
+struct Acknowledgement {
+    hold_index: usize,
+    sent_at: Instant,
+    received_at: Instant,
+}
+
 #[derive(Default)]
 struct Ledger {
-    /// By seat, from `Flight::first_seat`.
+    /// By hold index, which counts the holds that were sent.
     states: Vec<HoldState>,
-    last_acknowledged_seat: Option<u32>,
+    /// With `Flight::hold_ttl`, the send times of the last holds in `states`, which await verification.
+    unverified_send_times: VecDeque<Instant>,
+    last_acknowledgement: Option<Acknowledgement>,
 }
 
 pub struct Flight {
@@ -108,6 +120,8 @@ pub struct Flight {
     /// The seats from here to `last_seat` were free when the run began. The last is never held.
     first_seat: u32,
     last_seat: u32,
+    /// If set, holds expire after this time, and the seats are reused in a cycle.
+    hold_ttl: Option<Duration>,
     ledger: Mutex<Ledger>,
 }
 
@@ -119,6 +133,7 @@ impl Flight {
         run_id: Arc<str>,
         size_kb: u64,
         hold_count: u32,
+        hold_ttl: Option<Duration>,
     ) -> anyhow::Result<Self> {
         let describe = || format!("cannot prepare Flight/{}", address.name);
         let initial_count = hold_count.saturating_add(1).clamp(MIN_SEAT_COUNT, MAX_NEW_SEATS_PER_CALL);
@@ -133,26 +148,41 @@ impl Flight {
         if size_kb > 0 {
             session.add_padding(&address, size_kb).await.with_context(describe)?;
         }
-        Ok(Self { address, size_kb, run_id, first_seat, last_seat, ledger: Mutex::default() })
+        Ok(Self { address, size_kb, run_id, first_seat, last_seat, hold_ttl, ledger: Mutex::default() })
     }
 
-    /// A hold's id rises with its seat, as a UUIDv7 would. Its idempotency key is as random as a UUIDv4.
-    fn build_request(&self, seat: u32) -> HoldRequest {
-        let hold_id = format!("{}-{seat:010}", self.run_id);
+    /// A hold's id rises with its index, as a UUIDv7 would. Its idempotency key is as random as a UUIDv4.
+    fn build_request(&self, hold_index: usize) -> HoldRequest {
+        let hold_id = self.format_hold_id(hold_index + 1);
+        let seat = self.first_seat + (hold_index % (self.last_seat - self.first_seat) as usize) as u32;
+        let ttl_ms = self.hold_ttl.map_or(LONG_TTL_MS, |ttl| ttl.as_millis() as u64);
         let idempotency_key = xxh3_128([self.address.name.as_str(), &hold_id].concat().as_bytes());
         let passenger = format!("passenger-{:08x}", idempotency_key as u32);
-        HoldRequest { hold: Hold { seat, hold_id, passenger }, ttl_ms: LONG_TTL_MS, idempotency_key }
+        HoldRequest { hold: Hold { seat, hold_id, passenger }, ttl_ms, idempotency_key }
     }
 
-    /// Holds the next free seat, until the run has ended or for `ttl_ms`, and returns it.
+    /// Returns the id of the last of the first `hold_count` holds.
+    fn format_hold_id(&self, hold_count: usize) -> String {
+        format!("{}-{hold_count:010}", self.run_id)
+    }
+
+    fn may_have_expired(&self, sent_at: Instant) -> bool {
+        // The owner's clock may be ahead of the one that set the expiry time.
+        self.hold_ttl.is_some_and(|ttl| sent_at.elapsed() + Duration::from_secs(1) >= ttl)
+    }
+
+    /// Holds the next free seat, for the flight's usual time or for `ttl_ms`, and returns it.
     pub async fn hold_next_seat(
         &self,
         session: &dyn FlightSession,
         ttl_ms: Option<u64>,
     ) -> Result<u32, Error> {
+        let sent_at = Instant::now();
         let index = {
-            let states = &mut self.ledger.lock().states;
-            if self.first_seat + states.len() as u32 >= self.last_seat {
+            let Ledger { states, unverified_send_times, .. } = &mut *self.ledger.lock();
+            if self.hold_ttl.is_some() {
+                unverified_send_times.push_back(sent_at);
+            } else if self.first_seat + states.len() as u32 >= self.last_seat {
                 return Err(Error::new(
                     ErrorKind::Internal,
                     "sold_out",
@@ -163,8 +193,8 @@ impl Flight {
             states.push(HoldState::Unknown);
             states.len() - 1
         };
-        let seat = self.first_seat + index as u32;
-        let request = HoldRequest { ttl_ms: ttl_ms.unwrap_or(LONG_TTL_MS), ..self.build_request(seat) };
+        let mut request = self.build_request(index);
+        request.ttl_ms = ttl_ms.unwrap_or(request.ttl_ms);
         let hold_id = session.hold_seat(&self.address, &request).await.inspect_err(|error| {
             if error.outcome == Outcome::NotApplied {
                 self.ledger.lock().states[index] = HoldState::NotApplied;
@@ -172,30 +202,34 @@ impl Flight {
         })?;
         check_answer("a hold of a free seat", &self.address, hold_id, Some(request.hold.hold_id))?;
         let mut ledger = self.ledger.lock();
-        ledger.last_acknowledged_seat = Some(seat);
+        ledger.last_acknowledgement =
+            Some(Acknowledgement { hold_index: index, sent_at, received_at: Instant::now() });
         if ttl_ms.is_none() {
             ledger.states[index] = HoldState::Acknowledged;
         }
-        Ok(seat)
+        Ok(request.hold.seat)
     }
 
-    /// Returns the request that was acknowledged last.
+    /// Returns the request that was acknowledged last, unless half of its `hold_ttl` has passed.
     pub fn get_last_acknowledged(&self) -> Option<HoldRequest> {
-        let seat = self.ledger.lock().last_acknowledged_seat;
-        seat.map(|seat| self.build_request(seat))
+        let last = self.ledger.lock().last_acknowledgement?;
+        let is_recent = self.hold_ttl.is_none_or(|ttl| last.sent_at.elapsed() < ttl / 2);
+        is_recent.then(|| self.build_request(last.hold_index))
     }
 
-    /// Reads the seat that was held last, which a linearizable read must show, or else a free one.
+    /// Reads the seat that was held last, which a linearizable read must show until it expires, or else a free one.
     pub async fn read_seat(&self, session: &dyn FlightSession) -> Result<(), Error> {
-        let (seat, expected) = self
-            .get_last_acknowledged()
-            .map_or((self.last_seat, None), |request| (request.hold.seat, Some(request.hold.hold_id)));
-        check_answer(
-            "a read of a seat",
-            &self.address,
-            session.get_seat_hold(&self.address, seat).await?,
-            expected,
-        )
+        let last = self.ledger.lock().last_acknowledgement;
+        let hold = last.map(|last| self.build_request(last.hold_index).hold);
+        let must_have_expired = last
+            .zip(self.hold_ttl)
+            .is_some_and(|(last, ttl)| last.received_at.elapsed() > ttl + MAX_EXPIRY_DELAY);
+        let seat = hold.as_ref().map_or(self.last_seat, |hold| hold.seat);
+        let actual = session.get_seat_hold(&self.address, seat).await?;
+        let has_expired = must_have_expired
+            || actual.is_none() && last.is_some_and(|last| self.may_have_expired(last.sent_at));
+        let expected = hold.filter(|_| !has_expired).map(|hold| hold.hold_id);
+        check_answer("a read of a seat", &self.address, actual, expected)
     }
 
     pub fn has_holds(&self) -> bool {
@@ -205,18 +239,14 @@ impl Flight {
     /// Compares the database with the ledger. No call to this flight may be in flight.
     pub async fn verify(&self, session: &dyn FlightSession) -> anyhow::Result<Verification> {
         let describe = || format!("cannot verify Flight/{}", self.address.name);
-        let (mut stored, before_id) = (Vec::<Hold>::new(), format!("{}.", self.run_id));
-        loop {
-            let after_id = stored.last().map_or(&*self.run_id, |hold| &hold.hold_id);
-            let page =
-                session.list_holds(&self.address, after_id, &before_id).await.with_context(describe)?;
-            let is_last_page = page.len() < HOLDS_PER_PAGE;
-            stored.extend(page);
-            if is_last_page {
-                break;
+        let mut verification = match self.hold_ttl {
+            Some(_) => self.verify_new_holds(session, Duration::ZERO).await,
+            None => {
+                let stored = self.list_holds(session, 0, u32::MAX as usize).await.with_context(describe)?;
+                self.compare_holds(0, &self.ledger.lock().states, &stored)
             }
-        }
-        let mut verification = self.compare_holds(&stored);
+        };
+        verification.entity_count = 1;
         let counts = session.count_holds(&self.address).await.with_context(describe)?;
         if counts != [counts[0]; 3] {
             verification.add_violation(format!(
@@ -227,25 +257,72 @@ impl Flight {
         Ok(verification)
     }
 
-    fn compare_holds(&self, stored: &[Hold]) -> Verification {
-        let (states, name) = (&self.ledger.lock().states, &self.address.name);
-        let mut verification = Verification { entity_count: 1, ..Verification::default() };
+    /// With `hold_ttl`, verifies the holds that were sent at least `min_age` ago and that no earlier call has
+    /// verified. If the database cannot be read before they expire, the flight counts as unverified.
+    pub async fn verify_new_holds(&self, session: &dyn FlightSession, min_age: Duration) -> Verification {
+        let (first_index, states, first_sent_at) = {
+            let Ledger { states, unverified_send_times: send_times, .. } = &mut *self.ledger.lock();
+            let first_index = states.len() - send_times.len();
+            let due_count = send_times.partition_point(|sent_at| sent_at.elapsed() >= min_age);
+            let states = states[first_index..][..due_count].to_vec();
+            let first_sent_at = (send_times.drain(..due_count).zip(&states))
+                .find_map(|(sent_at, state)| (*state == HoldState::Acknowledged).then_some(sent_at));
+            (first_index, states, first_sent_at)
+        };
+        if states.is_empty() {
+            return Verification::default();
+        }
+        match self.list_holds(session, first_index, states.len()).await {
+            Ok(stored) if !first_sent_at.is_some_and(|sent_at| self.may_have_expired(sent_at)) => {
+                self.compare_holds(first_index, &states, &stored)
+            }
+            _ => Verification { unverified_entity_count: 1, ..Verification::default() },
+        }
+    }
+
+    async fn list_holds(
+        &self,
+        session: &dyn FlightSession,
+        first_index: usize,
+        hold_count: usize,
+    ) -> Result<Vec<Hold>, Error> {
+        let [after_id, before_id] =
+            [first_index, first_index + hold_count + 1].map(|count| self.format_hold_id(count));
+        let mut stored = Vec::<Hold>::new();
+        loop {
+            let after_id = stored.last().map_or(&after_id, |hold| &hold.hold_id);
+            let page = session.list_holds(&self.address, after_id, &before_id).await?;
+            let is_last_page = page.len() < HOLDS_PER_PAGE;
+            stored.extend(page);
+            if is_last_page {
+                return Ok(stored);
+            }
+        }
+    }
+
+    /// Compares `stored` with the `states` of the holds from `first_index` on.
+    fn compare_holds(&self, first_index: usize, states: &[HoldState], stored: &[Hold]) -> Verification {
+        let (name, mut verification) = (&self.address.name, Verification::default());
         let mut is_stored = vec![false; states.len()];
+        let find_offset = |hold: &Hold| {
+            let hold_index = hold.hold_id.rsplit_once('-')?.1.parse::<usize>().ok()?.checked_sub(1)?;
+            hold_index.checked_sub(first_index).filter(|_| *hold == self.build_request(hold_index).hold)
+        };
         for hold in stored {
-            match is_stored.get_mut(hold.seat.wrapping_sub(self.first_seat) as usize) {
-                Some(is_stored) if !*is_stored && *hold == self.build_request(hold.seat).hold => {
-                    *is_stored = true
-                }
+            match find_offset(hold).and_then(|offset| is_stored.get_mut(offset)) {
+                Some(is_stored) if !*is_stored => *is_stored = true,
                 _ => verification.add_violation(format!("{name}: {hold:?} is stored but was never sent")),
             }
         }
-        for ((seat, state), is_stored) in (self.first_seat..).zip(states).zip(is_stored) {
+        for ((hold_index, state), is_stored) in (first_index..).zip(states).zip(is_stored) {
+            let build_hold = || self.build_request(hold_index).hold;
             match (state, is_stored) {
                 (HoldState::Acknowledged, true) => verification.verified_write_count += 1,
-                (HoldState::Acknowledged, false) => verification
-                    .add_violation(format!("{name}: the acknowledged hold of seat {seat} is lost")),
+                (HoldState::Acknowledged, false) => {
+                    verification.add_violation(format!("{name}: the acknowledged {:?} is lost", build_hold()))
+                }
                 (HoldState::NotApplied, true) => verification
-                    .add_violation(format!("{name}: the not_applied hold of seat {seat} is stored")),
+                    .add_violation(format!("{name}: the not_applied {:?} is stored", build_hold())),
                 (HoldState::NotApplied, false) => verification.verified_refusal_count += 1,
                 (HoldState::Unknown, _) => {}
             }
@@ -260,22 +337,29 @@ mod tests {
 
     #[test]
     fn verification_finds_lost_refused_altered_and_unsent_holds() {
-        let states = vec![HoldState::Acknowledged, HoldState::NotApplied, HoldState::Unknown];
+        let states = [HoldState::Acknowledged, HoldState::NotApplied, HoldState::Unknown];
         let flight = Flight {
             address: EntityAddress::new("Flight", "MF1"),
             size_kb: 0,
             run_id: "run".into(),
             first_seat: 10,
             last_seat: 20,
-            ledger: Mutex::new(Ledger { states, last_acknowledged_seat: None }),
+            hold_ttl: None,
+            ledger: Mutex::default(),
         };
-        let count_violations = |seats: &[u32]| {
-            let stored: Vec<Hold> = seats.iter().map(|seat| flight.build_request(*seat).hold).collect();
-            flight.compare_holds(&stored).violation_count
-        };
-        assert_eq!([&[10][..], &[10, 12]].map(count_violations), [0; 2]);
-        assert_eq!([&[][..], &[10, 11], &[10, 13], &[9, 10], &[10, 10]].map(count_violations), [1; 5]);
-        let altered = Hold { passenger: "other".to_owned(), ..flight.build_request(10).hold };
-        assert_eq!(flight.compare_holds(&[altered]).violation_count, 2);
+        // From hold index 29, the ten seats are in their third and fourth cycle.
+        for first_index in [1, 29] {
+            let build_hold = |offset: &isize| flight.build_request((first_index + offset) as usize).hold;
+            let compare_holds =
+                |stored: &[Hold]| flight.compare_holds(first_index as usize, &states, stored).violation_count;
+            let count_violations =
+                |offsets: &[isize]| compare_holds(&Vec::from_iter(offsets.iter().map(build_hold)));
+            assert_eq!([&[0][..], &[0, 2]].map(count_violations), [0; 2]);
+            assert_eq!([&[][..], &[0, 1], &[0, 3], &[-1, 0], &[0, 0]].map(count_violations), [1; 5]);
+            // A later hold of the same seat does not replace the acknowledged one.
+            assert_eq!(build_hold(&10).seat, build_hold(&0).seat);
+            assert_eq!(count_violations(&[10]), 2);
+            assert_eq!(compare_holds(&[Hold { passenger: "other".to_owned(), ..build_hold(&0) }]), 2);
+        }
     }
 }

@@ -72,6 +72,9 @@ pub struct Options {
     /// Send only holds: no reads, declined holds, retries, expiry or new flights
     #[arg(long)]
     pub holds_only: bool,
+    /// Keep the data of peak from growing: holds expire after this time, and are verified before that
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(120..=86_400))]
+    pub hold_ttl: Option<u64>,
     /// Let the client retry each call for 60 s instead of 30, as the failover scenarios do
     #[arg(long)]
     pub retry: bool,

@@ -43,6 +43,10 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
         access.is_temporary || !options.scenario.needs_temporary_cluster(),
         "this scenario stops nodes or needs its own classes, so it runs only with --local"
     );
+    ensure!(
+        options.hold_ttl.is_none() || options.scenario == Scenario::Peak,
+        "--hold-ttl needs the scenario peak"
+    );
     let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
 
     let target = ClientTarget::new(placement.client.get_config().clone(), placement.find_forwarding_url());

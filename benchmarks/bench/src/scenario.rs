@@ -132,6 +132,7 @@ impl Options {
             },
             host_count,
             start_file: self.start_file.clone(),
+            hold_ttl: self.hold_ttl.map(Duration::from_secs),
             max_size_kb: self.max_size_kb,
             max_closed_loop_rate: 200_000.0,
             cold_read_rate: self.cold_read_rate.map(f64::from),

@@ -13,7 +13,7 @@ use pindb_client::Error;
 use rand_distr::{Distribution, Zipf};
 
 use crate::client_target::{EntityAddress, SETUP_TIMEOUT};
-use crate::flight::{Flight, FlightSession, MIN_SEAT_COUNT, Target, check_answer};
+use crate::flight::{Flight, FlightSession, MAX_EXPIRY_DELAY, MIN_SEAT_COUNT, Target, check_answer};
 use crate::generator::{Pace, Sample, Stream};
 use crate::progress::run_per_entity;
 use crate::report::Verification;
@@ -26,6 +26,10 @@ const READ_RATE: f64 = 300.0;
 const REPEAT_RATE: f64 = 30.0;
 const EXPIRY_RATE: f64 = 10.0;
 const CREATION_RATE: f64 = 10.0;
+/// An expiring hold is verified from this age, when it is normally archived. Cold flights are visited in cycles of this length.
+const VERIFICATION_DELAY: Duration = Duration::from_secs(25);
+/// Verifications of each hot flight per second, which are frequent so that each is short.
+const HOT_VERIFICATION_RATE: f64 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlightGroup {
@@ -65,6 +69,8 @@ pub struct WorkloadConfig {
     pub host_count: usize,
     /// Once this file exists, no more cold flights are prepared.
     pub start_file: Option<PathBuf>,
+    /// See `Options::hold_ttl`.
+    pub hold_ttl: Option<Duration>,
 }
 
 /// Returns an identifier that is unique to a run and rises with time.
@@ -75,12 +81,14 @@ pub fn generate_run_id() -> Arc<str> {
 
 impl WorkloadConfig {
     /// Returns a count of calls that a run practically never exceeds, for a flight that gets `share` of a stream.
+    /// With `hold_ttl`, it covers only the time until a seat is free again.
     fn estimate_max_calls(&self, pace: Pace, share: f64) -> u32 {
         let rate = match pace {
             Pace::Open { rate_per_second } => rate_per_second,
             Pace::Closed { .. } => self.max_closed_loop_rate,
         };
-        let mean = rate * self.duration.as_secs_f64() * share;
+        let reuse_interval = self.hold_ttl.map_or(Duration::MAX, |ttl| self.timeout + ttl + MAX_EXPIRY_DELAY);
+        let mean = rate * self.duration.min(reuse_interval).as_secs_f64() * share;
         (mean + 8.0 * mean.sqrt() + 16.0) as u32
     }
 
@@ -101,7 +109,9 @@ pub struct Workload {
     unused_addresses: Mutex<Vec<EntityAddress>>,
     created_addresses: Mutex<Vec<EntityAddress>>,
     last_cold_index: AtomicUsize,
-    wrong_answers: Mutex<Verification>,
+    /// Wrong answers, and the expiring holds that were verified during the run.
+    verification: Mutex<Verification>,
+    cold_verification_count: AtomicUsize,
     /// From this time on, only a tenth of the scheduled hot holds are sent.
     pub(crate) overload_end_time: OnceLock<Instant>,
 }
@@ -134,7 +144,15 @@ impl Workload {
                     let hold_count = config.estimate_max_calls(pace, get_weight(index) / total_weight);
                     Ok((
                         index,
-                        Flight::prepare(&*session, address, run_id.clone(), size_kb, hold_count).await?,
+                        Flight::prepare(
+                            &*session,
+                            address,
+                            run_id.clone(),
+                            size_kb,
+                            hold_count,
+                            config.hold_ttl,
+                        )
+                        .await?,
                     ))
                 });
             let mut flights = run_per_entity("preparing", config.host_count, flights).await?;
@@ -142,6 +160,7 @@ impl Workload {
             anyhow::Ok(flights.into_iter().map(|(_, flight)| flight).collect::<Vec<_>>())
         };
         let (expiring_count, new_count) = match config.has_surrounding_traffic {
+            true if config.hold_ttl.is_some() => (16, 0),
             true => {
                 (16, config.estimate_max_calls(Pace::Open { rate_per_second: CREATION_RATE }, 1.0) as usize)
             }
@@ -182,7 +201,8 @@ impl Workload {
             ),
             created_addresses: Mutex::default(),
             last_cold_index: 0.into(),
-            wrong_answers: Mutex::default(),
+            verification: Mutex::default(),
+            cold_verification_count: 0.into(),
             overload_end_time: OnceLock::new(),
             target,
             config,
@@ -208,7 +228,7 @@ impl Workload {
     }
 
     pub(crate) fn inspect_error(&self, error: &Error) {
-        self.wrong_answers.lock().inspect_error(error);
+        self.verification.lock().inspect_error(error);
     }
 
     pub fn build_streams(self: &Arc<Self>) -> Vec<Stream> {
@@ -233,9 +253,35 @@ impl Workload {
             self.build_stream("declined", surround(REPEAT_RATE), Self::hold_taken_seat),
             self.build_stream("retry", surround(REPEAT_RATE), Self::retry_hold),
             self.build_stream("expiry", surround(EXPIRY_RATE), Self::expire_hold),
-            self.build_stream("creation", surround(CREATION_RATE), Self::create_flight),
         ]);
+        if self.config.hold_ttl.is_some() {
+            let [hot_pace, cold_pace] = [
+                self.hot_flights.len() as f64 * HOT_VERIFICATION_RATE,
+                self.cold_flights.len() as f64 / VERIFICATION_DELAY.as_secs_f64(),
+            ]
+            .map(|rate_per_second| Pace::Open { rate_per_second });
+            streams.push(self.build_stream("hot_verify", hot_pace, Self::verify_hot_holds));
+            streams.push(self.build_stream("cold_verify", cold_pace, Self::verify_cold_holds));
+        } else {
+            streams.push(self.build_stream("creation", surround(CREATION_RATE), Self::create_flight));
+        }
         streams
+    }
+
+    async fn verify_hot_holds(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        Ok(self.verify_new_holds(choose_flight(&self.hot_flights), &*session).await)
+    }
+
+    async fn verify_cold_holds(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
+        let index = self.cold_verification_count.fetch_add(1, Ordering::Relaxed) % self.cold_flights.len();
+        Ok(self.verify_new_holds(&self.cold_flights[index], &*session).await)
+    }
+
+    async fn verify_new_holds(&self, flight: &Flight, session: &dyn FlightSession) -> Sample {
+        let verification = flight.verify_new_holds(session, VERIFICATION_DELAY).await;
+        let sample = if verification.verified_write_count > 0 { Sample::Elapsed } else { Sample::Skipped };
+        self.verification.lock().merge(verification);
+        sample
     }
 
     pub async fn hold_hot_seat(self: Arc<Self>, session: Rc<dyn FlightSession>) -> Result<Sample, Error> {
@@ -347,7 +393,7 @@ impl Workload {
             }
             Ok(Verification { unverified_entity_count: 1, ..Verification::default() })
         });
-        let mut verification = self.wrong_answers.lock().clone();
+        let mut verification = self.verification.lock().clone();
         for entity_verification in run_per_entity("verifying", self.config.host_count, checks).await? {
             verification.merge(entity_verification);
         }

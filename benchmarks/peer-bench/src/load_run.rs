@@ -97,6 +97,7 @@ async fn run_on_peer(
         survivor_flight_count: 0,
         host_count: 1,
         start_file: None,
+        hold_ttl: None,
         max_size_kb: 0,
         max_closed_loop_rate: 40_000.0,
         has_surrounding_traffic: false,
