@@ -24,11 +24,9 @@ use crate::restore::run::LogRun;
 use crate::restore::view::View;
 use crate::store::read_cache::ReadMode;
 
-/// One step reads this many chunks from the layers, which is 2 MiB of pages.
-const BACKGROUND_STEP_CHUNKS: u32 = 8;
-/// Steps are serial, so they are larger while a move or a takeover waits.
-const URGENT_STEP_CHUNKS: u32 = 64;
-/// One step reads this many blocks from segments, which is up to 32 MiB of deltas.
+/// One step reads this many blocks from layers while nothing waits, which is up to 4 MiB of deltas.
+const BACKGROUND_BLOCKS_PER_STEP: usize = 32;
+/// Any other step reads this many blocks, which is up to 32 MiB of deltas.
 const BLOCKS_PER_STEP: usize = 256;
 
 pub(super) struct PreparedEntity {
@@ -147,12 +145,19 @@ impl PreparedEntity {
             }
         }
         let metadata = newest.ok_or_else(|| ArchiveError::from_damage(key, "no layer has its chunk 0"))?;
-        let step_chunks = if archive.is_background { BACKGROUND_STEP_CHUNKS } else { URGENT_STEP_CHUNKS };
-        let steps: BTreeSet<u32> = (layers.iter().flat_map(|layer| layer.summary.find_spans(key)))
-            .flat_map(|span| span.first_chunk / step_chunks..=span.last_chunk / step_chunks)
-            .collect();
-        for first_chunk in steps.into_iter().map(|step| step * step_chunks) {
-            let chunks = first_chunk..=first_chunk + (step_chunks - 1);
+        // Steps are serial, so their number must follow the layers' size and not the database's. Otherwise the owner
+        // writes layers faster than they are applied, and the standby never catches up (journal/endurance.md).
+        let step_blocks = if archive.is_background { BACKGROUND_BLOCKS_PER_STEP } else { BLOCKS_PER_STEP };
+        let block_starts = layers.iter().flat_map(|layer| {
+            let mut spans = Vec::from_iter(layer.summary.find_spans(key));
+            spans.dedup_by_key(|span| span.block_index);
+            spans
+        });
+        let mut first_chunks = Vec::from_iter(block_starts.map(|span| span.first_chunk));
+        first_chunks.sort_unstable();
+        let mut step_starts = BTreeSet::from_iter(first_chunks.into_iter().step_by(step_blocks));
+        while let Some(first_chunk) = step_starts.pop_first() {
+            let chunks = first_chunk..=step_starts.first().map_or(u32::MAX, |next_start| next_start - 1);
             let pieces = read_pieces(archive, PieceQuery::new(key, chunks, layers.clone())).await?;
             let deltas = pieces.into_iter().map(|piece| (piece.get_chunk_index().unwrap_or(0), piece.data));
             self.pages

@@ -173,6 +173,25 @@ async fn a_takeover_reads_nothing_after_irregular_and_interrupted_catch_ups() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn catching_up_with_small_layers_of_a_large_database_takes_few_reads() {
+    const PAGE_COUNT: usize = 12_000;
+    let (mut fixture, key) = (Fixture::new(1).await, create_key(0));
+    for commit_count in [1, 24] {
+        for _ in 0..commit_count {
+            fixture.owner.append_commit(&mut fixture.model, &key, PAGE_COUNT);
+        }
+        fixture.owner.archive_tail().await;
+        sleep_seconds(60).await;
+        *fixture.store.state.lock() = StoreState::default();
+        assert_eq!(fixture.catch_up().await, Ok(true));
+    }
+    assert_eq!(fixture.owner.partitions[&ROOT_PARTITION].1.get_manifest().checkpoint.layers.len(), 2);
+    assert_eq!(fixture.standby.count_prepared_entities(), list_busy_keys().len());
+    let get_count = fixture.store.state.lock().get_count;
+    assert!(get_count <= 4, "get_count is {get_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_medium_database_on_the_disk_is_paged_in_on_the_calling_thread_and_survives_the_disk() {
     let (mut fixture, key) = (Fixture::new(1).await, create_key(4));
     fixture.owner.append_commit(&mut fixture.model, &key, 1000);
