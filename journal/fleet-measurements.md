@@ -1,9 +1,9 @@
-# Measuring the fleet
+# Measuring the fleet of version 0.2.0
 
 ## Problem
 
-Show 500,000 verified writes/s on separate machines, with faults. [Capacity](../docs/capacity.md) has the results. This
-entry lists every run, the failed ones included.
+Show 500,000 verified writes/s on separate machines, with faults. This entry lists every run up to version 0.2.0, the failed ones included,
+and ends with [their results](#results-on-separate-machines). Its command lines are those of that version. [The dense fleet](dense-fleet.md) has the later runs.
 
 | Run | Outcome | Cause and response |
 |---|---|---|
@@ -65,3 +65,103 @@ host's log was not collected.
 - The first simulated cold starts looked slow, and an election storm was suspected. The simulation was starting its nodes
   one after another, each after an object store read.
 - A fault schedule that was rehearsed on 104 machines was assumed to keep its timing on 1,000.
+
+## Results on separate machines
+
+Each run held its load for 110 s, with default settings and four faults in turn. The run on 880 hosts predates the choice of successors by
+load, and was not repeated.
+
+| | 24 hosts | 88 hosts | 880 hosts |
+|---|---|---|---|
+| Commit | a draft of 74ba7d0 and 4a724a7 | a09e229, with c18e007 | 2e54a3c |
+| Entities | 0.7 million | 2.6 million | 26.1 million |
+| Seat holds per second, faults included | 14,489 | 52,094 | 506,403 |
+| Holds checked against the databases | 1.8 million | 6.3 million | 60.9 million |
+| Violations; failed calls; needless failovers | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Cold start, until every node knows every owner | 3.7 s | 4.4 s | 15.7 s |
+| **Before the faults** | | | |
+| Floor p50, p99 in ms | 19.5, 25.9 | 19.8, 27.4 | 18.6, 25.9 |
+| Cold hold p50, p99 in ms | 24.4, 37.9 | 24.2, 45.8 | 24.3, 44.3 |
+| Hot hold p50, p99 in ms | 24.8, 39.7 | 24.8, 42.0 | 25.3, 45.8 |
+| Median node: cores; memory; peer connections | 0.49; 434 MB; 21 | 0.43; 416 MB; 21 | 0.46; 426 MB; 21 |
+| Median node: object store PUTs, GETs per second | 0.20, 0.20 | 0.20, 0.20 | 0.20, 0.20 |
+| **Until every partition has an owner; until each of one failed host's 30,000 flights has acknowledged a write** | | | |
+| The host and two of its relays destroyed | 1.6 s; 3.6 s | 1.3 s; 2.4 s | not timed; 2.5 s |
+| The host paused for 5 s | 1.2 s; 5.1 s | 1.2 s; 3.6 s | not timed; 2.4 s |
+| All hosts of its site cut off for 30 s | 1.7 s; 7.6 s | 1.4 s; 3.2 s | 7.9 s; 22 s |
+| **Object store slowed to 1 s for 10 s** | | | |
+| p99 of all holds in ms: in the 5 s before; in the worse 5 s during it | 1,384; 91 | 69; 80 | 74; 87 |
+| **Slowest hold of the run** | 10 s | 15 s | 35 s |
+
+Latency and per-node cost are flat in the number of hosts. The hosts were about 57% busy, at almost three times the fleet's average load.
+Against [that version's targets](release-0.2.0.md#targets):
+
+- **A site's loss meets 5 s at 88 hosts, if the object store keeps up.** The successors read 350 MB with 2,600 GETs. With one core instead
+  of four for each store machine, a09e229 took 10.9 s. At 24 hosts the target is missed: 96% of the flights were written within 3.5 s.
+- **A host's failover misses 2 s.** The generator's timeouts hold back its first write until 1.5 s. Each of 16 successors then needs about a
+  second of its spare core for 1,875 first calls.
+- **The p99 is 12 to 20 ms above the floor's**, not 2 ms. The next section divides that.
+
+The generator retries through a random host, which may be dead, and doubles its timeout each time. At 88 hosts its slowest holds came when
+partitions returned to the site that had been cut off. The 234 planned moves of that run took a median of 0.36 s, 13 took over 0.5 s, and the
+slowest 0.73 s.
+
+### Latency at the fleet's average load
+
+24 hosts at 11c9415, each with 30,000 flights and 208 cold holds/s, and one flight with 3,000 holds/s. Every call was sent at once. Each of
+two runs lasted 20 s, and no call failed. The cells are p50, p99 in ms.
+
+| Site | Floor | Cold hold | Hot hold | Read |
+|---|---|---|---|---|
+| With the hot flight, 4-core hosts | 18.3, 22.8 | 21.8, 30.0 | 24.8, 35.2 | 2.7, 7.7 |
+| With the hot flight, 2-core hosts | 19.3, 37.7 | 29.6, 103 | 33.1, 139 | 4.0, 48 |
+| That site without it | 18.0, 21.5 | 23.6, 103 | | 4.2, 55 |
+| The median of the six other sites, 2-core hosts | 17.9, 22.5 | 22.5, 32.3 | | 3.1, 8.9 |
+
+A host times the floor itself, so the floor excludes the way from the client and back. A read shows that way: it took a median of 0.5 ms in the
+host and 3.0 ms at the client. So of a typical cold hold's 4.6 ms above the floor, about 2.5 ms are these machines' network and the
+generator. The other 2 ms are the call itself and the batching of a host that lacks idle cores. In all sites but one,
+the p99 exceeds the floor's by about as much as a read's p99. **A flight of 3,000 holds/s needs a host with four cores.**
+
+### Method
+
+The hosts were virtual machines with 2 cores and 8 GiB, whose speeds differ by up to a factor of 2, in 8 sites that were 10 to 40 ms
+apart. The third relay was 18 ms away. Their network costs over 100 µs of CPU time per packet. The object store had a median latency of 40 ms
+and no request limit. It ran on 8 machines with 1 core, 8 with 4 cores, and 40 with 2 cores. The largest run had 80 load generators, of which
+one failed before the load.
+
+Each host had 30,000 unpadded flights of about 40 KB and took 400 cold holds/s. Hot flights of 300 holds/s carried about 30% of the
+load, beside reads, declined holds, retries, expiry and new flights. Every answer was checked. Clients used no TLS, and gave up
+a first attempt after 1 s. Generators sent their calls every 20 ms, which adds about 15 ms to the last two rows. The other latencies are those of
+a further 200 holds/s per generator that were sent at once. After a site's loss, its other hosts' flights got only their usual load.
+
+`scripts/fleet-benchmark` runs each machine's part. It destroys a node by dropping its packets, killing it and deleting its data.
+With the options that name the machines, the two larger runs were as follows. The smallest had one hot flight per generator.
+
+```sh
+scripts/fleet-benchmark ... start
+scripts/fleet-benchmark ... --start-at TIME --duration 110 --destroy-at 21 --pause-at 35 --slow-store-at 45 --cut-at 65 \
+  --cold-rate-per-host 400 --hot-flights-per-generator 6 --hot-rate-per-flight 300 --send-interval-ms 20 \
+  load --max-size-kb 0 --floor-rate 10 --max-in-flight 2048
+scripts/summarize-fleet-benchmark RESULTS_DIRECTORY
+```
+
+The runs at average load had `--cold-rate-per-host 208`, no fault and no send interval. `--hot-rate-per-flight` was 3000 on one generator and 0
+on the others.
+
+## Results on one machine
+
+```sh
+scripts/local-fleet-benchmark --faults target/release/pindb --entities 10000 --max-size-kb 0 --hot-entities 3 \
+  --hot-rate 300 --cold-rate 700 --duration 52 --floor-rate 10 --no-server-metrics
+```
+
+This runs `pindb dev` with 200 nodes in 40 sites that are 10 ms apart. At 61f1b4e, on 20 cores and one disk, it was ready in 7.5 s and served 1,004
+holds/s. No call failed, all 54,103 holds were found, and no healthy host was failed over.
+
+| Fault | Slowest hold |
+|---|---|
+| A host and two of its relays killed | 1.0 s |
+| A host paused for 5 s | 1.0 s |
+| Object store slowed to 1 s for 10 s | 0.03 s |
+| A site killed | 0.95 s |

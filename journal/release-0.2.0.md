@@ -5,7 +5,7 @@ its own client. [Performance](../docs/performance.md) has today's targets, metho
 
 All figures are from an otherwise idle 32-core AMD EPYC virtual machine. Nine nodes 10 ms apart, the object store and the
 load generator share its cores and its one disk. [benchmarks.md](../docs/benchmarks.md) describes the workload and the timing, and
-[capacity.md](../docs/capacity.md) has the figures for many machines.
+[Fleet measurements](fleet-measurements.md#results-on-separate-machines) has the figures for many machines.
 
 The *floor* is the p99, in the same run, of a bare message to five relays, an fdatasync on each and the third reply. "+2"
 means 2 ms above it. At peak it was 11.7 to 13.1 ms. Every run of pindb verified its holds and found none lost or wrong.

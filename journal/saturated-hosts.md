@@ -41,7 +41,7 @@ site loss again spares a host that has been busy for 2 s.
 
 ## In a dense fleet
 
-The first version failed its rehearsal on 16 hosts with 600,000 flights each ([fleet measurements](fleet-measurements.md)). After the faults, five hosts refused
+The first version failed its rehearsal on 16 hosts with 600,000 flights each ([the dense fleet](dense-fleet.md)). After the faults, five hosts refused
 calls for up to 150 s, while a host that had been paused and two that had been cut off stood nearly idle. None of 13 moves off a saturated host went to one of those three.
 
 | Cause | Change |
