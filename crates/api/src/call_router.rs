@@ -129,7 +129,7 @@ impl CallRouter {
             if request.operation.is_read_only() {
                 error.outcome = Outcome::NotApplied;
             } else if earlier_outcome == Outcome::Unknown {
-                error.outcome = Outcome::Unknown;
+                error = error.with_unknown_outcome();
             }
             earlier_outcome = error.outcome;
             let is_repeatable = error.outcome == Outcome::NotApplied || request.idempotency_key.is_some();

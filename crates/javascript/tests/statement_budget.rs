@@ -17,6 +17,11 @@ const MEMBERS: &str = "static durableMethods = ['book'];
       try { this.append(this.sql.exec('SELECT length(randomblob(?)) AS size', size).one().size); }
       catch { return 'failed'; }
     }
+    async measureAfterCommit(size) {
+      this.append('committed');
+      await scheduler.wait(1);
+      return this.measure(size);
+    }
     async book(size) {
       await this.ctx.step('hold', () => this.append('hold'));
       await scheduler.wait(1);
@@ -39,6 +44,9 @@ async fn memory_that_other_requests_hold_causes_only_transient_errors() {
     }
     let error = host.run_sql("Test", "a", "SELECT length(randomblob(20000000))").await.unwrap_err();
     assert_eq!(error.code, ErrorCode::SqlError, "a statement that can never fit must not be retried");
+
+    let error = host.call_method("Test", "b", "measureAfterCommit", json!([6_000_000])).await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::Unknown), "{error}");
 
     host.call_method("Test", "a", "book", json!([6_000_000])).await.unwrap_err();
     drop(other_charge);

@@ -230,8 +230,15 @@ impl CallError {
             ErrorCode::NotOwner => {
                 Self::unknown(ErrorCode::NoOwner, "the entity changed its owner during the request")
             }
-            _ => Self { outcome: Outcome::Unknown, ..self },
+            _ => self.with_unknown_outcome(),
         }
+    }
+
+    /// Also replaces the code `overloaded`, which promises that the request had no effect.
+    #[must_use]
+    pub fn with_unknown_outcome(self) -> Self {
+        let code = if self.code == ErrorCode::Overloaded { ErrorCode::Unavailable } else { self.code };
+        Self { code, outcome: Outcome::Unknown, ..self }
     }
 }
 
