@@ -71,7 +71,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [release-0.2.0](release-0.2.0.md) | That version's targets, call matrix and comparison with peers |
 | | [separate-machines](separate-machines.md) | Every run of 0.3.0 against 0.2.0 on nine 2-core hosts |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL and workerd |
-| | [fleet-measurements](fleet-measurements.md) | Every run on 16 to 880 hosts, the failed ones included |
+| | [fleet-measurements](fleet-measurements.md) | Every run of 0.2.0 on 16 to 880 hosts, the failed ones included |
+| | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [independent-review](independent-review.md) | Two reviews by models: the upper layers, and the changes since version 0.1.0 |

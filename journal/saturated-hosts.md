@@ -41,8 +41,8 @@ site loss again spares a host that has been busy for 2 s.
 
 ## In a dense fleet
 
-The first version failed its rehearsal on 16 hosts with 600,000 flights each ([the dense fleet](dense-fleet.md)). After the faults, five hosts refused
-calls for up to 150 s, while a host that had been paused and two that had been cut off stood nearly idle. None of 13 moves off a saturated host went to one of those three.
+The first version failed its rehearsal on 16 hosts with 600,000 flights each ([the dense fleet](dense-fleet.md)). After the faults, calls to the flights of seven hosts
+failed for up to 130 s, while a host that had been paused and two that had been cut off stood nearly idle. No move off a saturated host went to one of those three while it was idle.
 
 | Cause | Change |
 |---|---|
@@ -50,10 +50,10 @@ calls for up to 150 s, while a host that had been paused and two that had been c
 | After its standbys had refused, a host tried one other host per round, and the rounds were up to 40 s apart. | Each round asks the 16 nearest hosts for their idle cores, and offers what a standby refuses to the least busy. |
 | A host that had given a partition away accepted none for two minutes, even after it had lost all of them. | A new log ends that period. |
 
-The three changes were measured only together, on 24 hosts. A paused host then had its load back 35 s after it resumed. Those runs led to two more changes.
+The three changes were measured only together, on 24 hosts. A paused host then had its load back about 40 s after it resumed. Those runs led to two more changes.
 
-- **The threshold is 75% instead of 85%, and a dip of five points does not restart the delay.** Hosts that refused calls were only 83 to 87% busy, since
-  their event loops saturate before all four cores do. The p99 was about 30 ms at 60%, and 50 to 130 ms at 73%.
+- **The threshold is 75% instead of 85%, and a dip of five points does not restart the delay.** Hosts that refused calls were only 83 to 87% busy, not
+  counting steal time. The p99 was about 30 ms at 60%, and 50 to 130 ms at 73%.
 - **A saturated host accepts no optional move.** One host refused calls for 50 s, and meanwhile accepted three partitions, because
   their senders had as few idle cores. Each claim also restarted its own delay, so it gave nothing away.
 

@@ -1,0 +1,72 @@
+# The dense fleet
+
+## Problem
+
+The largest [earlier run](fleet-measurements.md) had 26 million entities on 1,760 cores, with delayed sends and hot flights of only 300 holds/s. The target is all 72 million
+entities and 500,000 holds/s on 120 4-core hosts, through the shipped client and four faults, with a p99 within 15 ms of an idle hold's.
+[Capacity](../docs/capacity.md) has the result and the method: the load was held, and the latency target was missed.
+
+## The generator
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Seeding and verifying millions of flights per machine | One `pindb bench` for each host. It needed only twice the concurrency, and the reads, declines, retries, expiry and new flights scale with the fleet. | A multi-threaded generator with a compact ledger, which was not built |
+| When the load begins | When all generators report that their flights exist and their hosts' standbys have caught up | A time fixed in advance, which had spoiled four earlier runs |
+| Noisy generator machines | Four hosts per 4-core generator, which is half busy | Choosing machines by a test of steal time. The machine with 0.9 stolen cores in one run had none 15 minutes later. |
+
+The full run created 72 million flights in 116 s, and verified the 38 million that were written in 66 s.
+
+## Every run
+
+Dense hosts had 4 cores and 3,980 cold holds/s, and wide hosts 2 cores and 208. Only the last run used link-time optimization. No run found a violation.
+Latencies are the cold and the hot p99 before the first fault, in ms.
+
+| Run | Commit | Latency | Failed calls | Finding |
+|---|---|---|---|---|
+| 1. Dense, 12 hosts with 60,000 flights each | a2ad7a8 | 62; 3,342 | 519,105 | A host sent 650 batches/s, and its network took 1.2 of its 2.8 busy cores. Most hosts saturated near 7,000 holds/s, as did the hot flight's without a fault. |
+| 2. Wide, 12 hosts | a2ad7a8 | 57; 143 | 9,441 | Busy standbys downloaded only 4 MB/s, and were 260 s behind at the first fault. With a write to every flight of the failed host, calls waited for up to 48 s. |
+| 3. Dense, 16 hosts | 6a0a853 | 39; 84 | 491,422 | Hosts that returned [stayed idle](saturated-hosts.md#in-a-dense-fleet). Successors also restored and dropped 11,000 entities/s that nobody had called. |
+| 4. Dense, 24 hosts, saturated from 70% | Draft of 04c3174 | 72; 34 | 10,942 | One generator with 0.9 stolen cores set the cold p99. Hosts opened 150 to 750 [SQLite connections](call-cost.md#the-hot-flights-connection) a second. |
+| 5. The same machines, from 75%, with only the first and the last fault, 30 s apart | The same | 42; 46 | 32,602 | An overloaded host accepted further partitions. |
+| 6. The same machines and faults | Draft of 7b2b7c4 | 29; 37 | 0 | Hosts opened under 10 connections a second. The slowest hold took 3.2 s. |
+| 7. Wide, 40 hosts | 7b2b7c4 | | | Seeding failed on 12 hosts. With all hosts loading at once, each log carried about 6 MB/s, so a hundred concurrent commits of 4 MB exceeded their timeout of 120 s. |
+| 8. Wide, the same machines, with commits of 1 MB | d9a299b | 36; 86 | 0 | Seeding took 224 s, and the standbys another 122 s. |
+| 9. Dense, 120 hosts | d9a299b | 34; 37 | 0 | |
+
+Run 1 first waited for four minutes, since the script expected readiness before the deployment that readiness needs. Several changes came between runs 5 and 6, so the gain of
+each is unknown. The rehearsals lost a quarter to two fifths of their hosts, and the full run 15%.
+
+## Timelines
+
+Each cell has the p99 in ms of the holds that were scheduled in six successive periods of 10 s. The faults began at 120, 240, 330 and 420 s.
+
+| From, s | Dense, all holds | Dense, hot | Wide, all holds | Wide, hot |
+|---|---|---|---|---|
+| 0 | 31, 31, 37, 36, 36, 36 | 36, 36, 36, 36, 39, 34 | 62, 57, 70, 66, 72, 62 | 78, 72, 88, 82, 98, 80 |
+| 60 | 34, 36, 34, 34, 32, 32 | 34, 38, 41, 40, 37, 34 | 94, 59, 61, 64, 58, 48 | 123, 72, 74, 88, 72, 60 |
+| 120 | 42, 68, 35, 34, 34, 35 | 152, 64, 35, 30, 31, 31 | 950, 1409, 1180, 117, 53, 48 | 999, 2752, 1212, 152, 70, 58 |
+| 180 | 35, 35, 35, 34, 34, 34 | 31, 32, 30, 30, 31, 30 | 78, 36, 37, 36, 34, 32 | 176, 44, 42, 41, 37, 34 |
+| 240 | 36, 36, 35, 36, 35, 35 | 192, 36, 42, 35, 30, 34 | 639, 70, 53, 52, 59, 44 | 754, 90, 66, 63, 72, 50 |
+| 300 | 36, 35, 33, 33, 36, 35 | 34, 33, 33, 31, 38, 42 | 36, 42, 41, 40, 58, 48 | 41, 51, 50, 49, 72, 62 |
+| 360 | 36, 36, 36, 38, 41, 38 | 43, 39, 46, 40, 40, 37 | 48, 46, 40, 61, 42, 39 | 62, 52, 46, 61, 47, 46 |
+| 420 | 475, 192, 72, 68, 63, 78 | 1016, 160, 94, 86, 113, 102 | 688, 270, 139, 98, 129, 160 | 967, 344, 217, 131, 156, 180 |
+| 480 | 68, 56, 48, 42, 44, 45 | 92, 62, 48, 48, 68, 44 | 258, 115, 156, 121, 201, 205 | 278, 213, 180, 139, 246, 238 |
+| 540 | 52, 59, 52, 44, 44, 46 | 48, 52, 56, 49, 53, 56 | 139, 139, 76, 78, 68, 74 | 160, 164, 90, 88, 84, 92 |
+
+## Why the p99 is missed
+
+The target allows 32.4 ms. These are observations from run 9, and none was tested by a further run.
+
+- **The median rises by 4 to 5 ms under load.** Hosts sent about 190 batches/s, which trades latency for the CPU time of packets.
+- **A tenth of the hosts are above the limit.** Before the faults, the median of the per-second cold p99 was 25 ms for the median host, and over 32 ms for 11 of 120. Nine of those 11 lost
+  over 0.1 cores to steal time, and two over a whole core.
+- **The fleet had not settled at the end.** It made 715 moves in the three minutes after the site was cut off, against 420 in the seven minutes before. The p99 was still 46 ms, from 35.
+  Uploads per hold also rose by half during the run, so not all of that is due to the fault.
+
+## Left open
+
+- A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took
+  3.4 cores and 0.2 of steal time, and its calls waited for up to 6 s until it had given six partitions away.
+- Seeding saturates hosts, so partitions move before the load begins: 80 in run 9 and 60 in run 8. In the wide shape a move copies about 100 MB, and 15 of 40 hosts still had a standby that was over
+  30 s behind at the end of the run.
+- Two cores leave a flight of 3,000 holds/s no margin, least of all while its host downloads as a new standby.
