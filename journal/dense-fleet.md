@@ -11,7 +11,7 @@ entities and 500,000 holds/s on 120 4-core hosts, through the shipped client and
 | Question | Chosen | Rejected |
 |---|---|---|
 | Seeding and verifying millions of flights per machine | One `pindb bench` for each host. It needed only twice the concurrency, and the reads, declines, retries, expiry and new flights scale with the fleet. | A multi-threaded generator with a compact ledger, which was not built |
-| When the load begins | When all generators report that their flights exist and their hosts' standbys have caught up | A time fixed in advance, which had spoiled four earlier runs |
+| When the load begins | When all generators report that their flights exist and their hosts' standbys have caught up | A time fixed in advance, which had spoiled three earlier runs |
 | Noisy generator machines | Four hosts per 4-core generator, which is half busy | Choosing machines by a test of steal time. The machine with 0.9 stolen cores in one run had none 15 minutes later. |
 
 The full run created 72 million flights in 116 s, and verified the 38 million that were written in 66 s.
@@ -68,5 +68,5 @@ The target allows 32.4 ms. These are observations from run 9, and none was teste
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took
   3.4 cores and 0.2 of steal time, and its calls waited for up to 6 s until it had given six partitions away.
 - Seeding saturates hosts, so partitions move before the load begins: 80 in run 9 and 60 in run 8. In the wide shape a move copies about 100 MB, and 15 of 40 hosts still had a standby that was over
-  30 s behind at the end of the run.
+  30 s behind at the end of the run. A later commit, 127e5c9, removed one cause of such lag.
 - Two cores leave a flight of 3,000 holds/s no margin, least of all while its host downloads as a new standby.
