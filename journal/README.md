@@ -79,4 +79,5 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [correctness-review](correctness-review.md) | A model's check of the fixes above the log, and the faults that remained |
 | | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |
 | | [fourth-audit](fourth-audit.md) | The audit of 0.3.0: shared turns, the change feed, durable methods, standbys and upgrades |
+| | [fifth-audit](fifth-audit.md) | The audit of the optimizations: disk caches, dropped entities, copies of a bucket, and three findings |
 | | [first-use](first-use.md) | A model's trial as a new user, the upgrade from 0.1.0, and a deadlock in restores |
