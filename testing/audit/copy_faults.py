@@ -1,7 +1,6 @@
 """An operator's mistakes with a copy of the bucket that was not forked (C1, C2). Generators, as in faults.py."""
 
 import hashlib
-import json
 import re
 import shutil
 import signal
