@@ -165,7 +165,9 @@ mod tests {
         seconds: u64,
     ) -> usize {
         let usage = CpuUsage { busy_cores: 0.5, idle_cores: 1.5 };
-        let required_cores = compute_required_cores(&ClusterConfig::default(), usage, donor_idle_cores);
+        // At this threshold the headroom of two cores is `MIN_HEADROOM_CORES`.
+        let config = ClusterConfig { saturation_percent: 85, ..ClusterConfig::default() };
+        let required_cores = compute_required_cores(&config, usage, donor_idle_cores);
         let grants =
             reservations.grant_demands(&[demand; 8], 1.5, required_cores, Duration::from_secs(seconds));
         grants.into_iter().filter(|&is_granted| is_granted).count()
