@@ -10,8 +10,34 @@ use super::Membership;
 
 pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
 
+/// Version 1 has neither `format_version` nor `hot_keys`. Its readers ignore both, so they can read version 2.
+const FORMAT_VERSION: u8 = 2;
+
+/// Is written as `FORMAT_VERSION`, and is read from any version up to that.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+struct FormatVersion;
+
+impl From<FormatVersion> for u8 {
+    fn from(_: FormatVersion) -> Self {
+        FORMAT_VERSION
+    }
+}
+
+impl TryFrom<u8> for FormatVersion {
+    type Error = String;
+
+    fn try_from(version: u8) -> Result<Self, String> {
+        (version <= FORMAT_VERSION).then_some(Self).ok_or_else(|| {
+            format!("the registration has format version {version}; this build reads versions up to {FORMAT_VERSION}")
+        })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Registration {
+    #[serde(default)]
+    format_version: FormatVersion,
     pub incarnation: u64,
     pub boot_id: BootId,
     pub site: SiteId,
@@ -54,6 +80,7 @@ pub(crate) async fn register_node(
         log_ids: Vec::new(),
         partitions: Vec::new(),
         hot_keys: Vec::new(),
+        format_version: FormatVersion,
         is_drained: false,
         is_removed: false,
     };
@@ -121,5 +148,26 @@ pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: A
         {
             tracing::warn!(%error, "this node reaches neither another node nor the object store");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json, to_value};
+
+    use super::*;
+
+    #[test]
+    fn a_registration_of_version_1_is_rewritten_as_version_2_and_a_later_version_is_refused() {
+        let mut stored = json!({
+            "incarnation": 3, "boot_id": BootId(7), "site": "a", "log_ids": [], "partitions": [],
+            "is_drained": true, "is_removed": false,
+        });
+        let registration: Registration = from_value(stored.clone()).unwrap();
+        (stored["format_version"], stored["hot_keys"]) = (json!(2), json!([]));
+        assert_eq!(to_value(registration).unwrap(), stored);
+        assert!(from_value::<Registration>(stored.clone()).unwrap().is_drained);
+        stored["format_version"] = json!(3);
+        assert!(from_value::<Registration>(stored).unwrap_err().to_string().contains("format version 3"));
     }
 }
