@@ -75,6 +75,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
+| | [endurance](endurance.md) | A peak workload of bounded size, and what 48 minutes of it with faults showed |
 | | [independent-review](independent-review.md) | Two reviews by models: the upper layers, and the changes since version 0.1.0 |
 | | [correctness-review](correctness-review.md) | A model's check of the fixes above the log, and the faults that remained |
 | | [independent-audit](independent-audit.md) | A model's check of the manual's promises, with its own client and checker |
