@@ -4,7 +4,7 @@
 
 Version 0.2.0 met most of [its targets](release-0.2.0.md) in runs of a few seconds, on 32 idle cores, with a client that only the benchmark had.
 Users have none of these. The targets are now judged on nine 2-core hosts, with the shipped client, the full size mix and 60 s per run.
-[Performance](../docs/performance.md#method) has the method and the medians. This entry has every run of `be4de6e` (0.3.0) and `70c0a7b` (0.2.0).
+[Performance](../docs/performance.md#method) has the method and the medians. This entry has every run of `70c0a7b` (0.2.0) against two builds of 0.3.0: first `be4de6e`, and [then `d9a299b`](#the-second-comparison).
 
 ## Findings
 
@@ -185,3 +185,102 @@ one does not, so these runs do not show whether the client or the server halves 
 | | be4de6e | 12.62/inf/15.32/1.98; 10993 | 15.27/inf/18.51/3.62; 8678 | 13.52/inf/16.67/2.98; 10809 |
 | relay-death p99; gap | 70c0a7b | 11.56/12.28/12.78/1.77; 4.09 | 26.85/33.70/30.96/8.08; 26.55 | 20.64/27.30/26.78/5.78; 17.41 |
 | | be4de6e | skipped | skipped | 14.26/17.61/15.94/2.50; 5.50 |
+
+## The second comparison
+
+`d9a299b` has the work that followed the findings above: [batch pacing](log-batching.md), [cheaper turns](call-cost.md), [the clients' queue](flow-control.md),
+[the owner's disk cache](density.md), [takeovers](takeover.md) and [restarts](return-after-faults.md). Every planned run finished, and none is left out.
+
+- The ten cases ran at once, and beside the [120-host run](dense-fleet.md) for their first 19 minutes. The worst minute of each case's owner had 0.22 to 0.43 cores of steal time, the creation of the flights included.
+- 0.2.0 took twice as long to fail over as in the first comparison. Its load came from a newer client, on other machines. We did not find out which of these matters.
+- The peak case drew an owner with no steal time. *Before the fault* shows six other owners: it is the median, over intervals of 250 ms, of the hot p99. That is lower than the p99 of the whole period.
+- The minimal server ran for 20 s after each pair of peak runs, with a hot p99 of 17.7, 15.9 and 14.9 ms at 0.32 to 0.37 cores. On the machines of the long peak it had 23.3 ms.
+
+| Peak | Idle floor | Hot p50 | Hot p99 | Cold p99 | CPU per hold, µs | Owner's cores | Steal | Failed calls |
+|---|---|---|---|---|---|---|---|---|
+| d9a299b | 13.3 | 15.3 | 22.9 | 22.3 | 369 | 0.59 | 0.00 | 0 |
+| 70c0a7b | 10.7 | 18.8 | 159 | 42.0 | 400 | 0.81 | 0.04 | 0 |
+| d9a299b | 10.9 | 16.1 | 26.3 | 25.2 | 368 | 0.64 | 0.00 | 0 |
+| 70c0a7b | 14.2 | 16.5 | 73.0 | 35.5 | 391 | 0.75 | 0.04 | 0 |
+| d9a299b | 10.7 | 14.9 | 25.0 | 23.3 | 365 | 0.55 | 0.00 | 0 |
+| 70c0a7b | 12.0 | 16.4 | 64.8 | 33.2 | 394 | 0.71 | 0.01 | 0 |
+
+| Long peak | Idle floor | Hot p50 | Hot p99 | Cold p99 | CPU per hold, µs | Owner's cores | Steal | Failed calls |
+|---|---|---|---|---|---|---|---|---|
+| d9a299b | 14.0 | 18.2 | 28.9 | 27.0 | 432 | 0.74 | 0.01 | 0 |
+| 70c0a7b | 13.9 | 26.7 | 588 | 61.0 | 444 | 0.91 | 0.12 | 0 |
+
+| Overload | Idle floor | Holds/s | Cold p99 | CPU per hold, µs | Owner's cores | Steal | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 11.8 | 17,651 | 66.3 | 113 | 1.26 | 0.18 | 758,990 |
+| 70c0a7b | 10.6 | 7,276 | 59.0 | 208 | 1.07 | 0.20 | 1,382,500 |
+| d9a299b | 11.0 | 14,951 | 73.6 | 128 | 1.26 | 0.14 | 916,360 |
+| 70c0a7b | 53.8 | 5,772 | 72.4 | 250 | 0.99 | 0.24 | 1,468,800 |
+| d9a299b | 12.9 | 16,143 | 73.0 | 120 | 1.25 | 0.12 | 845,370 |
+| 70c0a7b | 10.4 | 7,042 | 58.2 | 220 | 1.06 | 0.19 | 1,394,400 |
+
+| Saturation | Idle floor | Holds/s | Cold p99 | CPU per hold, µs | Owner's cores | Steal | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 20.5 | 19,060 | 175 | 183 | 2.85 | 0.18 | 0 |
+| 70c0a7b | 16.8 | 13,525 | 248 | 240 | 2.83 | 0.18 | 0 |
+| d9a299b | 11.9 | 25,894 | 129 | 149 | 3.12 | 0.04 | 0 |
+| 70c0a7b | 13.7 | 14,997 | 242 | 218 | 2.78 | 0.17 | 0 |
+| d9a299b | 14.5 | 24,960 | 132 | 151 | 2.98 | 0.07 | 0 |
+| 70c0a7b | 12.7 | 22,266 | 178 | 154 | 2.87 | 0.10 | 0 |
+
+| Death | Idle floor | Before the fault | Slowest call | All written | Normal latency, s | Survivors' p99 | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 11.8 | 36 | 958 | 2,880 | 2.75 | 38.1 | 0 |
+| 70c0a7b | 17.3 | 103 | 24,510 | 41,845 | 23.0 | 66.7 | 0 |
+| d9a299b | 13.0 | 25 | 913 | 1,971 | 2.0 | 31.8 | 0 |
+| 70c0a7b | 62.1 | 192 | 18,219 | 18,465 | 18.25 | 62.9 | 0 |
+| d9a299b | 12.4 | 25 | 754 | 1,964 | 1.5 | 30.6 | 0 |
+| 70c0a7b | 11.7 | 600 | 22,282 | 15,065 | 21.5 | 86.9 | 0 |
+
+| Pause | Idle floor | Before the fault | Slowest call | All written | Normal latency, s | Survivors' p99 | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 10.9 | 23 | 889 | 2,353 | 2.25 | 26.2 | 0 |
+| 70c0a7b | 12.0 | 184 | 26,739 | 29,016 | 26.5 | 72.9 | 0 |
+| d9a299b | 17.6 | 28 | 934 | 1,846 | 2.0 | 29.8 | 0 |
+| 70c0a7b | 13.7 | 75 | 25,166 | 25,805 | 25.5 | 105 | 0 |
+| d9a299b | 14.5 | 28 | 778 | 3,306 | 2.25 | 34.9 | 0 |
+| 70c0a7b | 21.6 | 122 | 9,306 | 9,716 | 10.0 | 49.7 | 0 |
+
+| Crash | Idle floor | Before the fault | Slowest call | All written | Normal latency, s | Survivors' p99 | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 11.9 | 30 | 635 | 1,519 | 1.5 | 28.2 | 0 |
+| 70c0a7b | 30.5 | 64 | 20,578 | 28,590 | 21.75 | 87.6 | 0 |
+| d9a299b | 11.2 | 30 | 848 | 1,845 | 1.5 | 25.0 | 0 |
+| 70c0a7b | 11.1 | 328 | 17,170 | 17,613 | 16.75 | 76.6 | 0 |
+| d9a299b | 11.6 | 29 | 467 | 1,604 | 0.75 | 25.5 | 0 |
+| 70c0a7b | 23.1 | 2,269 | calls failed | 20,005 | 18.0 | 54.4 | 3,914 |
+
+| Site | Idle floor | Before the fault | Slowest call | All written | Normal latency, s | Survivors' p99 | Failed calls |
+|---|---|---|---|---|---|---|---|
+| d9a299b | 11.9 | 21 | 905 | 2,294 | 1.5 | 33.0 | 0 |
+| 70c0a7b | 15.5 | 20 | 9,568 | 10,732 | 10.5 | 62.2 | 0 |
+| d9a299b | 13.7 | 19 | 1,139 | 2,103 | 1.75 | 26.8 | 0 |
+| 70c0a7b | 11.9 | 34 | 11,076 | 12,280 | 12.25 | 64.7 | 0 |
+| d9a299b | 11.2 | 22 | 836 | 2,028 | 1.25 | 34.4 | 0 |
+| 70c0a7b | 11.8 | 40 | 10,158 | 13,451 | 13.25 | 82.7 | 0 |
+
+| Rolling restart | Idle floor | Before the fault | Median move | Slowest hot hold | Slowest cold hold | Failed calls |
+|---|---|---|---|---|---|---|
+| d9a299b | 11.4 | 19 | 256 | 452 | 505 | 0 |
+| 70c0a7b | 11.3 | 17 | 340 | 2,132 | 862 | 0 |
+| d9a299b | 10.6 | 20 | 272 | 304 | 450 | 0 |
+| 70c0a7b | 11.6 | 20 | 336 | 1,558 | 610 | 0 |
+| d9a299b | 11.0 | 17 | 241 | 511 | 421 | 0 |
+| 70c0a7b | 10.8 | 17 | 377 | 1,405 | 2,189 | 0 |
+
+| Full restart | Idle floor | Before the fault | Slowest hot hold | Slowest cold hold | Normal latency, s | Failed calls |
+|---|---|---|---|---|---|---|
+| d9a299b | 10.9 | 24 | 2,535 | 2,496 | 2.75 | 0 |
+| 70c0a7b | 33.9 | 64 | 11,436 | 11,534 | 14.5 | 0 |
+| d9a299b | 15.4 | 24 | 2,705 | 2,624 | 3.25 | 0 |
+| 70c0a7b | 14.5 | 87 | calls failed | 13,304 | never | 7,847 |
+| d9a299b | 15.9 | 32 | 2,755 | 2,728 | 3.25 | 0 |
+| 70c0a7b | 18.3 | 85 | 8,839 | 13,156 | 18.0 | 0 |
+
+Two more cases ran on six hosts, one of which had eight cores, with 3,000 small flights. Through a pause of 400 ms the slowest hold of `d9a299b` took 493, 479 and 479 ms, with no failover.
+With the object store at 1 s per request, the slowest call through a death took 4,719, 4,719 and 4,915 ms, against 6,947, 7,864 and 5,997 for `70c0a7b`.
