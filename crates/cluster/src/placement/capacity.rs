@@ -183,6 +183,12 @@ mod tests {
     }
 
     #[test]
+    fn a_receiver_keeps_two_fifths_of_its_cores_idle_by_default() {
+        let usage = CpuUsage { busy_cores: 1.0, idle_cores: 3.0 };
+        assert_eq!(compute_required_cores(&ClusterConfig::default(), usage, 4.0), 1.6);
+    }
+
+    #[test]
     fn large_partitions_arrive_a_few_at_a_time() {
         let (reservations, demand) =
             (&mut Reservations::default(), Demand { cores: 0.0, entity_count: 2_500 });
