@@ -74,3 +74,8 @@ instance can use up a durable call's resumptions.
   nothing. The originals are now paused during the clones' first start.
 - Twice, a fault delayed the creation of a token beyond its lifetime of 3 s, and the audit took the correct `bad_request` for a violation.
 - File operations in the audit's own process took over a minute for 15,000 files, because each waited for the interpreter's lock.
+
+## After the last fix
+
+Another model repeated all 51 local scenarios and both upgrades at `20a313f`: 811,289 calls, 58 faults and no violation. It also read `540aa14`, and agreed that the old check
+contradicted the manual. The new one is slightly less strict than the manual, because it counts runs that another call's rollback cancelled, and abandonments of the whole cluster.

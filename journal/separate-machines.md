@@ -284,3 +284,26 @@ one does not, so these runs do not show whether the client or the server halves 
 
 Two more cases ran on six hosts, one of which had eight cores, with 3,000 small flights. Through a pause of 400 ms the slowest hold of `d9a299b` took 493, 479 and 479 ms, with no failover.
 With the object store at 1 s per request, the slowest call through a death took 4,719, 4,719 and 4,915 ms, against 6,947, 7,864 and 5,997 for `70c0a7b`.
+
+One death came after 15 minutes of peak, on nine hosts at full size. The hot flight had 2.6 million commits; we estimate 550 MB, but did not read its size. Its p99 was 729, 696, 410 and 42 ms
+at 0, 0.5, 1 and 2 s after the death. The slowest cold hold took 1,667 ms, and all flights were written after 4,432 ms. No call failed.
+
+### On one idle machine
+
+| Figure | `70c0a7b` | `d9a299b` |
+|---|---|---|
+| Wait for the hypervisor, s | 20.3, 3.2, 0.3 | 0.2, 7.7, 0.4 |
+| Peak: floor p99 | 13.94, 12.21, 13.05 | 11.62, 12.16, 11.54 |
+| Hot p99 | 15.82, 13.28, 14.41 | 14.08, 14.90, 13.93 |
+| Cold p99 | 15.88, 13.08, 14.13 | 13.46, 14.43, 13.38 |
+| Read p99 | 1.98, 1.10, 1.78 | 1.49, 2.23, 1.41 |
+| CPU per hold, µs | 1,866, 1,794, 1,814 | 646, 767, 634 |
+| 208 holds/s: CPU per hold, µs | 2,168, 3,423, 2,264 | 2,669, 2,909, 2,870 |
+| Saturation: holds/s | 21,706, 18,954, 20,877 | 32,919, 23,942, 29,548 |
+| CPU per hold, µs | 108, 123, 116 | 77, 105, 83 |
+| Overload: goodput | 14,770, 16,342, 19,565 | 23,853, 20,290, 20,007 |
+| Longest gap between hot holds | 11.8, 13.9, 13.2 | 10.4, 60.6, 70.4 |
+| Relay death: longest gap | 6.52, 5.40, 6.46 | 3.65, 6.24, 4.47 |
+
+The hot p99 is further above the floor than in 0.2.0. The log waits up to 0.9 ms for a batch, and a busy client up to 0.7 ms for a write; we did not time the two apart.
+In one run of the peer comparison, many cold flights reached 72,269 holds/s on 32 cores, where [0.2.0 had reached](release-0.2.0.md) 89,137. That is not diagnosed.
