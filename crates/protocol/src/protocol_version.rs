@@ -13,8 +13,10 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// pindb 0.3.
     pub const V2: Self = Self(2);
+    /// pindb 0.4.
+    pub const V3: Self = Self(3);
     /// The version of this build.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// The version that every process understands.
