@@ -207,9 +207,13 @@ impl<'a> Store<'a> {
         Ok(&self.session)
     }
 
-    /// Whether a commit might append a record.
+    /// Whether a commit might append a record. In an entity that does not exist, a write that matched no row counts
+    /// too: its idempotency key must be stored, or a late copy of the request would change rows that were added since.
     pub fn has_changes(&self) -> bool {
-        self.has_alarm_change() || !self.transaction.events.is_empty() || self.session.has_writes()
+        self.has_alarm_change()
+            || !self.transaction.events.is_empty()
+            || self.session.has_writes()
+            || (self.initial_database.is_some() && self.session.has_run_write_statement())
     }
 
     fn has_alarm_change(&self) -> bool {

@@ -131,9 +131,15 @@ impl Session {
         self.is_in_transaction.get()
     }
 
-    /// Whether the transaction has changed a page, even if a savepoint was rolled back since.
+    /// Whether the transaction has changed a row or a page, even if a savepoint was rolled back since.
     pub fn has_writes(&self) -> bool {
         self.get_active_connection().is_ok_and(|connection| connection.has_writes())
+    }
+
+    /// Whether an `INSERT`, `UPDATE`, `DELETE` or `DROP` of the application has succeeded in the transaction, even if
+    /// it changed nothing.
+    pub fn has_run_write_statement(&self) -> bool {
+        self.get_active_connection().is_ok_and(|connection| connection.has_run_write_statement())
     }
 
     /// Whether a statement of the transaction has read or written the database.

@@ -9,7 +9,7 @@ async fn reading_a_name_that_was_never_written_stores_nothing() {
         with_key(create_call("get", json!([])), "key"),
         with_key(create_script(json!([["sleep", 0]])), "key"),
         with_key(
-            create_sql_request("Counter", "a", &json!([{"sql": "DELETE FROM counter WHERE value = 5"}])),
+            create_sql_request("Counter", "a", &json!([{"sql": "SELECT * FROM counter WHERE value = 5"}])),
             "key",
         ),
     ];

@@ -59,3 +59,35 @@ async fn a_batch_that_only_turns_foreign_keys_off_is_refused() {
     }
     host.run_sql("Counter", "a", "PRAGMA foreign_keys = ON").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_write_that_fts5_buffers_until_the_commit_is_stored() {
+    let mut host = start_host();
+    let creation = "CREATE VIRTUAL TABLE search USING fts5(body, content='', columnsize=0)";
+    host.run_sql("Counter", "a", creation).await.unwrap();
+    for (sql, expected) in [
+        ("INSERT INTO search (rowid, body) VALUES (7, 'word')", json!([[7]])),
+        ("INSERT INTO search (search, rowid, body) VALUES ('delete', 7, 'word')", json!([])),
+    ] {
+        host.run_sql("Counter", "a", sql).await.unwrap();
+        host.fail_over();
+        assert_eq!(host.run_sql("Counter", "a", "SELECT rowid FROM search('word')").await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_keyed_write_that_matches_nothing_in_a_new_entity_runs_once() {
+    let host = start_host();
+    for (name, sql) in [("a", "DELETE FROM counter WHERE value = 5"), ("b", "DROP TABLE IF EXISTS other")] {
+        let request = with_key(create_sql_request("Counter", name, &json!([{ "sql": sql }])), "key");
+        host.execute_json(request.clone()).await.unwrap();
+        let write = "UPDATE counter SET value = 5; CREATE TABLE other AS SELECT 6";
+        host.run_sql("Counter", name, write).await.unwrap();
+        host.execute_json(request).await.unwrap();
+        let rows = host.run_sql("Counter", name, "SELECT * FROM counter, other").await;
+        assert_eq!(rows.unwrap(), json!([[5, 6]]), "{sql}");
+    }
+    let failure = json!(["INSERT INTO counter (rowid) VALUES (1)"]);
+    let request = with_key(create_call_request("Counter", "c", "ignoreError", &failure), "key");
+    assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
+}

@@ -85,6 +85,9 @@ pub(crate) struct EntityConnection {
     /// How many consecutive transactions have begun with their database's pages cached.
     pub(super) page_reuse_count: Cell<u8>,
     has_run_schema_statement: Cell<bool>,
+    /// FTS5 keeps changed rows in memory until the commit, so the journal does not show every write.
+    has_changed_rows: Cell<bool>,
+    has_run_write_statement: Cell<bool>,
     /// The settings that SQLite has now.
     settings: Cell<Settings>,
     /// If present, the commit scans for rows without a parent, and fails if it finds more than this.
@@ -127,6 +130,8 @@ impl EntityConnection {
             cached_version: Cell::new(None),
             page_reuse_count: Cell::new(0),
             has_run_schema_statement: Cell::new(false),
+            has_changed_rows: Cell::new(false),
+            has_run_write_statement: Cell::new(false),
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
         }))
@@ -148,6 +153,8 @@ impl EntityConnection {
         let files = self.inner.get_files();
         self.is_reusable.set(false);
         self.has_run_schema_statement.set(false);
+        self.has_changed_rows.set(false);
+        self.has_run_write_statement.set(false);
         self.guard.has_analyzed.store(false, Relaxed);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
@@ -201,6 +208,14 @@ impl EntityConnection {
     }
 
     pub fn has_writes(&self) -> bool {
+        self.has_changed_rows.get() || self.has_changed_pages()
+    }
+
+    pub fn has_run_write_statement(&self) -> bool {
+        self.has_run_write_statement.get()
+    }
+
+    fn has_changed_pages(&self) -> bool {
         self.inner.get_files().journal.borrow().was_written
     }
 
@@ -230,7 +245,7 @@ impl EntityConnection {
             return Err(error);
         }
         match self.inner.get_files().main.take() {
-            MainFile::Entity(transaction) if self.has_writes() => {
+            MainFile::Entity(transaction) if self.has_changed_pages() => {
                 self.cached_version.set(None);
                 Ok(Some(transaction))
             }
@@ -384,7 +399,8 @@ impl EntityConnection {
             .map_err(|error| denial.map_or(error, |denial| create_sql_error(ffi::SQLITE_AUTH, denial)))?;
         // The authorizer sees nothing of a `DROP TABLE IF EXISTS` whose table is created later.
         let drops_table = tokenize_sql(sql).take(2).collect::<String>().eq_ignore_ascii_case("droptable");
-        let traits = StatementTraits { drops_table, ..*self.guard.traits.lock() };
+        let is_drop = tokenize_sql(sql).next().is_some_and(|keyword| keyword.eq_ignore_ascii_case("drop"));
+        let traits = StatementTraits { is_drop, drops_table, ..*self.guard.traits.lock() };
         // SAFETY: The connection stays in its `Rc`. The result is held only by the caches, which are dropped
         // before the connection, and by a `Statement`, which keeps the `Rc` alive.
         let compiled = unsafe { CompiledStatement::new(statement, traits) };
@@ -417,18 +433,33 @@ impl EntityConnection {
         self.guard.is_internal.store(is_innermost_internal, Relaxed);
     }
 
+    /// Whether the statement that was last stepped or reset has failed.
+    fn has_statement_failed(&self) -> bool {
+        // SAFETY: The handle belongs to an open connection.
+        let code = unsafe { ffi::sqlite3_errcode(self.inner.sqlite.handle()) };
+        !matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE)
+    }
+
     pub(super) fn finish_statement(
         &self,
         compiled: &CompiledStatement,
-        saved_counters: Option<ChangeCounters>,
+        initial_counters: ChangeCounters,
+        is_internal: bool,
     ) {
         let mut traits = compiled.traits;
+        if !is_internal && self.get_counters().total_changes != initial_counters.total_changes {
+            self.has_changed_rows.set(true);
+        }
+        let is_write = !compiled.is_read_only && (traits.changes_rows || traits.is_drop);
+        if !is_internal && is_write && !self.has_statement_failed() {
+            self.has_run_write_statement.set(true);
+        }
         if !compiled.is_read_only {
             // A `DROP TABLE IF EXISTS` that was compiled to do nothing may have been recompiled as it ran.
             traits.invalidates_statements |=
                 std::mem::take(&mut self.guard.traits.lock().invalidates_statements);
         }
-        match saved_counters {
+        match is_internal.then_some(initial_counters) {
             _ if compiled.is_read_only => {}
             Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),
             None if traits.changes_rows && !traits.changes_schema => self.counters.clear_changes(),

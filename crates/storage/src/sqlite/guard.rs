@@ -101,6 +101,7 @@ pub(crate) struct StatementTraits {
     pub invalidates_statements: bool,
     pub is_pragma: bool,
     pub setting_change: Option<(Setting, bool)>,
+    pub is_drop: bool,
     pub drops_table: bool,
 }
 

@@ -84,8 +84,9 @@ impl StatementCache {
 pub struct Statement<'session> {
     statement: Option<rusqlite::Statement<'session>>,
     compiled: Rc<CompiledStatement>,
-    /// For an internal statement, the application's counters, which it must not change.
-    saved_counters: Option<ChangeCounters>,
+    /// The application's counters, which an internal statement must not change.
+    initial_counters: ChangeCounters,
+    is_internal: bool,
     _heap_limit: HeapLimit,
     /// Declared after the statements, so that it outlives them.
     connection: Rc<EntityConnection>,
@@ -101,7 +102,8 @@ impl Statement<'_> {
         connection.count_open_statement(is_internal, 1);
         Self {
             statement: compiled.statement.take(),
-            saved_counters: is_internal.then(|| connection.get_counters()),
+            initial_counters: connection.get_counters(),
+            is_internal,
             _heap_limit: connection.limit_heap(),
             compiled,
             connection: connection.clone(),
@@ -139,10 +141,10 @@ impl Drop for Statement<'_> {
         };
         self.compiled.statement.set(Some(statement));
         self.compiled.is_in_use.set(false);
-        self.connection.count_open_statement(self.saved_counters.is_some(), -1);
+        self.connection.count_open_statement(self.is_internal, -1);
         self.connection.record_memory_shortage();
         if has_run {
-            self.connection.finish_statement(&self.compiled, self.saved_counters);
+            self.connection.finish_statement(&self.compiled, self.initial_counters, self.is_internal);
         }
     }
 }
