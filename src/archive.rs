@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
 use pindb_archive::{Archive, connect_object_store};
+use pindb_cluster::list_missing_manifests;
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PartitionId};
@@ -77,20 +78,45 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     match arguments.command {
         Command::Verify { json } => verify_archive(&archive, json).await,
-        Command::List(filter) => list_entities(&archive, partitions, &filter).await,
+        Command::List(filter) => {
+            list_entities(&archive, partitions, &filter).await?;
+            require_all_manifests(&archive).await
+        }
         Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
-        Command::ExportAll(arguments) => export::export_bucket(&archive, partitions, arguments).await,
+        Command::ExportAll(arguments) => {
+            export::export_bucket(&archive, partitions, arguments).await?;
+            require_all_manifests(&archive).await
+        }
     }
+}
+
+async fn find_manifest_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
+    match list_missing_manifests(archive).await {
+        Err(error) if error.is_damage() => Ok(vec![error.to_string()]),
+        paths => Ok(paths?.iter().map(|path| format!("object {path} does not exist")).collect()),
+    }
+}
+
+/// Runs after a command, so that the entities of the intact partitions can still be read.
+async fn require_all_manifests(archive: &Archive) -> anyhow::Result<()> {
+    let problems = find_manifest_problems(archive).await?;
+    ensure!(
+        problems.is_empty(),
+        "the archive is damaged, so entities may be missing: {}",
+        problems.join("; ")
+    );
+    Ok(())
 }
 
 async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> {
     let progress = ProgressBar::no_length();
-    let report = archive
+    let mut report = archive
         .verify_contents(|finished_count, total_count| {
             progress.set_length(total_count as u64);
             progress.set_position(finished_count as u64);
         })
         .await?;
+    report.problems.extend(find_manifest_problems(archive).await?);
     progress.finish_and_clear();
     if is_json {
         println!("{}", serde_json::to_string_pretty(&report)?);

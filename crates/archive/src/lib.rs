@@ -30,4 +30,5 @@ pub use restore::history::RestoreTarget;
 pub use standby::{CatchUpMode, PartitionStandby};
 pub use store::connection::{ObjectStoreConfig, connect_object_store};
 pub use store::credentials::CredentialSource;
+pub use store::listing_check::ListingCheckConnector;
 pub use verification::VerificationReport;

@@ -1,16 +1,19 @@
 //! Checks that everything that the manifests need exists and is intact.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use pindb_protocol::partition_manifest::LogRange;
 use pindb_protocol::{
-    EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, Sequence,
+    BatchIndex, EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages,
+    SegmentReference, Sequence,
 };
 use serde::Serialize;
 
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
+use crate::format::paths::SEGMENT_DIRECTORY;
 use crate::restore::page_source::visit_pages;
 use crate::restore::reader::PartitionReader;
 use crate::restore::run::Run;
@@ -65,6 +68,63 @@ fn find_gaps(partitions: &[PartitionId]) -> Vec<String> {
         }));
     }
     problems
+}
+
+/// Describes, by path prefix, the batches of `ranges` that none of `segments` holds.
+fn list_absent_segments(
+    ranges: impl Iterator<Item = LogRange>,
+    segments: &[(LogRange, SegmentReference)],
+) -> Vec<String> {
+    let mut paths = Vec::new();
+    for range in ranges {
+        let format_prefix =
+            |batch: BatchIndex| format!("{SEGMENT_DIRECTORY}/{}/{:012x}-", range.log_id, batch.0);
+        let mut next_batch = range.first_batch;
+        for (_, segment) in segments.iter().filter(|(segment_range, _)| *segment_range == range) {
+            if next_batch < segment.first_batch {
+                paths.push(format!("{}{:012x}", format_prefix(next_batch), segment.first_batch.0 - 1));
+            }
+            next_batch = next_batch.max(segment.last_batch.next());
+        }
+        if range.last_batch.is_none_or(|last_batch| next_batch <= last_batch) {
+            // The path omits `next_batch`, which rises during a verification and would make each error distinct.
+            paths.push(format!("the last ones in {SEGMENT_DIRECTORY}/{}/", range.log_id));
+        }
+    }
+    paths
+}
+
+/// Fails if `sequences` does not reach the last commit of an entity of `reader`.
+fn check_sequences(
+    reader: &PartitionReader,
+    sequences: &BTreeMap<EntityKey, Sequence>,
+    absent_paths: &[String],
+) -> Result<()> {
+    for (key, entity) in &reader.state.read().entities {
+        let sequence = sequences.get(key).copied().unwrap_or_default();
+        if sequence < entity.metadata.sequence {
+            let problem = format!(
+                "the retained segments lack sequence {}; the missing segments are among: {}",
+                sequence.next(),
+                absent_paths.join(", ")
+            );
+            return Err(ArchiveError::from_damage(key, problem));
+        }
+    }
+    Ok(())
+}
+
+/// Returns one error that names all damage in `results`, unless one of them is an error of another kind.
+fn combine_errors(results: Vec<Result<()>>) -> Result<()> {
+    let mut problems = BTreeSet::new();
+    for error in results.into_iter().filter_map(Result::err) {
+        problems.insert(match error {
+            ArchiveError::Corrupt(problem) => problem,
+            ArchiveError::NotFound(_) => error.to_string(),
+            _ => return Err(error),
+        });
+    }
+    if problems.is_empty() { Ok(()) } else { Err(ArchiveError::Corrupt(Vec::from_iter(problems).join("; "))) }
 }
 
 impl Archive {
@@ -155,35 +215,32 @@ impl Archive {
             .flat_map(|checkpoint| &checkpoint.layers)
             .map(|layer| (layer.id, layer))
             .collect();
+        let mut results = Vec::new();
         for layer in layers.into_values() {
-            self.visit_pieces(&self.load_layer(layer).await?.0, |_| {}).await?;
+            results.push(async { self.visit_pieces(&self.load_layer(layer).await?.0, |_| {}).await }.await);
         }
         let oldest = manifest.iterate_checkpoints().next().unwrap_or(&manifest.checkpoint);
-        let entities = self.load_checkpoint(oldest).await?.1;
+        let entities = self.load_checkpoint(oldest).await.map(|(_, entities)| entities);
         let mut sequences: BTreeMap<EntityKey, Sequence> = BTreeMap::new();
-        sequences.extend(entities.into_iter().map(|(key, metadata)| (key, metadata.sequence)));
-        let mut segments = self.stream_retained_runs(manifest, oldest.replay_start).await?;
-        while let Some(runs) = segments.try_next().await? {
+        sequences.extend(entities.iter().flatten().map(|(key, metadata)| (key.clone(), metadata.sequence)));
+        let inputs = self.list_retained_segments(manifest, oldest.replay_start).await?;
+        let absent_paths = list_absent_segments(manifest.get_ranges_from(oldest.replay_start), &inputs);
+        let mut segments = self.stream_segment_runs(inputs);
+        while let Some(loaded) = segments.next().await {
+            let runs = loaded.as_ref().map_or(&[][..], |(runs, _)| runs);
             for log_run in runs {
-                self.visit_pieces(&log_run.run, |piece| {
+                let visit = self.visit_pieces(&log_run.run, |piece| {
                     let sequence = sequences.entry(piece.key.clone()).or_default();
                     if piece.completes_commit() && piece.metadata.sequence == sequence.next() {
                         *sequence = sequence.next();
                     }
-                })
-                .await?;
+                });
+                results.push(visit.await);
             }
+            results.push(loaded.map(drop));
         }
-        for (key, entity) in &reader.state.read().entities {
-            let sequence = sequences.get(key).copied().unwrap_or_default();
-            if sequence < entity.metadata.sequence {
-                return Err(ArchiveError::from_damage(
-                    key,
-                    format!("the retained segments lack sequence {}", sequence.next()),
-                ));
-            }
-        }
-        Ok(())
+        results.push(entities.and_then(|_| check_sequences(reader, &sequences, &absent_paths)));
+        combine_errors(results)
     }
 
     async fn visit_pieces(&self, run: &Run, mut visitor: impl FnMut(&Piece)) -> Result<()> {

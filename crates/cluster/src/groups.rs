@@ -1,5 +1,7 @@
 //! The manifests of placement groups, which fix each group's initial partitions.
 
+use std::collections::BTreeSet;
+
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{PlacementGroup, SiteId};
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Cluster;
 use crate::fact::Fact;
 use crate::retry::{into_archive_error, retry_until_success};
-use crate::routing_table::{MAX_ROOT_COUNT, Ownership};
+use crate::routing_table::{GroupTable, MAX_ROOT_COUNT, Ownership};
 
 const GROUP_DIRECTORY: &str = "cluster/groups";
 
@@ -36,15 +38,60 @@ pub async fn list_placement_groups(archive: &Archive) -> Result<Vec<PlacementGro
     Ok(archive.list_paths(GROUP_DIRECTORY).await?.iter().filter_map(parse_path).map(PlacementGroup).collect())
 }
 
+/// The paths of the group and partition manifests that were created and no longer exist. The cluster can be running,
+/// so each manifest is looked for after the object that proves its creation has been seen.
+pub async fn list_missing_manifests(archive: &Archive) -> Result<Vec<String>, ArchiveError> {
+    let mut expected = BTreeSet::from_iter(archive.list_recorded_partitions().await?);
+    for group in list_placement_groups(archive).await? {
+        if let Some(manifest) =
+            read_group_manifest(archive, group).await?.filter(|manifest| manifest.is_initialized)
+        {
+            expected.extend(GroupTable::new(group, manifest.root_count).iter().map(|entry| entry.partition));
+        }
+    }
+    let stored = BTreeSet::from_iter(archive.list_stored_partitions().await?);
+    let expected_groups = BTreeSet::from_iter(stored.iter().map(|partition| partition.group));
+    let stored_groups = BTreeSet::from_iter(list_placement_groups(archive).await?);
+    let group_paths = expected_groups.difference(&stored_groups).map(|&group| format_path(group));
+    Ok(group_paths
+        .chain(expected.difference(&stored).map(|partition| format!("partitions/{partition}")))
+        .collect())
+}
+
+async fn read_group_manifest(
+    archive: &Archive,
+    group: PlacementGroup,
+) -> Result<Option<GroupManifest>, ArchiveError> {
+    let manifest: Option<GroupManifest> = archive.read_manifest(&format_path(group)).await?;
+    if manifest.as_ref().is_some_and(|manifest| !(1..=MAX_ROOT_COUNT).contains(&manifest.root_count)) {
+        return Err(ArchiveError::Corrupt(format!("{} has an invalid root_count", format_path(group))));
+    }
+    Ok(manifest)
+}
+
+/// Returns the group's manifest, which is `first` if the group is new. Fails if the manifest was deleted, since another
+/// `root_count` would hide the group's partitions behind empty ones.
+async fn create_group_manifest(
+    archive: &Archive,
+    group: PlacementGroup,
+    first: GroupManifest,
+) -> Result<GroupManifest, ArchiveError> {
+    if let Some(manifest) = read_group_manifest(archive, group).await? {
+        return Ok(manifest);
+    }
+    if !archive.has_partitions(group).await? {
+        return archive.create_manifest(&format_path(group), first).await;
+    }
+    // Another node may have created the group and a partition since the first read.
+    read_group_manifest(archive, group).await?.ok_or_else(|| ArchiveError::NotFound(format_path(group)))
+}
+
 /// Reads a group's manifest, and adds the group to the directory.
 pub(crate) async fn read_group(
     cluster: &Cluster,
     group: PlacementGroup,
 ) -> Result<Option<GroupManifest>, ArchiveError> {
-    let manifest: Option<GroupManifest> = cluster.archive.read_manifest(&format_path(group)).await?;
-    if manifest.as_ref().is_some_and(|manifest| !(1..=MAX_ROOT_COUNT).contains(&manifest.root_count)) {
-        return Err(ArchiveError::Corrupt(format!("{} has an invalid root_count", format_path(group))));
-    }
+    let manifest = read_group_manifest(&cluster.archive, group).await?;
     Ok(manifest.inspect(|manifest| publish_group(cluster, group, manifest)))
 }
 
@@ -76,10 +123,7 @@ pub(crate) async fn initialize_group(cluster: &Cluster, site: Option<&SiteId>) {
     let path = format_path(group);
     let manifest = retry_until_success(membership, "create a placement group", || async {
         let first = GroupManifest { site: site.cloned(), root_count, is_initialized: false };
-        match cluster.archive.read_manifest(&path).await? {
-            Some(manifest) => Ok(manifest),
-            None => cluster.archive.create_manifest(&path, first).await,
-        }
+        create_group_manifest(&cluster.archive, group, first).await
     })
     .await;
     publish_group(cluster, group, &manifest);

@@ -56,7 +56,7 @@ pub(crate) struct GroupTable {
 }
 
 impl GroupTable {
-    fn new(group: PlacementGroup, root_count: u32) -> Self {
+    pub fn new(group: PlacementGroup, root_count: u32) -> Self {
         let ranges = (0..root_count).map(|index| Range::new_unknown(get_root_start(index, root_count)));
         Self { group, root_count, ranges: ranges.collect() }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, ensure};
 use pindb_api::list_missing_bundles;
 use pindb_archive::{Archive, VerificationReport};
-use pindb_cluster::list_placement_groups;
+use pindb_cluster::{list_missing_manifests, list_placement_groups};
 use pindb_protocol::PlacementGroup;
 
 use crate::SecurityConfig;
@@ -80,8 +80,9 @@ pub(crate) async fn verify_copy(
     let mut report =
         archive.verify_contents(|count, total| progress.set_verified_partitions(count, total)).await?;
     report.problems.extend(known_problems);
-    let missing_bundles = list_missing_bundles(archive).await?;
-    report.problems.extend(missing_bundles.iter().map(|path| format!("object {path} does not exist")));
+    let missing_paths =
+        [list_missing_bundles(archive).await?, list_missing_manifests(archive).await?].concat();
+    report.problems.extend(missing_paths.iter().map(|path| format!("object {path} does not exist")));
     let groups: BTreeSet<PlacementGroup> = list_placement_groups(archive).await?.into_iter().collect();
     let partitioned_groups = archive.list_root_partitions().await?.iter().map(|root| root.group).collect();
     report.problems.extend(groups.symmetric_difference(&partitioned_groups).map(|group| {

@@ -59,6 +59,9 @@ async fn raise_cluster_version(
     update_identity(archive, |identity| identity.format_version = required.max(identity.format_version))
         .await?;
     let confirmed = cluster.read_lowest_version().await?.min(required);
+    if confirmed > ProtocolVersion::V1 {
+        archive.record_upgrade_time().await?;
+    }
     let identity = update_identity(archive, |identity| {
         identity.protocol_version = confirmed.max(identity.protocol_version)
     });

@@ -135,6 +135,7 @@ impl BucketFork<'_> {
         });
         ensure!(identity.await?.copy_state.as_ref() == Some(&state), "another fork of this bucket has begun");
         self.copy.close_copied_logs().await?;
+        self.copy.record_upgrade_time().await?;
         delete_membership(self.copy).await?;
         delete_recovery_state(self.copy).await?;
         if keeps_secrets {

@@ -272,6 +272,7 @@ fn connect_store(
     connector: impl HttpConnector,
 ) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let builder = config.object_store.create_builder()?;
+    let connector = pindb_archive::ListingCheckConnector(connector);
     Ok(config.object_store.connect_with(match faults {
         Some(faults) => builder.with_http_connector(faults.create_object_store_connector(connector)),
         None => builder.with_http_connector(connector),

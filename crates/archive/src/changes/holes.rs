@@ -55,9 +55,8 @@ impl Archive {
             .boxed();
         let mut checks = Vec::new();
         while let Some(key) = unchecked.keys().next() {
-            let Some((start, (runs, updates))) =
-                segments.try_next().await?.filter(|(start, _)| *start < later.replay_start)
-            else {
+            // The layers can hold commits after `later.replay_start`, which an incomplete commit holds back.
+            let Some((start, (runs, updates))) = segments.try_next().await? else {
                 return Err(create_gap_error(key, sequences.get(key).copied().unwrap_or_default()));
             };
             let mut previous_sequences = Sequences::new();

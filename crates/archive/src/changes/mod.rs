@@ -124,7 +124,7 @@ impl ChangeFeed {
             let _permit = feed.page_permits.acquire().await;
             // A group that is newer than the cursor must be read from its first commit.
             cursor.add_missing_groups(&*feed.directory, Some(Default::default()));
-            retry_stale_read(|_| async {
+            let mut result = retry_stale_read(|_| async {
                 let mut page = ChangePage { changes: Vec::new(), cursor: cursor.clone(), has_more: false };
                 match page.fill(feed.create_planner(cursor.shard), limit, &filter).await {
                     Ok(()) => Ok(Ok(page)),
@@ -134,9 +134,34 @@ impl ChangeFeed {
                     Err(error) => Ok(Err(error)),
                 }
             })
-            .await
+            .await?;
+            if let Ok(page) = &mut result {
+                feed.resolve_start_positions(&mut page.cursor).await?;
+            }
+            Ok(result)
         };
         self.archive.spawn_operation(operation).await?
+    }
+
+    /// Gives a position to each partition that `cursor` has not visited. Otherwise it would start wherever the retention
+    /// window is at its first visit, and skip the changes that expire until then.
+    async fn resolve_start_positions(
+        self: &Arc<Self>,
+        cursor: &mut ChangeCursor,
+    ) -> Result<(), ArchiveError> {
+        let unvisited = cursor.positions.iter().filter(|(_, position)| position.is_none());
+        let partitions = Vec::from_iter(unvisited.map(|(&partition, _)| partition));
+        let planner = self.create_planner(cursor.shard);
+        let find_starts = move |partition| {
+            let planner = planner.clone();
+            async move { planner.find_start_positions(partition).await }
+        };
+        let starts =
+            stream::iter(partitions).map(find_starts).buffered(4 * CONCURRENT_MANIFEST_READS).try_concat();
+        let starts = self.archive.spawn_operation(starts).await?;
+        cursor.positions.retain(|_, position| position.is_some());
+        cursor.positions.extend(starts.into_iter().map(|(partition, position)| (partition, Some(position))));
+        Ok(())
     }
 
     fn create_planner(self: &Arc<Self>, shard: Shard) -> Arc<Planner> {

@@ -62,6 +62,11 @@ fn get_epoch_end(epoch: Epoch) -> LogPosition {
     LogPosition { epoch: epoch.next(), batch: BatchIndex(0) }
 }
 
+fn get_start_position(leaf: &PartitionManifest) -> Position {
+    let oldest = get_oldest_start(leaf);
+    Position { origin: Some(oldest), ..oldest.into() }
+}
+
 impl Planner {
     pub async fn plan_visit(
         &self,
@@ -93,7 +98,7 @@ impl Planner {
         let mut steps = vec![Step::Split { ancestor: partition, descendants }];
         for leaf in leaves {
             let oldest = get_oldest_start(&leaf);
-            let start = position.unwrap_or(Position { origin: Some(oldest), ..oldest.into() });
+            let start = position.unwrap_or_else(|| get_start_position(&leaf));
             let start = Position { manifest_period, ..start };
             // The manifest has dropped the log ranges before that epoch.
             if start.next.epoch < oldest.epoch {
@@ -117,6 +122,16 @@ impl Planner {
         let period_seconds = archive.config().retention_seconds / MANIFEST_PERIODS_PER_RETENTION;
         let period_ms = 1000 * period_seconds.clamp(1, MAX_MANIFEST_PERIOD_SECONDS);
         ((archive.get_wall_time_ms() + (partition.first_hash >> 32)) / period_ms) as u8
+    }
+
+    /// The leaves of `partition`, each with its oldest retained position.
+    pub async fn find_start_positions(&self, partition: PartitionId) -> Result<Vec<(PartitionId, Position)>> {
+        let leaves = match self.read_leaves(partition).await {
+            // The partition is new, or its visit will report the damage. No commit precedes this position.
+            Err(error) if error.is_damage() => return Ok(vec![(partition, Position::default())]),
+            result => result?,
+        };
+        Ok(leaves.iter().map(|leaf| (leaf.partition, get_start_position(leaf))).collect())
     }
 
     /// The leaves of `root`, each with the position after its last archived commit.

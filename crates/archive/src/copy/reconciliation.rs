@@ -14,8 +14,8 @@ use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{
-    LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY, format_log_path,
-    parse_layer_path, parse_log_path, parse_partition_path,
+    LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY, format_epoch_path,
+    format_log_path, parse_layer_path, parse_log_path, parse_partition_path,
 };
 
 /// The batches of one log that the partition manifests rely on.
@@ -96,12 +96,18 @@ impl Archive {
     /// `is_ordered` says that `copy_objects` made the copy, so that no log is pruned past a partition's checkpoint.
     pub async fn reconcile_copy(&self, is_ordered: bool) -> Result<Vec<String>> {
         let mut leaves = stream::iter(self.list_root_partitions().await?)
-            .map(|root| self.read_leaf_manifests(root))
+            .map(|root| self.read_unchecked_leaves(root))
             .buffered(CONCURRENT_REQUESTS)
             .try_concat()
             .await?;
         leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
         let (partitions, mut problems) = self.delete_orphans(&leaves).await?;
+        // Another program may have copied an epoch record after its manifest. The fork's claims write new records.
+        for partition in self.list_recorded_partitions().await? {
+            if !is_ordered && (partitions.contains(&partition) || is_orphan(&leaves, partition)) {
+                self.delete_object(&format_epoch_path(partition)).await?;
+            }
+        }
         let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
         let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
         // Garbage collection would fail on the segments of a log that has no manifest.

@@ -5,7 +5,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
-use crate::format::paths::{LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY};
+use crate::format::paths::{
+    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY,
+};
 
 fn get_directory(path: &str) -> &str {
     path.split_once('/').map_or("", |(directory, _)| directory)
@@ -44,12 +46,19 @@ impl Archive {
         let missing_paths = self.list_missing_paths(target, "").await?;
         copy_paths(missing_paths.into_iter().filter(|path| is_immutable(path)).collect()).await?;
         let mutable_paths = self.list_paths("").await?.into_iter().filter(|path| !is_immutable(path));
-        let (log_paths, other_paths) = mutable_paths.partition(|path| get_directory(path) == LOG_DIRECTORY);
+        // An epoch record is a lower bound on its manifest, so none may be copied after the manifests.
+        let is_epoch_record = |path: &String| get_directory(path) == EPOCH_DIRECTORY;
+        let (epoch_paths, manifest_paths): (Vec<_>, _) = mutable_paths.partition(is_epoch_record);
+        copy_paths(epoch_paths).await?;
+        let (log_paths, other_paths) =
+            manifest_paths.into_iter().partition(|path| get_directory(path) == LOG_DIRECTORY);
         copy_paths(log_paths).await?;
         copy_paths(other_paths).await?;
         // A manifest that was created meanwhile can name objects that are newer than the listing that shows it.
         for directory in [PARTITION_DIRECTORY, LOG_DIRECTORY, ""] {
-            copy_paths(self.list_missing_paths(target, directory).await?).await?;
+            let mut paths = self.list_missing_paths(target, directory).await?;
+            paths.retain(|path| !is_epoch_record(path));
+            copy_paths(paths).await?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use pindb_protocol::partition_manifest::{LayerId, LayerKind};
 use pindb_protocol::{BatchIndex, Epoch, LogId, PartitionId, PlacementGroup, SegmentReference};
 
 pub(crate) const PARTITION_DIRECTORY: &str = "partitions";
+pub(crate) const EPOCH_DIRECTORY: &str = "epochs";
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 pub(crate) const LAYER_DIRECTORY: &str = "layers";
 pub(crate) const LOG_DIRECTORY: &str = "logs";
@@ -62,7 +63,19 @@ pub(crate) fn format_partition_path(partition: PartitionId) -> String {
 }
 
 pub(crate) fn parse_partition_path(path: &str) -> Option<PartitionId> {
-    let [group, first_hash, last_hash] = parse_fields(path, PARTITION_DIRECTORY)?;
+    parse_partition(path, PARTITION_DIRECTORY)
+}
+
+pub(crate) fn format_epoch_path(partition: PartitionId) -> String {
+    format!("{EPOCH_DIRECTORY}/{partition}")
+}
+
+pub(crate) fn parse_epoch_path(path: &str) -> Option<PartitionId> {
+    parse_partition(path, EPOCH_DIRECTORY)
+}
+
+fn parse_partition(path: &str, directory: &str) -> Option<PartitionId> {
+    let [group, first_hash, last_hash] = parse_fields(path, directory)?;
     Some(PartitionId { group: PlacementGroup(group), first_hash, last_hash })
 }
 

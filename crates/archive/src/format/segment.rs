@@ -15,7 +15,7 @@ use pindb_protocol::{Batch, BatchIndex, DecodeError, Entry, Epoch, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use super::block::{Piece, PieceKind, decode_block};
-use super::frame::{decode_value, encode_value, report_malformed};
+use super::frame::{decode_value, encode_value, has_valid_checksum, report_malformed, take_frame};
 use super::run::{RunIndex, RunWriter, get_sort_key};
 
 const FORMAT_VERSION: u8 = 1;
@@ -133,13 +133,18 @@ pub(crate) fn decode_directory(suffix: &[u8]) -> Result<Vec<Section>, DecodeErro
 }
 
 /// Splits a whole segment into its sections without decompressing them. Each has its blocks in one slice.
+/// Checks every checksum, since no intact version would exist of an object into which damage is copied.
 pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, DecodeError> {
     let extract_section = |Section { header, blocks, index }| {
-        Ok(EncodedSection {
-            header,
-            blocks: vec![slice_range(segment, 0, &blocks)?],
-            index: slice_range(segment, 0, &index)?,
-        })
+        let (blocks, index) = (slice_range(segment, 0, &blocks)?, slice_range(segment, 0, &index)?);
+        for mut frames in [&blocks[..], &index[..]] {
+            while !frames.is_empty() {
+                if !has_valid_checksum(take_frame(&mut frames)?) {
+                    return Err(report_malformed("a frame does not match its checksum"));
+                }
+            }
+        }
+        Ok(EncodedSection { header, blocks: vec![blocks], index })
     };
     decode_directory(segment)?.into_iter().map(extract_section).collect()
 }

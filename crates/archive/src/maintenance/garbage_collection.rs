@@ -117,7 +117,7 @@ fn is_superseded(
 
 struct Collector<'a> {
     archive: &'a Archive,
-    /// The results of `read_leaf_manifests`.
+    /// The results of `read_unchecked_leaves`. An earlier manifest only keeps more objects.
     leaves: BTreeMap<PartitionId, Vec<PartitionManifest>>,
 }
 
@@ -129,7 +129,7 @@ impl<'a> Collector<'a> {
     async fn get_leaves(&mut self, partition: PartitionId) -> Result<&[PartitionManifest]> {
         Ok(match self.leaves.entry(partition) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(self.archive.read_leaf_manifests(partition).await?),
+            Entry::Vacant(entry) => entry.insert(self.archive.read_unchecked_leaves(partition).await?),
         })
     }
 

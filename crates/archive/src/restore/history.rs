@@ -69,6 +69,16 @@ impl Archive {
         target: RestoreTarget,
     ) -> Result<RestoredEntity> {
         let (metadata, source) = self.locate_commit(partition, key, target).await?;
+        if let RestoreTarget::TimeMs(time_ms) = target
+            && self.precedes_cluster_time(time_ms).await?
+        {
+            return Err(ArchiveError::Invalid(format!(
+                "the state of {key} at Unix time {time_ms} ms is unknown, because version 0.2.0 stored each host's own \
+                 time; restore by sequence: by the stored times, the target is between sequences {} and {}",
+                metadata.sequence,
+                metadata.sequence.next()
+            )));
+        }
         let pages = if is_restored_completely(&metadata) {
             let mut image = Vec::with_capacity(metadata.page_count as usize * PAGE_BYTES);
             visit_pages(&source, key, &metadata, |page| image.extend_from_slice(page)).await?;
@@ -108,6 +118,8 @@ impl Archive {
             self.find_base(&view.manifest.body, key, target, &mut later_commits).await?;
         let target = match target {
             RestoreTarget::TimeMs(time_ms) => {
+                let manifest = &view.manifest.body;
+                later_commits.extend(self.find_time_reversals(manifest, checkpoint.replay_start, key).await?);
                 let search = TimeSearch::new(time_ms, self.get_wall_time_ms(), base, later_commits);
                 RestoreTarget::Sequence(
                     self.search_by_time(&view, checkpoint.replay_start, key, search).await?,
@@ -173,6 +185,31 @@ impl Archive {
                 })
                 .try_buffered(CONCURRENT_DATA_READS);
         Ok(reads.boxed())
+    }
+
+    /// The commits of `key` in the segments' indexes whose time is lower than that of the preceding one. They show
+    /// that a clock was ahead, however many segments that lasted.
+    async fn find_time_reversals(
+        &self,
+        manifest: &PartitionManifest,
+        start: LogPosition,
+        key: &EntityKey,
+    ) -> Result<Vec<EntityMetadata>> {
+        let mut segments = self.stream_segment_runs(self.list_retained_segments(manifest, start).await?);
+        let (mut reversals, mut previous_time_ms) = (Vec::new(), 0);
+        while let Some(result) = segments.next().await {
+            let updates = match result {
+                // Damage after the target must not prevent its restore.
+                Err(error) if error.is_damage() => continue,
+                result => result?.1,
+            };
+            for (_, commit) in updates.into_iter().filter(|(updated_key, _)| updated_key == key) {
+                if commit.commit_time_ms < std::mem::replace(&mut previous_time_ms, commit.commit_time_ms) {
+                    reversals.push(commit);
+                }
+            }
+        }
+        Ok(reversals)
     }
 
     async fn search_by_time(
@@ -253,10 +290,17 @@ impl Archive {
         start: LogPosition,
     ) -> Result<BoxStream<'_, Result<Vec<LogRun>>>> {
         let inputs = self.list_retained_segments(manifest, start).await?;
-        let loads = stream::iter(inputs).map(move |(range, segment)| async move {
-            Ok(self.load_log_runs(&range, &segment, &[]).await?.0)
-        });
-        Ok(loads.buffered(CONCURRENT_INDEX_READS).boxed())
+        Ok(self.stream_segment_runs(inputs).map_ok(|(runs, _)| runs).boxed())
+    }
+
+    /// The runs of each of `inputs`, with the last commit of each entity in each run. An error does not end the stream.
+    pub(crate) fn stream_segment_runs(
+        &self,
+        inputs: Vec<(LogRange, SegmentReference)>,
+    ) -> BoxStream<'_, Result<(Vec<LogRun>, EntityUpdates)>> {
+        let loads = stream::iter(inputs)
+            .map(move |(range, segment)| async move { self.load_log_runs(&range, &segment, &[]).await });
+        loads.buffered(CONCURRENT_INDEX_READS).boxed()
     }
 
     /// The segments of the partition's log ranges from `start` on. Pruned segments are found by listing. They

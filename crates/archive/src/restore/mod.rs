@@ -14,4 +14,5 @@ pub mod run;
 pub mod snapshot;
 pub mod stale_reads;
 mod time_search;
+mod upgrade_time;
 pub mod view;

@@ -74,7 +74,7 @@ impl RunSummary {
         if spans.iter().any(|(_, span)| span.block_index as usize >= blocks.len()) {
             return Err(report_malformed("an index names a block that does not exist"));
         }
-        spans.sort_unstable_by_key(|&(fingerprint, span)| (fingerprint, span.block_index));
+        spans.sort_unstable_by_key(|&(fingerprint, span)| (fingerprint, span.block_index, span.first_chunk));
         let updates: EntityUpdates =
             entities.into_iter().filter_map(|entity| Some((entity.key, entity.metadata?))).collect();
         let summary = Self {
@@ -371,5 +371,27 @@ impl Archive {
             });
         }
         Ok((runs, all_updates))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::run::IndexedEntity;
+
+    #[test]
+    fn the_spans_of_a_block_are_ordered_by_chunk() {
+        let keys = Vec::from_iter((0..8).map(|index| EntityKey::new("Class", &index.to_string()).unwrap()));
+        let create_span =
+            |index| BlockSpan { block_index: index / 50, first_chunk: 2 * index, last_chunk: 2 * index };
+        let entities = keys.iter().map(|key| IndexedEntity {
+            key: key.clone(),
+            metadata: None,
+            spans: (0..200).map(create_span).collect(),
+        });
+        let blocks = vec![BlockSummary { part_index: 0, stored_bytes: 1, content_bytes: 1 }; 4];
+        let index = RunIndex { blocks, entities: entities.collect(), ..RunIndex::default() };
+        let (summary, _) = RunSummary::from_index(index).unwrap();
+        assert!(keys.iter().all(|key| summary.find_spans(key).is_sorted_by_key(|span| span.first_chunk)));
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct TimeSearch {
     successor: Option<EntityMetadata>,
     /// The lowest time of the scanned commits after `candidate`.
     min_later_time_ms: u64,
-    /// Commits past the target that are known without a scan: those in checkpoints, and the latest.
+    /// Commits that are known without a scan: those in checkpoints, the latest, and those at which the time fell.
     known_commits: Vec<EntityMetadata>,
     lookahead_count: usize,
 }
@@ -75,7 +75,7 @@ impl TimeSearch {
     /// Fails if the commit after the result has a wrong time, since it may have been made before the target.
     pub fn into_sequence(self, key: &EntityKey) -> Result<Sequence> {
         let EntityMetadata { sequence, commit_time_ms, .. } = self.candidate;
-        let Some(successor) = self.successor else {
+        let Some(successor) = self.successor.filter(|successor| successor.sequence == sequence.next()) else {
             return Err(ArchiveError::from_damage(
                 key,
                 format!("the commit after sequence {sequence} is missing"),

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
+use object_store::client::ReqwestConnector;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use super::credentials::CredentialSource;
+use super::listing_check::ListingCheckConnector;
 use crate::error::{ArchiveError, Result};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl ObjectStoreConfig {
             .with_timeout_disabled();
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client_options)
+            .with_http_connector(ListingCheckConnector(ReqwestConnector::default()))
             // The archive applies its own timeouts and retries, since a conditional put needs a read in between.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_endpoint(&self.endpoint)

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::PartitionId;
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest, PartitionRejection};
+use pindb_protocol::{PartitionId, PlacementGroup};
 
 use super::manifests::Versioned;
 use crate::Archive;
@@ -19,7 +19,13 @@ impl Archive {
     }
 
     /// Creates the manifest unless it exists. Returns `manifest` if this call created it, else the current one.
+    /// Fails if the manifest was deleted or rolled back.
     pub async fn create_partition_manifest(&self, manifest: PartitionManifest) -> Result<PartitionManifest> {
+        if self.read_epoch_record(manifest.partition).await?.is_some()
+            && let Some(current) = self.read_checked_partition_manifest(manifest.partition).await?
+        {
+            return Ok(current);
+        }
         self.create_manifest(&format_partition_path(manifest.partition), manifest).await
     }
 
@@ -41,10 +47,22 @@ impl Archive {
             .await
     }
 
+    /// The partitions that have a manifest, tombstones included. No manifest is read.
+    pub async fn list_stored_partitions(&self) -> Result<Vec<PartitionId>> {
+        let paths = self.list_paths(PARTITION_DIRECTORY).await?;
+        Ok(paths.iter().filter_map(|path| parse_partition_path(path)).collect())
+    }
+
+    /// Whether any partition of `group` has a manifest.
+    pub async fn has_partitions(&self, group: PlacementGroup) -> Result<bool> {
+        let prefix = format!("{PARTITION_DIRECTORY}/{:016x}-", group.0);
+        let bounds = format!("{prefix}0")..format!("{prefix}g");
+        Ok(!self.list_objects(PARTITION_DIRECTORY, Some(bounds)).await?.is_empty())
+    }
+
     /// The partitions that are not the result of a split, in ascending order. No manifest is read.
     pub async fn list_root_partitions(&self) -> Result<Vec<PartitionId>> {
-        let paths = self.list_paths(PARTITION_DIRECTORY).await?;
-        let mut partitions: Vec<_> = paths.iter().filter_map(|path| parse_partition_path(path)).collect();
+        let mut partitions = self.list_stored_partitions().await?;
         partitions
             .sort_by_key(|partition| (partition.group, partition.first_hash, Reverse(partition.last_hash)));
         partitions.dedup_by(|descendant, root| root.overlaps(descendant));
@@ -56,7 +74,22 @@ impl Archive {
         partition: PartitionId,
         change: &PartitionChange,
     ) -> Result<Versioned<PartitionManifest>, UpdateError<PartitionRejection>> {
-        self.update_versioned(&format_partition_path(partition), |manifest| change.apply(manifest)).await
+        let path = format_partition_path(partition);
+        let manifest = self.update_versioned(&path, |manifest| change.apply(manifest)).await?;
+        match change {
+            PartitionChange::Split { .. } => Box::pin(self.raise_epoch_record(&manifest.body)).await?,
+            // The checkpoint has taken effect, so the owner's view must not wait for the record.
+            PartitionChange::Checkpoint { .. } => {
+                let (archive, manifest) = (self.to_background(), manifest.body.clone());
+                self.shared.tasks.spawn(async move {
+                    if let Err(error) = archive.raise_epoch_record(&manifest).await {
+                        tracing::warn!(%partition, %error, "cannot raise an epoch record after a checkpoint");
+                    }
+                });
+            }
+            _ => {}
+        }
+        Ok(manifest)
     }
 
     /// Reads the manifest of a partition that must exist.
@@ -75,14 +108,36 @@ impl Archive {
             result => return result,
         };
         let root = self.list_root_partitions().await?.into_iter().find(|root| root.overlaps(&partition));
-        let mut leaves = self.read_leaf_manifests(root.ok_or(error)?).await?;
+        let root = root.ok_or(error)?;
+        if partition.first_hash < root.first_hash || root.last_hash < partition.last_hash {
+            let problem = format!("the manifest does not exist, but that of its descendant {root} does");
+            return Err(ArchiveError::from_damage(format_partition_path(partition), problem));
+        }
+        let mut leaves = self.read_leaf_manifests(root).await?;
         leaves.retain(|leaf| leaf.partition.overlaps(&partition));
         Ok(leaves)
     }
 
     /// The manifest of `partition` or, if it was split, those of all its descendants that were not.
     pub(crate) async fn read_leaf_manifests(&self, partition: PartitionId) -> Result<Vec<PartitionManifest>> {
-        let mut pending = vec![self.require_partition_manifest(partition).await?.body];
+        self.collect_leaves(partition, |partition| self.read_checked_partition_manifest(partition)).await
+    }
+
+    /// Like [`Self::read_leaf_manifests`], for a caller to which an earlier version of a manifest is harmless.
+    pub(crate) async fn read_unchecked_leaves(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Vec<PartitionManifest>> {
+        self.collect_leaves(partition, |partition| self.read_partition_manifest(partition)).await
+    }
+
+    async fn collect_leaves<F: Future<Output = Result<Option<PartitionManifest>>>>(
+        &self,
+        partition: PartitionId,
+        read_manifest: impl Fn(PartitionId) -> F,
+    ) -> Result<Vec<PartitionManifest>> {
+        let root = read_manifest(partition).await?;
+        let mut pending = vec![root.ok_or_else(|| ArchiveError::NotFound(format_partition_path(partition)))?];
         let mut leaves = Vec::new();
         while let Some(manifest) = pending.pop() {
             let Ownership::Split { children } = manifest.ownership else {
@@ -90,7 +145,7 @@ impl Archive {
                 continue;
             };
             for child in children {
-                pending.push(self.read_partition_manifest(child.partition).await?.unwrap_or(child));
+                pending.push(read_manifest(child.partition).await?.unwrap_or(child));
             }
         }
         Ok(leaves)

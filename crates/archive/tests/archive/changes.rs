@@ -226,3 +226,78 @@ async fn loss_of_the_oldest_pruned_segments_causes_an_error_and_no_gap() {
         }
     }
 }
+
+/// The root partitions of a host, without routes.
+struct RootPartitions(Vec<PartitionId>);
+
+impl PartitionDirectory for RootPartitions {
+    fn list_groups(&self) -> Vec<PlacementGroup> {
+        vec![PlacementGroup::DEFAULT]
+    }
+
+    fn list_root_partitions(&self, _: PlacementGroup) -> Vec<PartitionId> {
+        self.0.clone()
+    }
+
+    fn get_latest_claim(&self, _: PartitionId) -> Option<(Epoch, LogId)> {
+        None
+    }
+}
+
+fn create_root_consumer(cluster: &TestCluster, host: &Host) -> Consumer {
+    let roots = RootPartitions(host.partitions.keys().copied().collect());
+    let feed = ChangeFeed::new(&cluster.create_archive(), Arc::new(roots));
+    let cursor = feed.create_earliest_cursor("0/1".parse().unwrap());
+    Consumer { feed, cursor, histories: Histories::new(), duplicate_count: 0 }
+}
+
+/// The keys in one of two root partitions.
+fn list_keys(partition_index: u64) -> Vec<EntityKey> {
+    (0..20).map(create_key).filter(|key| key.partition_hash() >> 63 == partition_index).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_cursor_expires_with_the_changes_of_an_unvisited_partition() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(30), 1);
+    let (mut host, mut model) = (cluster.start_first_host(2).await, Model::with_events(1));
+    (0..2).for_each(|index| host.append_commit(&mut model, &list_keys(index)[0], 1));
+    host.archive_tail().await;
+    let mut consumer = create_root_consumer(&cluster, &host);
+    assert_eq!(consumer.read_page(1).await, Ok(true));
+    consumer.cursor.narrow_to_shard("1/2".parse().unwrap()).unwrap();
+    sleep_seconds(200).await;
+    assert!(matches!(consumer.read_to_end(10).await, Err(ChangeFeedError::CursorExpired(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_root_manifest_stops_the_feed() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(1000), 1);
+    let host = cluster.start_first_host(1).await;
+    let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    host.archive.raise_epoch_record(&manifest).await.unwrap();
+    let path = format!("partitions/{ROOT_PARTITION}");
+    host.archive.delete_object(&path).await.unwrap();
+    let error = create_root_consumer(&cluster, &host).read_to_end(10).await.unwrap_err();
+    assert!(error.to_string().contains(&path), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_with_commits_after_its_replay_start_is_no_damage() {
+    let config = ArchiveConfig { checkpoint_replay_kib: 1024, ..create_eager_config(100) };
+    let cluster = TestCluster::new(FaultyStore::new(1), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(2).await, Model::with_events(1));
+    host.append_commit(&mut model, &list_keys(0)[0], 1);
+    host.archive_tail().await;
+    sleep_seconds(400).await;
+    let keys = list_keys(1);
+    host.append_commit(&mut model, &keys[0], 1);
+    host.archive_tail().await;
+    host.append_commit(&mut model, &keys[1], 1);
+    host.start_commit(&mut model, &keys[2], 3);
+    host.append_fragment(&mut model, &keys[2], 1);
+    host.archive_tail().await;
+    sleep_seconds(30).await;
+    let mut consumer = create_root_consumer(&cluster, &host);
+    consumer.read_to_end(10).await.unwrap();
+    assert_eq!(consumer.histories.len(), 2);
+}

@@ -35,9 +35,11 @@ async fn damage_to_any_object_is_reported() {
         let original = store.read_object(&path).await;
         let mut corrupt = original.to_vec();
         // The first half of a manifest holds nonces, on which no data depends.
-        let first_offset = if original[0] == b'{' { original.len() - 100 } else { 0 };
+        let body_bytes = if path.as_ref().starts_with("epochs") { 40 } else { 100 };
+        let first_offset = if original[0] == b'{' { original.len() - body_bytes } else { 0 };
         corrupt[model.random.random_range(first_offset..original.len())] ^= 1;
-        let is_deletable = !path.as_ref().starts_with("partitions");
+        // Versions before 0.4.0 write no epoch records, so an absent one is no damage.
+        let is_deletable = !["partitions", "epochs"].iter().any(|prefix| path.as_ref().starts_with(prefix));
         let truncations =
             [original.len() - 1, original.len() / 2, 0].map(|length| original[..length].to_vec());
         let replacements = [corrupt].into_iter().chain(truncations).map(Some);
@@ -138,4 +140,58 @@ async fn segments_that_are_merged_during_a_verification_are_not_reported() {
         assert!(!store.list_objects("segments").await.contains(&first_segment));
     });
     assert_eq!(report.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_segment_is_not_merged_and_can_be_put_back() {
+    let store = FaultyStore::new(1);
+    let config = ArchiveConfig { checkpoint_age_seconds: 1000, ..create_eager_config(1000) };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    let path = store.list_objects("segments").await.remove(0).location;
+    let original = store.read_object(&path).await;
+    let mut corrupt = original.to_vec();
+    corrupt[20] ^= 1;
+    store.objects.put(&path, corrupt.into()).await.unwrap();
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    sleep_seconds(30).await;
+    store.objects.put(&path, original.into()).await.unwrap();
+    assert_eq!(cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruned_segments_that_are_damaged_are_named_and_fail_a_restore_by_time() {
+    let store = FaultyStore::new(1);
+    let config =
+        ArchiveConfig { merge_segment_count: 0, checkpoint_replay_kib: 1024, ..create_eager_config(1000) };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    for _ in 0..5 {
+        host.append_commit(&mut model, &key, 1);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+    }
+    sleep_seconds(30).await;
+    let objects = store.list_objects("segments").await;
+    let paths = [&objects[1].location, &objects[3].location];
+    for is_deleted in [false, true] {
+        for path in paths {
+            match is_deleted {
+                true => store.objects.delete(path).await.unwrap(),
+                false => drop(store.objects.put(path, "truncated".into()).await.unwrap()),
+            }
+        }
+        let problems = cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems.concat();
+        for path in paths {
+            let prefix = path.as_ref().rsplitn(3, '-').last().unwrap();
+            assert!(problems.contains(prefix), "{prefix} is not in {problems}");
+        }
+    }
+    let commit = model.entities[&key].history.iter().find(|commit| commit.sequence.0 == 2).unwrap();
+    let target = RestoreTarget::TimeMs(commit.commit_time_ms);
+    let result = cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, target).await;
+    assert!(result.is_err_and(|error| error.is_damage()));
 }

@@ -8,6 +8,7 @@ mod faulty_store;
 mod fixtures;
 mod host;
 mod maintenance;
+mod manifest_damage;
 mod manifests;
 mod model;
 mod owner_cache;

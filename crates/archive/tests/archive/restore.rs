@@ -230,3 +230,44 @@ async fn a_restore_by_time_passes_over_commit_times_from_a_clock_that_was_ahead(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_by_time_passes_over_any_number_of_segments_with_wrong_times() {
+    let config = ArchiveConfig { merge_segment_count: 0, ..ArchiveConfig::default() };
+    let cluster = TestCluster::new(FaultyStore::new(1), config, 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    for index in 0..120 {
+        host.start_commit(&mut model, &key, 1);
+        let metadata = &mut host.incomplete_commits.get_mut(&key).unwrap().0.metadata;
+        metadata.commit_time_ms += if (1..45).contains(&index) { 60_000 } else { 0 };
+        host.append_fragment(&mut model, &key, usize::MAX);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+    }
+    let expected = model.entities[&key].history[48];
+    let target = RestoreTarget::TimeMs(expected.commit_time_ms + 1);
+    assert_eq!(
+        host.archive.restore_entity_at(ROOT_PARTITION, &key, target).await.unwrap().metadata,
+        expected
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_to_a_time_before_the_upgrade_to_cluster_time_is_refused() {
+    let cluster = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1);
+    let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+    host.append_commit(&mut model, &key, 1);
+    host.archive_tail().await;
+    sleep_seconds(10).await;
+    let (archive, time_ms) = (&host.archive, model.entities[&key].history.last().unwrap().commit_time_ms);
+    let restore_at =
+        |time_ms| archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::TimeMs(time_ms));
+    archive.create_manifest("identity", serde_json::json!({})).await.unwrap();
+    assert!(restore_at(time_ms).await.is_err_and(|error| error.to_string().contains("sequences 1 and 2")));
+    archive.record_upgrade_time().await.unwrap();
+    let raise_version = |_: &serde_json::Value| Ok::<_, ()>(serde_json::json!({"protocol_version": 3}));
+    archive.update_manifest("identity", raise_version).await.unwrap();
+    sleep_seconds(10).await;
+    assert!(restore_at(time_ms).await.is_err());
+    model.assert_current(&restore_at(time_ms + 15_000).await.unwrap()).await;
+}

@@ -93,9 +93,20 @@ pub(crate) fn build_route_fact(
 }
 
 /// Creates the manifests of a split partition's children, and publishes the children.
-async fn create_children(cluster: &Cluster, children: &[PartitionManifest]) -> Result<(), ArchiveError> {
-    try_join_all(children.iter().map(|child| cluster.archive.create_partition_manifest(child.clone())))
-        .await?;
+async fn create_children(
+    cluster: &Cluster,
+    tombstone: &PartitionManifest,
+    children: &[PartitionManifest],
+) -> Result<(), ArchiveError> {
+    cluster.archive.raise_epoch_record(tombstone).await?;
+    let creations = children.iter().map(|child| async move {
+        match cluster.archive.create_partition_manifest(child.clone()).await {
+            Err(error) if !error.is_damage() => Err(error),
+            // A damaged manifest fails the claim of that child, and not those of its siblings.
+            _ => Ok(()),
+        }
+    });
+    try_join_all(creations).await?;
     publish_children(cluster, children);
     Ok(())
 }
@@ -168,7 +179,13 @@ impl ClaimBatch {
             cluster.archive.defer_background_work(FIRST_CALL_PERIOD);
         }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
-        let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
+        let claim = retry_until_success(membership, "claim a partition", || async {
+            let manifest = self.record_claim(partition).await?;
+            if let Some(manifest) = &manifest {
+                cluster.archive.raise_epoch_record(manifest).await?;
+            }
+            Ok::<_, ArchiveError>(manifest)
+        });
         let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
         };
@@ -215,7 +232,7 @@ impl ClaimBatch {
             let previous_log_end = match &manifest.ownership {
                 Ownership::Released => None,
                 Ownership::Split { children } => {
-                    return create_children(cluster, children).await.map(|()| None);
+                    return create_children(cluster, &manifest, children).await.map(|()| None);
                 }
                 Ownership::Owned { log_id, .. } if *log_id == self.owned.log_id() => {
                     return Ok(Some(manifest));
@@ -305,7 +322,7 @@ impl ClaimBatch {
         if partition == root && !has_route && !self.is_group_initialized(partition.group).await? {
             return self.create_claimed(&PartitionManifest::new(partition)).await.map(Some);
         }
-        if let Some(manifest) = archive.read_partition_manifest(partition).await? {
+        if let Some(manifest) = archive.read_checked_partition_manifest(partition).await? {
             return Ok(Some(manifest));
         }
         let leaf = self.descend_splits(root, partition.first_hash).await?;
@@ -347,11 +364,11 @@ impl ClaimBatch {
         hash: u64,
     ) -> Result<PartitionManifest, ArchiveError> {
         loop {
-            let manifest = self.cluster.archive.read_partition_manifest(partition).await?;
+            let manifest = self.cluster.archive.read_checked_partition_manifest(partition).await?;
             let manifest =
                 manifest.ok_or_else(|| ArchiveError::NotFound(format!("partitions/{partition}")))?;
             let Ownership::Split { children } = &manifest.ownership else { return Ok(manifest) };
-            create_children(&self.cluster, children).await?;
+            create_children(&self.cluster, &manifest, children).await?;
             let child = children.iter().rfind(|child| child.partition.first_hash <= hash);
             let invalid =
                 || ArchiveError::Corrupt(format!("no child of partition {partition} has hash {hash:x}"));

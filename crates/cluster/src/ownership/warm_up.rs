@@ -176,7 +176,7 @@ pub(crate) async fn read_partition(
 }
 
 pub(super) async fn read_manifest(cluster: &Cluster, partition: PartitionId) -> Option<PartitionManifest> {
-    let manifest = cluster.archive.read_partition_manifest(partition).await.ok()??;
+    let manifest = cluster.archive.read_checked_partition_manifest(partition).await.ok()??;
     cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
     Some(manifest)
 }

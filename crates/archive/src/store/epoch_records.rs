@@ -1,0 +1,98 @@
+//! Epoch records, which show that a partition's manifest is missing or is an earlier version.
+//!
+//! A record is a lower bound on its manifest, and is raised after the manifest has changed. An absent record gives no
+//! information, since versions before 0.4.0 write none.
+
+use pindb_protocol::partition_manifest::{LogPosition, Ownership, PartitionManifest};
+use pindb_protocol::{Epoch, PartitionId};
+use serde::{Deserialize, Serialize};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::{EPOCH_DIRECTORY, format_epoch_path, format_partition_path, parse_epoch_path};
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct EpochRecord {
+    /// For a split partition, the first epoch of its children.
+    epoch: Epoch,
+    /// The logs may be pruned up to this position.
+    replay_start: LogPosition,
+}
+
+impl EpochRecord {
+    fn from_manifest(manifest: &PartitionManifest) -> Self {
+        let manifest = match &manifest.ownership {
+            Ownership::Split { children } => children.first().unwrap_or(manifest),
+            _ => manifest,
+        };
+        Self { epoch: manifest.epoch, replay_start: manifest.checkpoint.replay_start }
+    }
+
+    fn is_reached_by(self, other: Self) -> bool {
+        self.epoch <= other.epoch && self.replay_start <= other.replay_start
+    }
+
+    fn create_error(self, partition: PartitionId, problem: &str) -> ArchiveError {
+        let (path, epoch) = (format_epoch_path(partition), self.epoch);
+        let problem = format!("{problem}, but {path} records a later state in epoch {epoch}");
+        ArchiveError::from_damage(format_partition_path(partition), problem)
+    }
+}
+
+const EARLIER_VERSION: &str = "the manifest is an earlier version";
+
+impl Archive {
+    /// Like [`Self::read_partition_manifest`], but fails if the manifest was deleted or rolled back.
+    pub async fn read_checked_partition_manifest(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Option<PartitionManifest>> {
+        let reads = futures::future::try_join(
+            self.read_epoch_record(partition),
+            self.read_partition_manifest(partition),
+        );
+        let (record, manifest) = Box::pin(reads).await?;
+        let Some(record) = record else { return Ok(manifest) };
+        let is_current =
+            |manifest: &PartitionManifest| record.is_reached_by(EpochRecord::from_manifest(manifest));
+        if manifest.as_ref().is_some_and(is_current) {
+            return Ok(manifest);
+        }
+        // The record bounds only a manifest that is read after it.
+        match self.read_partition_manifest(partition).await? {
+            Some(manifest) if is_current(&manifest) => Ok(Some(manifest)),
+            Some(_) => Err(record.create_error(partition, EARLIER_VERSION)),
+            None => Err(record.create_error(partition, "the manifest does not exist")),
+        }
+    }
+
+    /// Raises the partition's record to `manifest`, which must have been stored. An owner calls this before it serves.
+    /// Fails if `manifest` has a new epoch but derives from a version that was rolled back.
+    pub async fn raise_epoch_record(&self, manifest: &PartitionManifest) -> Result<()> {
+        let (path, raised) = (format_epoch_path(manifest.partition), EpochRecord::from_manifest(manifest));
+        let raise_record = |current: &EpochRecord| match current.is_reached_by(raised) {
+            true => Ok(raised),
+            false if raised.is_reached_by(*current) => Ok(*current),
+            false => Err(current.create_error(manifest.partition, EARLIER_VERSION)),
+        };
+        loop {
+            match self.update_manifest(&path, raise_record).await {
+                Ok(_) => return Ok(()),
+                Err(UpdateError::Archive(ArchiveError::NotFound(_))) => {}
+                Err(UpdateError::Archive(error) | UpdateError::Rejected(error)) => return Err(error),
+            }
+            if self.create_manifest(&path, raised).await? == raised {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The partitions that have an epoch record, and so must have a manifest.
+    pub async fn list_recorded_partitions(&self) -> Result<Vec<PartitionId>> {
+        Ok(self.list_paths(EPOCH_DIRECTORY).await?.iter().filter_map(|path| parse_epoch_path(path)).collect())
+    }
+
+    pub(super) async fn read_epoch_record(&self, partition: PartitionId) -> Result<Option<EpochRecord>> {
+        self.read_manifest(&format_epoch_path(partition)).await
+    }
+}
