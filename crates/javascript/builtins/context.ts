@@ -18,6 +18,8 @@ export interface Handler {
   readonly callId: number | undefined;
   /** `callId` if the call is read-only, so that the runtime refuses the handler's effects. */
   readonly readOnlyCallId: number | undefined;
+  /** The number of entity calls in the chain that led to the handler's event. */
+  readonly callDepth: number;
   /** `undefined` if the response is `null`. */
   respond: Responder | undefined;
   /** The turn in which the response was queued. */
@@ -52,6 +54,7 @@ export const turnHandlers: Handler[] = [];
 
 let currentContext: Context | undefined;
 let attributedWriteCount = 0;
+let eventCallDepth = 0;
 /** What `host.getReadOnlyCall` returned at the start of the turn, and what it would return now. */
 let eventReadOnlyCallId: number | undefined;
 let currentReadOnlyCallId: number | undefined;
@@ -62,6 +65,7 @@ export function enterSession(session: Session): void {
 
 export function beginHandlerTracking(): void {
   currentTurnId++;
+  eventCallDepth = host.getCallDepth();
   eventReadOnlyCallId = currentReadOnlyCallId = host.getReadOnlyCall();
 }
 
@@ -89,6 +93,7 @@ function createHandler(session: Session, callId?: number): Handler {
     session,
     callId,
     readOnlyCallId: callId === eventReadOnlyCallId ? callId : undefined,
+    callDepth: eventCallDepth,
     respond: undefined,
     responseTurnId: undefined,
     isCancelled: false,

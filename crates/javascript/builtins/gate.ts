@@ -1,9 +1,9 @@
 // `blockConcurrencyWhile`. The runtime holds back later events; this module runs the callbacks one at a time.
 
-import { getContext, type Handler, setContext } from "./context.ts";
+import { type Context, getContext, type Handler, setContext } from "./context.ts";
 import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
-import { getSession } from "./session.ts";
+import { getSession, type Session } from "./session.ts";
 
 /** Cloudflare resets an object whose callback takes longer. */
 const DURABLE_OBJECT_TIMEOUT_MS = 30_000;
@@ -25,14 +25,31 @@ export interface Gate extends SectionQueue {
   opened: PromiseWithResolvers<void>;
 }
 
+/** Whether events are blocked, and no unfinished callback has started the code of `context`. */
+export function isContextBlocked({ handler, section }: Context): boolean {
+  const { gate } = handler.session;
+  return gate !== undefined && findOpenSection(gate, section) === undefined;
+}
+
+/** Returns `section` or its nearest ancestor, whichever has not finished. */
+function findOpenSection(gate: Gate, section: Section | undefined): Section | undefined {
+  while (section !== undefined && !gate.sections.has(section)) section = section.parent;
+  return section;
+}
+
+/** Ends each turn after which the events of `session` stay blocked. */
+export function deferBlockedOperations(session: Session): void {
+  for (const [operationId, { context }] of session.operations ?? [])
+    if (isContextBlocked(context)) host.excludeFromEventBlock(operationId);
+}
+
 export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
   const session = getSession();
   const context = getContext();
   host.setEventsBlocked(true);
   const gate: Gate = (session.gate ??= { sections: new Set(), opened: Promise.withResolvers() });
 
-  let parent = context.section;
-  while (parent !== undefined && !gate.sections.has(parent)) parent = parent.parent;
+  const parent = findOpenSection(gate, context.section);
   const section: Section = { handler: context.handler, parent };
   const queue = parent ?? gate;
   const predecessor = queue.tail;
@@ -47,7 +64,8 @@ export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T>
       host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);
     return await callback();
   } catch (error) {
-    abortInstance(error);
+    // The refusal of a read-only call's write fails that call alone, as it does outside a callback.
+    if (!host.hasRefusedEffect()) abortInstance(error);
     throw error;
   } finally {
     finished.resolve(section.tail);

@@ -168,8 +168,8 @@ export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConst
   const hasWritten = (handler: Handler): boolean => handler.firstWriteIndex !== undefined;
   if (hasWrites && !hasRunConstructor && !failures.causes.keys().some(hasWritten)) return;
   // Without writes this only ends the write transaction that a failed statement may have opened.
+  if (!hasWrites) return host.rollBackFailedWrites();
   host.rollBack();
-  if (!hasWrites) return;
   const hasFailedCall = failures.causes.keys().some(({ callId }) => callId !== undefined);
   for (const handler of turnHandlers) {
     const description =

@@ -47,6 +47,7 @@ export interface Host {
   // transaction.rs
   rejectOtherInstance(): never;
   rollBack(): void;
+  rollBackFailedWrites(): void;
   startSync(): number;
   beginSavepoint(): void;
   releaseSavepoint(): void;
@@ -95,11 +96,14 @@ export interface Host {
   deleteAll(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
-  callEntity(className: string, name: string, method: string, json: string): number;
+  callEntity(className: string, name: string, method: string, json: string, callDepth: number): number;
+  getCallDepth(): number;
   startTimer(delayMs: number): number;
   cancelOperation(operationId: number): void;
   setEventsBlocked(isBlocked: boolean): void;
+  excludeFromEventBlock(operationId: number): void;
   getReadOnlyCall(): number | undefined;
+  hasRefusedEffect(): boolean;
   setReadOnlyCall(callId: number | undefined): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
 

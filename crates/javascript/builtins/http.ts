@@ -5,7 +5,7 @@ import { TextEncoder } from "./encoding.ts";
 import { AbortController, AbortSignal } from "./events.ts";
 import { makeImmutable } from "./headers.ts";
 import { host } from "./host.ts";
-import { getSession } from "./session.ts";
+import { getSession, rejectOnAbort } from "./session.ts";
 import { type PairsSource, URL } from "./url.ts";
 import { convertToOptions, convertToText, defineTag, rejectFeature } from "./web-idl.ts";
 import type { WebSocket } from "./web-socket.ts";
@@ -279,11 +279,7 @@ export async function fetchFromEntity(
 /** Rejects as soon as `signal` aborts, and then calls `cancel`. */
 export function raceWithSignal<T>(promise: Promise<T>, signal: AbortSignal, cancel?: () => void): Promise<T> {
   return new Promise((resolve, reject) => {
-    const abort = (): void => {
-      cancel?.();
-      reject(signal.reason);
-    };
-    signal.addEventListener("abort", abort);
+    const abort = rejectOnAbort(signal, reject, cancel);
     void promise.then(resolve, reject).then(() => signal.removeEventListener("abort", abort));
   });
 }

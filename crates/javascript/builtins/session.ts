@@ -106,3 +106,23 @@ export function completeOperation(operationId: number, value: unknown, error: Er
 export function cancelOperation(operationId: number): void {
   if (getSession().operations?.delete(operationId)) host.cancelOperation(operationId);
 }
+
+/**
+ * Adds a listener to `signal` that calls `cancel` and `reject`, and returns it. The operation must keep `reject`
+ * alive. The listener does not, because a discarded operation's promise is rejected when its resolvers are freed.
+ */
+export function rejectOnAbort(
+  signal: AbortSignal,
+  reject: (reason: unknown) => void,
+  cancel?: () => void,
+): () => void {
+  const weakReject = new WeakRef(reject);
+  const abort = (): void => {
+    const liveReject = weakReject.deref();
+    if (liveReject === undefined) return;
+    cancel?.();
+    liveReject(signal.reason);
+  };
+  signal.addEventListener("abort", abort);
+  return abort;
+}

@@ -1,6 +1,7 @@
 // Stubs, through which an entity calls another.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
+import { getContext } from "./context.ts";
 import { host, loadModule } from "./host.ts";
 import type { Request, RequestOptions, Response } from "./http.ts";
 import {
@@ -20,7 +21,8 @@ async function callEntity(
 ): Promise<unknown> {
   const json = CLONED_ARGUMENTS_PREFIX + serializeValue(parameters) + CLONED_ARGUMENTS_SUFFIX;
   enterTransaction(getSession());
-  return deserializeValue(await waitForOperation(host.callEntity(className, name, method, json)));
+  const operationId = host.callEntity(className, name, method, json, getContext().handler.callDepth);
+  return deserializeValue(await waitForOperation(operationId));
 }
 
 /** `await` and `JSON.stringify` probe for these, which must not become calls. */

@@ -1,8 +1,9 @@
 // Timers. They live in an instance's memory, so only an alarm survives a failover.
 
 import { currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
+import { isContextBlocked } from "./gate.ts";
 import { host } from "./host.ts";
-import { cancelOperation, getSession, type Operation, watchOperation } from "./session.ts";
+import { cancelOperation, getSession, type Operation, rejectOnAbort, watchOperation } from "./session.ts";
 
 type Callback = (...parameters: unknown[]) => unknown;
 
@@ -15,6 +16,8 @@ export interface Timer extends Operation {
   intervalMs: number | undefined;
   dueTimeMs: number;
   operationId: number;
+  /** Keeps the argument of `rejectOnAbort` alive. */
+  reject?: Callback;
 }
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
@@ -62,9 +65,9 @@ function assignOperation(timer: Timer, operationId: number): void {
   watchOperation(operationId, timer);
 }
 
-/** The runtime completes operations in any order. Each completion fires the first timer, which is due too. */
+/** The runtime completes operations in any order. Each completion fires the first unblocked timer, which is due too. */
 function fireFirstTimer(this: Timer): void {
-  const [timer] = getSession().timers as Timer[];
+  const timer = getSession().timers?.find(({ context }) => !isContextBlocked(context)) as Timer;
   if (timer !== this) assignOperation(this, timer.operationId);
   removeTimer(timer);
   const { context, callback, parameters = [], intervalMs } = timer;
@@ -118,10 +121,9 @@ export const scheduler = {
       const signal = options?.signal;
       signal?.throwIfAborted();
       const timerId = setTimeout(resolve, delayMs);
-      signal?.addEventListener("abort", () => {
-        clearTimeout(timerId);
-        reject(signal.reason);
-      });
+      if (!signal) return;
+      (timersById.get(timerId) as Timer).reject = reject;
+      rejectOnAbort(signal, reject, () => clearTimeout(timerId));
     });
   },
 };

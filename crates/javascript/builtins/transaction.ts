@@ -100,3 +100,13 @@ export function resumeEmptyQueueWaiter(): boolean {
   if (index >= 0) emptyQueueWaiters.splice(index, 1)[0]?.resume();
   return index >= 0;
 }
+
+/** Fails a turn whose jobs have ended while a savepoint is open. */
+export function rejectOpenSavepoint(): never {
+  const message = "the callback of storage.transaction() may await only storage operations";
+  if (emptyQueueWaiters.length === 0) throw new Error(message);
+  // Nesting the waiting transaction instead would let the open one's rollback undo it after it has resolved.
+  throw new Error(
+    `${message}, and not a transaction that was started outside it, which waits for this one to end`,
+  );
+}

@@ -10,6 +10,7 @@ import {
   setContext,
   trackDirectCall,
 } from "./context.ts";
+import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   endFailureTracking,
   needsInstanceEnd,
@@ -21,7 +22,13 @@ import {
 } from "./handler.ts";
 import { host } from "./host.ts";
 import { isSessionOpen, type Session } from "./session.ts";
-import { clearSavepoints, openSavepoints, recordResumption, resumeEmptyQueueWaiter } from "./transaction.ts";
+import {
+  clearSavepoints,
+  openSavepoints,
+  recordResumption,
+  rejectOpenSavepoint,
+  resumeEmptyQueueWaiter,
+} from "./transaction.ts";
 
 export function beginTurn(): Session {
   if (!trackDirectCall()) beginHandlerTracking();
@@ -55,17 +62,22 @@ function discardJob(): void {
 function postponeJob(context: Context): void {
   const { session } = context.handler;
   if (!isSessionOpen(session)) return discardJob();
-  if (session.postponedJobs === undefined) host.requestTurn(session.id);
+  if (session.postponedJobs === undefined || session.gate !== undefined) host.requestTurn(session.id);
   (session.postponedJobs ??= []).push([context, host.takeJob()]);
 }
 
-function enqueuePostponedJobs(session: Session): void {
-  for (const [context, job] of session.postponedJobs ?? []) enqueueJob(context, job);
-  session.postponedJobs = undefined;
+/** Keeps the jobs that `blockConcurrencyWhile` defers, and returns whether there were others. */
+function enqueuePostponedJobs(session: Session): boolean {
+  const { postponedJobs } = session;
+  if (postponedJobs === undefined) return false;
+  const blockedJobs = postponedJobs.filter(([context]) => isContextBlocked(context));
+  for (const [context, job] of postponedJobs) if (!isContextBlocked(context)) enqueueJob(context, job);
+  session.postponedJobs = blockedJobs.length > 0 ? blockedJobs : undefined;
+  return blockedJobs.length < postponedJobs.length;
 }
 
 function runJobs(session: Session): void {
-  if (session.postponedJobs !== undefined) enqueuePostponedJobs(session);
+  enqueuePostponedJobs(session);
   do {
     for (let context; (context = host.getNextAsyncContext()) !== null;) {
       // A job has no context if top-level code or the garbage collector caused it.
@@ -77,7 +89,7 @@ function runJobs(session: Session): void {
         discardJob();
       }
     }
-  } while (resumeEmptyQueueWaiter());
+  } while (resumeEmptyQueueWaiter() || (openSavepoints.length === 0 && enqueuePostponedJobs(session)));
 }
 
 /** Ends the instance, and returns true, if only cancelled handlers have work left. */
@@ -96,8 +108,7 @@ function endInstanceIfIdle(session: Session): boolean {
 /** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
-  if (openSavepoints.length > 0)
-    throw new Error("the callback of storage.transaction() may await only storage operations");
+  if (openSavepoints.length > 0) rejectOpenSavepoint();
   if (host.hasUnhandledRejections())
     for (const [reason, context] of host.takeUnhandledRejections())
       recordUncaughtError(context?.handler, reason);
@@ -109,6 +120,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   } else if (session.isStale) endInstanceIfIdle(session);
   clearTurn();
 
+  if (session.gate !== undefined) deferBlockedOperations(session);
   if (session.unansweredCallCount > 0 || session.gate !== undefined) return false;
   // No handler is left that could return these.
   session.webSockets?.unboundSockets.clear();

@@ -156,6 +156,16 @@ pub trait Turn {
     /// Needed only where a turn also runs other code, such as a constructor or another call's continuation.
     fn set_read_only_call(&mut self, call_id: Option<CallId>);
 
+    /// Whether the running code belongs to an unanswered read-only call that has attempted an effect.
+    fn has_refused_effect(&mut self) -> bool;
+
+    /// The number of entity calls in the chain that led to the running code. A turn begins with the depth of its
+    /// event's call, or with the value at the start of the operation that has completed.
+    fn get_call_depth(&self) -> u32;
+
+    /// Needed only where a turn also runs another call's continuation.
+    fn set_call_depth(&mut self, call_depth: u32);
+
     /// Begins a transaction if none is open. Call it for each statement, and leave no statement unfinished.
     /// Transactions are controlled through the turn, never through the session.
     fn get_session(&mut self) -> Result<&Session, EntityError>;
@@ -173,6 +183,9 @@ pub trait Turn {
 
     /// Discards the open transaction with its alarm change, events, entity calls, tasks and WebSocket messages.
     fn roll_back(&mut self);
+
+    /// [`Turn::roll_back`] for a transaction in which no write has succeeded. Its syncs still complete.
+    fn roll_back_failed_writes(&mut self);
 
     /// Opens a nested transaction.
     fn begin_savepoint(&mut self) -> Result<(), EntityError>;
@@ -245,6 +258,9 @@ pub trait Turn {
 
     /// While blocked, the instance receives only the completions of operations started since it blocked.
     fn set_events_blocked(&mut self, is_blocked: bool);
+
+    /// Defers the completion of `operation_id` while events are blocked, even if it started during the block.
+    fn exclude_from_event_block(&mut self, operation_id: OperationId);
 
     /// Blocks events as if they had not been blocked before. The instance is reset if it has not unblocked them
     /// after `timeout`.

@@ -260,14 +260,9 @@ impl EntityState {
 
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
-        let last_operation_id =
-            activity.operations.last_key_value().map_or(0, |(operation_id, _)| operation_id.0);
         if let Err(error) = result {
             self.reset_instance(slot, &error);
-        } else if activity
-            .blocked_since_id
-            .is_some_and(|blocked_since_id| last_operation_id < blocked_since_id)
-        {
+        } else if activity.is_blocked_without_operation() {
             if entity.may_request_turn() {
                 activity.block_deadline.get_or_insert_with(|| Instant::now() + TURN_REQUEST_TIMEOUT);
                 return;
@@ -300,6 +295,11 @@ impl EntityState {
         }
         for call in calls.into_values() {
             let had_effect = call.may_have_had_effect(effect_count);
+            let read_only_error = call.read_only_error.map(|error| CallError::from(*error));
+            let error = read_only_error
+                .as_ref()
+                .filter(|_| error.code == ErrorCode::ApplicationError)
+                .unwrap_or(error);
             // A deletion or a replacement of the database ends a durable call too.
             let is_suspended =
                 had_effect && call.durable_run.is_some() && error.code != ErrorCode::CallInterrupted;

@@ -63,6 +63,8 @@ pub(crate) struct PendingOperation {
     pub read_only_call_id: Option<CallId>,
     pub abort_handle: AbortHandle,
     pub kind: OperationKind,
+    /// See [`crate::Turn::exclude_from_event_block`].
+    pub is_outside_event_block: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,6 +126,23 @@ impl Activity {
         (call.fingerprint?.key_hash == key_hash).then_some(call)
     }
 
+    /// Whether an event block, if there is one, admits the completion of `operation_id`.
+    pub fn can_complete_operation(&self, operation_id: OperationId) -> bool {
+        self.blocked_since_id.is_none_or(|blocked_since_id| {
+            operation_id.0 > blocked_since_id
+                && self
+                    .operations
+                    .get(&operation_id)
+                    .is_none_or(|operation| !operation.is_outside_event_block)
+        })
+    }
+
+    /// Whether events are blocked, and the block admits no unfinished operation.
+    pub fn is_blocked_without_operation(&self) -> bool {
+        self.blocked_since_id.is_some()
+            && !self.operations.keys().rev().any(|operation_id| self.can_complete_operation(*operation_id))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.is_empty() && self.operations.is_empty() && !self.is_waiting_for_reservation
     }
@@ -163,9 +182,7 @@ impl Instance {
     pub fn accepts(&self, slot: &Slot, job: &Job) -> bool {
         match (job, self.activity.blocked_since_id) {
             _ if self.activity.is_waiting_for_reservation => false,
-            (Job::Completion(operation_id, _), blocked_since_id) => {
-                operation_id.0 > blocked_since_id.unwrap_or(0)
-            }
+            (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
             (Job::Request(request), None)
                 if request.call_depth > 0 && self.may_be_caller(request.call_depth) =>

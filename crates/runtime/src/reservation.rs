@@ -92,6 +92,7 @@ impl EntityState {
                 read_only_call_id: None,
                 abort_handle: AbortHandle::new_pair().0,
                 kind: OperationKind::Timer,
+                is_outside_event_block: false,
             };
             activity.operations.insert(operation_id, Box::new(operation));
             slot.enqueue(Job::Completion(operation_id, OperationOutput::Timer));

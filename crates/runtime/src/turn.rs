@@ -300,6 +300,7 @@ impl<'a> ActiveTurn<'a> {
                 read_only_call_id: self.read_only_call_id,
                 abort_handle,
                 kind,
+                is_outside_event_block: false,
             }),
         );
         // An async block would have space for `operation` twice.
@@ -363,6 +364,20 @@ impl Turn for ActiveTurn<'_> {
             .set_permissions(SqlPermissions { can_write: call_id.is_none(), ..Default::default() });
     }
 
+    fn has_refused_effect(&mut self) -> bool {
+        self.check_refused_statement();
+        let call = self.read_only_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
+        call.is_some_and(|call| call.read_only_error.is_some())
+    }
+
+    fn get_call_depth(&self) -> u32 {
+        self.call_depth
+    }
+
+    fn set_call_depth(&mut self, call_depth: u32) {
+        self.call_depth = call_depth;
+    }
+
     fn get_session(&mut self) -> Result<&Session, EntityError> {
         match &self.failure {
             Some(failure) => Err(failure.into()),
@@ -393,6 +408,12 @@ impl Turn for ActiveTurn<'_> {
         self.store.roll_back();
         self.savepoints.clear();
         self.discard_effects(0);
+    }
+
+    fn roll_back_failed_writes(&mut self) {
+        let syncs = self.effects.extract_if(.., |effect| matches!(effect, Effect::Sync(..))).collect();
+        self.roll_back();
+        self.effects = syncs;
     }
 
     fn begin_savepoint(&mut self) -> Result<(), EntityError> {
@@ -537,6 +558,12 @@ impl Turn for ActiveTurn<'_> {
         let blocked_since_id = self.activity.blocked_since_id;
         self.activity.blocked_since_id =
             is_blocked.then(|| blocked_since_id.unwrap_or_else(|| self.store.slot.get_host().allocate_id()));
+    }
+
+    fn exclude_from_event_block(&mut self, operation_id: OperationId) {
+        if let Some(operation) = self.activity.operations.get_mut(&operation_id) {
+            operation.is_outside_event_block = true;
+        }
     }
 
     fn restart_event_block(&mut self, timeout: Duration) {

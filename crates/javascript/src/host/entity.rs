@@ -27,10 +27,17 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     // SAFETY: the context is alive.
     unsafe { pindb_quickjs::JS_SetClock(host.get_context().as_ptr(), get_time_ms) };
 
-    host.define("callEntity", |ctx: Ctx<'js>, class: String, name: String, method: String, json: String| {
-        count_outgoing_message(method.len() + json.len());
-        with_turn(&ctx, |turn| Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0))
-    })?;
+    host.define(
+        "callEntity",
+        |ctx: Ctx<'js>, class: String, name: String, method: String, json: String, call_depth: u32| {
+            count_outgoing_message(method.len() + json.len());
+            with_turn(&ctx, |turn| {
+                turn.set_call_depth(call_depth);
+                Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0)
+            })
+        },
+    )?;
+    host.define_native(c"getCallDepth", get_call_depth)?;
     host.define("startTimer", |ctx: Ctx<'js>, delay_ms: f64| {
         with_turn(&ctx, |turn| Ok(turn.start_timer(Duration::from_millis(delay_ms as u64))?.0))
     })?;
@@ -40,15 +47,23 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("setEventsBlocked", |ctx: Ctx<'js>, is_blocked: bool| {
         use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
     })?;
+    host.define("excludeFromEventBlock", |ctx: Ctx<'js>, operation_id: u64| {
+        use_turn(&ctx, |turn| turn.exclude_from_event_block(OperationId(operation_id)))
+    })?;
     host.define_native(c"getReadOnlyCall", get_read_only_call)?;
     host.define("setReadOnlyCall", |ctx: Ctx<'js>, call_id: Option<u64>| {
         use_turn(&ctx, |turn| turn.set_read_only_call(call_id.map(CallId)))
     })?;
+    host.define("hasRefusedEffect", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.has_refused_effect()))?;
     host.define("log", write_log)
 }
 
 fn get_alarm<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     with_raw_turn(call.context, |turn| Ok(convert_optional_integer(call.context, turn.get_alarm_time_ms())))
+}
+
+fn get_call_depth<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    with_raw_turn(call.context, |turn| Ok(call.context.create_number(turn.get_call_depth().into())))
 }
 
 fn get_read_only_call<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

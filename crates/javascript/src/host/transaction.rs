@@ -23,6 +23,9 @@ fn reject_other_instance<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define_native(c"rejectOtherInstance", reject_other_instance)?;
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
+    host.define("rollBackFailedWrites", |ctx: Ctx<'js>| {
+        use_turn(&ctx, |turn| turn.roll_back_failed_writes())
+    })?;
     host.define("startSync", |ctx: Ctx<'js>| with_turn(&ctx, |turn| Ok(turn.start_sync()?.0)))?;
     host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;
     host.define("releaseSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.release_savepoint()))?;

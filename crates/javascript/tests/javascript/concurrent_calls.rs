@@ -145,3 +145,56 @@ async fn function_that_a_failed_call_stores_never_runs_after_not_applied() {
         }
     }
 }
+
+#[tokio::test]
+async fn event_block_defers_the_operations_of_code_outside_its_callback() {
+    let waits = ["scheduler.wait(1)", "this.ctx.storage.sync()", "this.env.Test.getByName('b').readLog()"];
+    for wait in waits {
+        for calls in [
+            "deposit(), block()",
+            "block(), deposit()",
+            "block(), Promise.resolve().then().then().then(deposit)",
+            "new Promise((resolve) => this.ctx.blockConcurrencyWhile(() => resolve(deposit()))), block()",
+        ] {
+            let members = format!(
+                "async run() {{
+                   const deposit = async () => {{ await {wait}; this.append('outside'); }};
+                   const block = () => this.ctx.blockConcurrencyWhile(async () => {{
+                     const [timer] = await this.ctx.blockConcurrencyWhile(() => [scheduler.wait(50)]);
+                     await timer;
+                     this.append('inside');
+                   }});
+                   await Promise.all([{calls}]);
+                   return this.readLog();
+                 }}"
+            );
+            for host in [start_class(&members), start_durable_object(&members)] {
+                let log = call_method(&host, "a", "run").await.unwrap();
+                assert_eq!(log, json!(["inside", "outside"]), "{wait}: {calls}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn failure_without_writes_does_not_reject_another_calls_sync() {
+    let host = start_class(&format!(
+        "{HELPERS} async sync() {{ await this.first.promise; await this.ctx.storage.sync(); }}
+         run() {{ this.first.resolve(); throw new Error('failure'); }}"
+    ));
+    assert_eq!(run_methods(&host, &["sync", "run"]).await[0], None);
+}
+
+#[tokio::test]
+async fn call_keeps_its_depth_when_it_resumes_in_a_deeper_calls_turn() {
+    let host = start_class(
+        "async run() {
+           for (let index = 0; index < 40; index++) {
+             this.waiter = Promise.withResolvers();
+             await Promise.race([this.waiter.promise, this.env.Test.getByName('a').wake()]);
+           }
+         }
+         wake() { this.waiter.resolve(); }",
+    );
+    call_method(&host, "a", "run").await.unwrap();
+}

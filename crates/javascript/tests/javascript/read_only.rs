@@ -21,6 +21,8 @@ async fn every_effect_fails_the_call_and_commits_nothing() {
         "try { this.append(1) } catch {}",
         "this.ctx.storage.transactionSync(() => this.append(1))",
         "await null; this.append(1)",
+        "await this.ctx.blockConcurrencyWhile(() => this.append(1))",
+        "try { this.append(1) } catch { this.ctx.abort() }",
         "await scheduler.wait(1); await scheduler.wait(1); this.append(1)",
         "this.sql.exec('SELECT 1; PRAGMA user_version = 1')",
         "await this.ctx.storage.put('key', 1)",

@@ -141,3 +141,19 @@ async fn memory_of_other_instances_does_not_count_toward_the_heap_limit() {
     });
     assert_eq!(results, vec![Ok(json!(1 << 20)); ENTITY_COUNT]);
 }
+
+#[tokio::test]
+async fn abortable_promise_of_an_aborted_instance_is_rejected_for_other_entities() {
+    for promise in [
+        "this.env.Test.getByName('server').fetch('http://localhost/')",
+        "scheduler.wait(1e6, { signal: new AbortController().signal })",
+    ] {
+        let members = format!(
+            "fetch() {{ return scheduler.wait(1e6); }}
+             async run() {{ await (sharedPromise ??= (setTimeout(() => this.ctx.abort('cancelled'), 50), {promise})); }}"
+        );
+        for result in call_all_entities(&start_host(&members, 10_000), "run").await {
+            assert_contains(&result.unwrap_err().message, "cancelled");
+        }
+    }
+}

@@ -303,3 +303,16 @@ async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
     host.run_sql("Test", "a", "SELECT 1").await.unwrap();
     assert_contains(&call_method(&host, "b", "run").await.unwrap_err().message, "no longer exists");
 }
+
+#[tokio::test]
+async fn transaction_that_awaits_a_later_transaction_names_the_deadlock() {
+    let host = start_class(
+        "run() {
+           const first = this.ctx.storage.transaction(async () => { this.append(1); await second; });
+           const second = this.ctx.storage.transaction(async () => this.append(2));
+           return first;
+         }",
+    );
+    assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "waits for this one to end");
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+}
