@@ -112,7 +112,7 @@ export function cancelOperation(operationId: number): void {
  * alive. The listener does not, because a discarded operation's promise is rejected when its resolvers are freed.
  */
 export function rejectOnAbort(
-  signal: AbortSignal,
+  signal: { reason: unknown; addEventListener(type: "abort", listener: () => void): void },
   reject: (reason: unknown) => void,
   cancel?: () => void,
 ): () => void {
