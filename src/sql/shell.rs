@@ -35,7 +35,8 @@ impl Shell {
     async fn submit_statements(&mut self, statements: &[&str]) -> anyhow::Result<()> {
         for &sql in statements {
             if let Some(control) = parse_transaction_control(sql) {
-                self.transaction.track_control(control)?;
+                // The entity reports the same error when it runs the statement, and then rolls the transaction back.
+                _ = self.transaction.track_control(control);
             }
             self.buffered_statements.push(sql.into());
             if !self.transaction.is_open() {

@@ -100,6 +100,17 @@ impl Stream {
 
     /// Runs `statements` until one fails, and rolls back a transaction that is then still open.
     pub async fn execute_statements(&mut self, statements: &[String]) -> anyhow::Result<SqlResponse> {
+        let is_expired = |error: &pindb_client::Error| error.code.eq_ignore_ascii_case("stream_expired");
+        match self.send_statements(statements).await {
+            // No statement has run, and the next request opens a new stream.
+            Err(error) if error.downcast_ref().is_some_and(is_expired) => {
+                self.send_statements(statements).await
+            }
+            result => result,
+        }
+    }
+
+    async fn send_statements(&mut self, statements: &[String]) -> anyhow::Result<SqlResponse> {
         let baton = self.baton.take();
         let pragmas = if baton.is_none() { &self.setting_pragmas[..] } else { &[] };
         let create_step = |(index, sql): (usize, &String)| {

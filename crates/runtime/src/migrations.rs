@@ -64,9 +64,14 @@ pub(crate) fn run_migrations(
     migrations: &[String],
     first_index: usize,
 ) -> Result<(), CallError> {
-    migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
-        crate::sql::run_migration_script(session, sql).map_err(|error| {
-            CallError::not_applied(ErrorCode::MigrationFailed, format!("migrations[{index}] failed: {error}"))
+    session.run_with_default_settings(|| {
+        migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
+            crate::sql::run_migration_script(session, sql).map_err(|error| {
+                CallError::not_applied(
+                    ErrorCode::MigrationFailed,
+                    format!("migrations[{index}] failed: {error}"),
+                )
+            })
         })
     })
 }
@@ -169,21 +174,30 @@ pub(crate) fn migrate_if_possible(
     }
 }
 
-/// Drops the application's tables and views, and runs its migrations again.
+/// Deletes everything that the application has stored, and runs its migrations again.
 pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(), CallError> {
-    // Virtual tables go before the tables that hold their data.
+    // Virtual tables go before the tables and views that hold their data. Statistics contain samples of rows.
     const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
-        WHERE type <> 'index' AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*' \
-        ORDER BY rootpage <> 0, rowid DESC";
+        WHERE type <> 'index' AND (name NOT GLOB 'sqlite_*' OR name GLOB 'sqlite_stat*') AND name NOT GLOB '_pindb_*' \
+        ORDER BY rootpage <> 0, type <> 'table', rowid DESC";
     let objects: Vec<(String, String)> = session
         .prepare_internal(LIST_OBJECTS)?
         .query_map([], |row| row.try_into())?
         .collect::<Result<_, _>>()?;
     session.run_with_default_settings(|| {
-        session.execute_batch("PRAGMA foreign_keys = OFF")?;
-        objects.iter().try_for_each(|(kind, name)| {
-            session.execute_batch(&format!("DROP {kind} IF EXISTS {}", quote_identifier(name)))
-        })
+        session
+            .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA user_version = 0; PRAGMA application_id = 0")?;
+        objects.iter().try_for_each(|(kind, name)| drop_object(session, kind, name))
     })?;
     run_migrations(session, migrations, 0)
+}
+
+fn drop_object(session: &Session, kind: &str, name: &str) -> rusqlite::Result<()> {
+    let sql = format!("DROP {kind} IF EXISTS {}", quote_identifier(name));
+    session.execute_batch(&sql).or_else(|error| {
+        // SQLite opens an FTS4 table to drop it, which fails if the table's external content no longer exists.
+        let content =
+            error.to_string().strip_prefix("no such table: main.").map(quote_identifier).ok_or(error)?;
+        session.execute_batch(&format!("CREATE TABLE {content} (placeholder); {sql}; DROP TABLE {content}"))
+    })
 }

@@ -13,6 +13,12 @@ unsafe extern "C" {
     /// Has the effect of `BEGIN`.
     pub fn sqlite3_begin_deferred(connection: *mut sqlite3) -> c_int;
 
+    /// Sets the results of `changes()` and `total_changes()`.
+    pub fn sqlite3_set_changes(connection: *mut sqlite3, changes: i64, total_changes: i64);
+
+    /// Whether the open transaction has changed the connection's parsed schema, even in a statement that failed.
+    pub fn sqlite3_has_schema_change(connection: *mut sqlite3) -> c_int;
+
     /// Passes `context`, and the rowid and blob of the last row up to `max_row_id`, to `reader`. A transaction must be
     /// open, and `table` must consist of an `INTEGER PRIMARY KEY` and a blob, with no index.
     pub fn sqlite3_read_blob_row(

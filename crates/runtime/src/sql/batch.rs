@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pindb_storage::{Session, SqlPermissions, split_first_statement, tokenize_sql};
+use pindb_storage::{Session, SqlPermissions, split_first_statement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::json::{parse_value, write_json, write_value};
-use super::statement::create_sql_error;
+use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
 use crate::host::Host;
 use crate::idempotency::{Fingerprint, Progress};
@@ -118,16 +118,6 @@ fn run_statement(
     Ok(())
 }
 
-fn has_only_pragma_assignments(statement: &SqlStatement) -> bool {
-    let tokens: Vec<_> = tokenize_sql(&statement.sql).collect();
-    tokens.split(|token| *token == ";").all(|tokens| match tokens {
-        [] => true,
-        [keyword, tail @ ..] => {
-            keyword.eq_ignore_ascii_case("PRAGMA") && (tail.contains(&"=") || tail.contains(&"("))
-        }
-    })
-}
-
 pub(crate) fn run_batch(
     store: &mut Store<'_>,
     responder: &Responder,
@@ -170,7 +160,9 @@ pub(crate) fn run_batch(
         transaction.check_ended()?;
     }
     // The caller means the setting for its next batches, in which a table rebuild would then delete child rows.
-    if !session.enforces_foreign_keys() && statements.iter().all(has_only_pragma_assignments) {
+    if !session.enforces_foreign_keys()
+        && statements.iter().all(|statement| has_only_pragma_assignments(&statement.sql))
+    {
         return Err(create_sql_error(
             "PRAGMA foreign_keys = OFF lasts only for its batch; send it together with the statements that need it",
         ));

@@ -9,15 +9,13 @@ use crate::CallError;
 pub(crate) fn run_migration_script(session: &Session, script: &str) -> Result<(), CallError> {
     let permissions = session.get_permissions();
     session.set_permissions(SqlPermissions { can_use_savepoints: true, ..permissions });
-    let result = session.run_with_default_settings(|| {
-        let mut transaction = DeclaredTransaction::default();
-        let result = run_statements(session, &mut transaction, script);
-        if transaction.is_open() {
-            // This fails only if the session's transaction has failed as a whole, which `result` reports.
-            _ = session.rollback_savepoint();
-        }
-        result
-    });
+    session.reset_settings();
+    let mut transaction = DeclaredTransaction::default();
+    let result = run_statements(session, &mut transaction, script);
+    if transaction.is_open() {
+        // This fails only if the session's transaction has failed as a whole, which `result` reports.
+        _ = session.rollback_savepoint();
+    }
     session.set_permissions(permissions);
     result
 }

@@ -1,7 +1,7 @@
 //! One client statement: its values, its parameters and its execution.
 
 use bytes::Bytes;
-use pindb_storage::Session;
+use pindb_storage::{Session, tokenize_sql};
 use rusqlite::types::ValueRef;
 use rusqlite::{Row, Statement};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,16 @@ pub struct SqlStatement {
 
 pub(super) fn create_sql_error(message: impl Into<String>) -> CallError {
     CallError::not_applied(ErrorCode::SqlError, message)
+}
+
+pub(super) fn has_only_pragma_assignments(sql: &str) -> bool {
+    let tokens: Vec<_> = tokenize_sql(sql).collect();
+    tokens.split(|token| *token == ";").all(|tokens| match tokens {
+        [] => true,
+        [keyword, tail @ ..] => {
+            keyword.eq_ignore_ascii_case("PRAGMA") && (tail.contains(&"=") || tail.contains(&"("))
+        }
+    })
 }
 
 impl SqlStatement {

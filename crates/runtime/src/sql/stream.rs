@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::checkpoint::Checkpoint;
+use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
 use super::{SqlStatement, SqlValue};
@@ -71,7 +72,35 @@ fn can_keep_changes(failure: &StepError) -> bool {
     })
 }
 
+/// Whether `command` runs no SQL other than pragma assignments.
+fn sets_only_pragmas(command: &SqlCommand) -> bool {
+    match command {
+        SqlCommand::Execute { statement: SqlStatement { sql, .. }, .. } | SqlCommand::ExecuteScript(sql) => {
+            has_only_pragma_assignments(sql)
+        }
+        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => true,
+    }
+}
+
 impl StreamRunner<'_> {
+    /// Fails the last statement of a stream that consists of `steps`, if it only turns foreign keys off. The client means
+    /// the setting for its next streams, in which a table rebuild would then delete child rows.
+    fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) {
+        let is_statement = |step: &SqlStep| {
+            matches!(step.command, SqlCommand::Execute { .. } | SqlCommand::ExecuteScript(_))
+        };
+        if !self.store.session.enforces_foreign_keys()
+            && steps.last().is_some_and(|step| step.command == SqlCommand::Close)
+            && steps.iter().all(|step| sets_only_pragmas(&step.command))
+            && let Some(result) =
+                steps.iter().rposition(is_statement).and_then(|index| self.results.get_mut(index))
+        {
+            let message = "PRAGMA foreign_keys = OFF lasts only for its stream; send it together with the statements \
+                that need it (with drizzle-kit, use the dialect turso)";
+            *result = Some(Err(create_sql_error(message).into()));
+        }
+    }
+
     fn evaluate_condition(&self, condition: &StepCondition) -> bool {
         match condition {
             StepCondition::Succeeded(index) => matches!(self.results.get(*index), Some(Some(Ok(_)))),
@@ -138,11 +167,15 @@ impl StreamRunner<'_> {
     }
 
     fn control_transaction(&mut self, control: TransactionControl, sql: &str) -> Result<(), StepError> {
-        if !self.transaction.is_open() {
-            self.start_time = Instant::now();
-        } else if control == TransactionControl::RollBack {
+        if self.transaction.is_open() && control == TransactionControl::RollBack {
             self.roll_back();
             return Ok(());
+        }
+        if self.transaction.is_aborted {
+            self.transaction.end_aborted(&control)?;
+        }
+        if !self.transaction.is_open() {
+            self.start_time = Instant::now();
         }
         let result = self
             .run_in_transaction(|session, transaction| transaction.execute_control(session, control, sql));
@@ -156,6 +189,7 @@ impl StreamRunner<'_> {
         &mut self,
         action: impl FnOnce(&Session, &mut DeclaredTransaction) -> Result<T, StepError>,
     ) -> Result<T, StepError> {
+        self.transaction.check_not_aborted()?;
         let can_write = !self.read_only && !self.transaction.is_read_only();
         let session = self.store.begin()?;
         session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
@@ -177,7 +211,8 @@ impl StreamRunner<'_> {
             Err(failure)
                 if self.store.get_failure().is_some() || (is_autocommit && !can_keep_changes(&failure)) =>
             {
-                self.transaction = DeclaredTransaction::default();
+                // SQLite would return to autocommit, in which the transaction's later statements commit by themselves.
+                self.transaction.is_aborted = !is_autocommit;
                 Err(StepError { error: self.store.abort(failure.error), ..failure })
             }
             result if is_autocommit => {
@@ -302,6 +337,10 @@ impl EntityState {
             response_bytes: 0,
         };
         let result = request.steps.iter().try_for_each(|step| runner.run_step(step));
+        let is_first_request = has_checkpoint && checkpoint.request_count == 0;
+        if is_first_request && runner.store.get_sequence() == initial_sequence {
+            runner.refuse_unused_foreign_key_pragma(&request.steps);
+        }
         let StreamRunner { store, transaction, start_time, mut results, .. } = runner;
         let sequence = store.get_sequence();
         *has_committed = sequence != initial_sequence;

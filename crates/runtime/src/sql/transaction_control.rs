@@ -67,6 +67,8 @@ pub struct DeclaredTransaction {
     /// The open savepoints, outermost first. `None` is the `BEGIN` below them.
     levels: Vec<Option<String>>,
     read_only: bool,
+    /// Whether SQLite has rolled the transaction back after an error, and the client has not ended it yet.
+    pub(super) is_aborted: bool,
 }
 
 impl DeclaredTransaction {
@@ -131,6 +133,22 @@ impl DeclaredTransaction {
         }
         session.set_declared_transaction(!is_end);
         Ok(self.track_control(control)?)
+    }
+
+    /// Runs `control` in an aborted transaction. Only `ROLLBACK` and a new `BEGIN` succeed.
+    pub(super) fn end_aborted(&mut self, control: &TransactionControl) -> Result<(), CallError> {
+        let is_accepted = matches!(control, TransactionControl::RollBack | TransactionControl::Begin { .. });
+        let result = if is_accepted { Ok(()) } else { self.check_not_aborted() };
+        if is_accepted || self.compute_depth(control) == Ok(0) {
+            *self = Self::default();
+        }
+        result
+    }
+
+    pub(super) fn check_not_aborted(&self) -> Result<(), CallError> {
+        let message =
+            "an earlier error has rolled the transaction back; its statements fail until it is ended";
+        if self.is_aborted { Err(create_sql_error(message)) } else { Ok(()) }
     }
 
     pub(crate) fn has_open_begin(&self) -> bool {

@@ -147,3 +147,19 @@ async fn an_inspection_does_not_interrupt_a_migration_that_has_the_cpu_limit_of_
     let error = tokio::join!(biased; migration, inspection).0.unwrap_err();
     assert!(error.message.contains("CPU time limit of 1500 ms"), "{error}");
 }
+
+#[tokio::test]
+async fn delete_all_resets_the_header_and_drops_indexes_of_external_content() {
+    let host = start_host();
+    let setup = "PRAGMA user_version = 3; PRAGMA application_id = 4; ANALYZE;
+        CREATE VIEW source AS SELECT 1 AS body; CREATE VIRTUAL TABLE search USING fts4(content='source');
+        DROP VIEW source";
+    for replacement in
+        ["CREATE VIEW source AS SELECT 2 AS body", "CREATE VIRTUAL TABLE source USING fts5(body)", ""]
+    {
+        host.run_sql("Counter", "a", &format!("{setup}; {replacement}")).await.unwrap();
+        call_counter(&host, "deleteAll", json!([])).await.expect(replacement);
+        let query = "SELECT name, user_version, application_id FROM sqlite_schema, pragma_user_version, pragma_application_id";
+        assert_eq!(host.run_sql("Counter", "a", query).await.unwrap(), json!([["counter", 0, 0]]));
+    }
+}

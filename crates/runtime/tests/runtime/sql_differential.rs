@@ -133,8 +133,15 @@ async fn interleaved_streams_behave_as_separate_sqlite_connections() {
                 continue;
             }
             history += &format!("{index}: {sql}\n");
+            let was_in_transaction = !connection.is_autocommit();
             let expected = (run_on_sqlite(connection, &sql), !connection.is_autocommit());
-            let actual = (stream.execute_sql(&host, &sql).await.unwrap(), stream.is_in_transaction);
+            let result = stream.execute_sql(&host, &sql).await.unwrap();
+            // Where an error returns SQLite to autocommit, a stream refuses statements until the transaction is ended.
+            if was_in_transaction && matches!(expected, (Err(_), false)) {
+                stream.execute_sql(&host, "DELETE FROM child").await.unwrap().unwrap_err();
+                stream.execute_sql(&host, "ROLLBACK").await.unwrap().unwrap();
+            }
+            let actual = (result, stream.is_in_transaction);
             if expected == (Err(rusqlite::ffi::SQLITE_CONSTRAINT_FOREIGNKEY), true) && !sql.contains("INSERT")
             {
                 // A parent for existing orphans makes the counter negative, which that API does not report.
@@ -319,7 +326,10 @@ async fn an_instance_keeps_its_pragmas_to_itself() {
 async fn schema_queries_list_only_the_tables_of_the_application() {
     let (host, mut stream, connection) =
         (start_host(), Stream::new("a"), Connection::open_in_memory().unwrap());
-    connection.execute_batch(SCHEMA).unwrap();
+    // The three internal tables precede the root page of `counter`.
+    connection
+        .execute_batch(&format!("CREATE TABLE padding (a UNIQUE, b UNIQUE); {SCHEMA}; DROP TABLE padding"))
+        .unwrap();
     host.run_sql("Counter", "a", "CREATE TABLE __kv (key UNIQUE)").await.unwrap();
     for sql in [
         "SELECT name, sql FROM sqlite_master ORDER BY rowid",
@@ -328,6 +338,13 @@ async fn schema_queries_list_only_the_tables_of_the_application() {
         "SELECT name FROM pragma_table_list ORDER BY name",
         "SELECT name FROM pragma_table_list('counter')",
         "SELECT absent FROM sqlite_master",
+        "SELECT * FROM sqlite_master ORDER BY rowid",
+        "SELECT m.*, (SELECT count(*) FROM pragma_table_list(m.name)) FROM sqlite_schema m ORDER BY oid, _rowid_",
+        "SELECT * FROM (SELECT * FROM sqlite_master) NATURAL JOIN sqlite_schema",
+        "SELECT * FROM counter, (sqlite_master JOIN counter AS other)",
+        "SELECT name, oid FROM sqlite_master, (SELECT 7 AS oid)",
+        "VALUES ((SELECT count(*) FROM sqlite_master))",
+        "INSERT INTO counter SELECT count(*) FROM sqlite_master RETURNING value",
         "PRAGMA table_list;",
     ] {
         assert_eq!(stream.execute_sql(&host, sql).await.unwrap(), run_on_sqlite(&connection, sql), "{sql}");
@@ -346,4 +363,66 @@ async fn data_version_changes_only_with_the_commits_of_other_connections() {
         versions.push(streams[0].execute_sql(&host, "PRAGMA data_version").await.unwrap().unwrap());
     }
     assert!(versions[0] == versions[1] && versions[1] != versions[2], "{versions:?}");
+}
+
+#[tokio::test]
+async fn a_rebuild_that_is_split_over_migrations_keeps_child_rows() {
+    let host = start_host_with_tables();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let script = format!("PRAGMA foreign_keys = OFF; {REBUILD}; PRAGMA foreign_keys = ON; {REBUILD}");
+    let class = create_counter_class().with_migration(TABLES);
+    host.runtime
+        .set_application(create_application(script.split(';').fold(class, NativeClass::with_migration)));
+    call_counter(&host, "get", json!([])).await.unwrap();
+    assert_eq!(count_child_rows(&host).await, 2);
+}
+
+#[tokio::test]
+async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
+    let host = start_host();
+    for (script, is_accepted) in [
+        ("PRAGMA foreign_keys = OFF", false),
+        ("PRAGMA foreign_keys = OFF; SELECT 1", true),
+        ("PRAGMA foreign_keys = ON", true),
+    ] {
+        let mut steps = vec![SqlStep::resume_stream(String::new())];
+        let commands = [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
+        steps.extend(commands.map(|command| SqlStep { condition: None, command }));
+        let request = SqlStreamRequest { stream_id: 1, is_in_transaction: false, read_only: false, steps };
+        let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
+        let response = SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap();
+        assert_eq!(response.results[1].as_ref().unwrap().is_ok(), is_accepted, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn no_statement_of_an_aborted_transaction_commits() {
+    let (host, mut stream) = (start_host_with_tables(), Stream::new("a"));
+    for (begin, end, is_end_accepted) in [
+        ("BEGIN", "COMMIT", false),
+        ("SAVEPOINT a", "RELEASE a", false),
+        ("BEGIN", "ROLLBACK", true),
+        ("BEGIN", "BEGIN", true),
+    ] {
+        stream.execute_sql(&host, begin).await.unwrap().unwrap();
+        for sql in ["INSERT INTO item VALUES (12)", "SAVEPOINT b", "RELEASE b", "DELETE FROM child"] {
+            stream.execute_sql(&host, sql).await.unwrap().expect_err(sql);
+        }
+        assert_eq!(stream.execute_sql(&host, end).await.unwrap().is_ok(), is_end_accepted, "{end}");
+        assert_eq!(stream.is_in_transaction, end == "BEGIN");
+        let rows = stream.execute_sql(&host, "SELECT count(*) FROM child").await.unwrap();
+        assert_eq!(rows.unwrap(), [[SqlValue::Integer(2)]], "{end}");
+    }
+}
+
+#[tokio::test]
+async fn changes_counts_the_previous_statement_of_a_trigger() {
+    let host = start_host();
+    let setup = "CREATE TABLE log (count); CREATE VIEW input AS SELECT 1;
+        CREATE TRIGGER record INSTEAD OF INSERT ON input BEGIN
+            DELETE FROM counter WHERE value = 9; INSERT INTO log VALUES (changes());
+        END; UPDATE counter SET value = 1";
+    host.run_sql("Counter", "a", setup).await.unwrap();
+    let rows = host.run_sql("Counter", "a", "INSERT INTO input VALUES (1); SELECT * FROM log").await;
+    assert_eq!(rows.unwrap(), json!([[0]]));
 }

@@ -49,6 +49,12 @@ impl Session {
         result
     }
 
+    /// Restores the default settings. The transaction's later `DROP TABLE` statements still protect child rows if
+    /// foreign keys have been off.
+    pub fn reset_settings(&self) {
+        self.connection_state.update(|state| ConnectionState { settings: Settings::default(), ..state });
+    }
+
     pub(super) fn is_enabled(&self, setting: Setting) -> bool {
         self.connection_state.get().settings.is_enabled(setting)
     }

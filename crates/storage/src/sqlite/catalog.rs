@@ -3,6 +3,8 @@
 //! A schema tool drops every listed table that its model lacks. SQLite cannot filter the rows of its schema table,
 //! but a common table expression takes precedence over a table with the same name.
 
+use std::collections::BTreeSet;
+
 use super::script::{tokenize_sql, unquote_name};
 
 /// Each catalog table, and its column that holds the name of a table.
@@ -21,14 +23,23 @@ pub(crate) fn is_bare_pragma(statement: &str, name: &str) -> bool {
     qualified_name.strip_prefix("main.").unwrap_or(&qualified_name) == name
 }
 
-/// Returns `statement` with its catalog tables filtered, or `None` if it is not a query that names one.
-pub(super) fn filter_catalog(statement: &str) -> Option<String> {
+/// Returns the forms of `statement` with its catalog tables filtered, in order of preference, or none if it reads no
+/// such table. The second form is for a query in which a name of the rowid is also the name of another column.
+pub(super) fn list_filtered_forms(statement: &str) -> impl Iterator<Item = String> {
+    [true, false].into_iter().map_while(|has_rowid| filter_catalog(statement, has_rowid))
+}
+
+fn is_name(token: &str, name: &str) -> bool {
+    (name.len()..=name.len() + 2).contains(&token.len()) && unquote_name(token).eq_ignore_ascii_case(name)
+}
+
+fn filter_catalog(statement: &str, has_rowid: bool) -> Option<String> {
     if is_bare_pragma(statement, "table_list") {
-        return filter_catalog("SELECT * FROM pragma_table_list");
+        return filter_catalog("SELECT * FROM pragma_table_list", has_rowid);
     }
     let mut tokens = tokenize_sql(statement);
     let (prefix, separator, query) = match tokens.next()?.to_ascii_lowercase().as_str() {
-        "select" => ("WITH", "", statement),
+        "select" | "values" | "insert" | "replace" | "update" | "delete" => ("WITH", "", statement),
         "with" => {
             if tokens.clone().next()?.eq_ignore_ascii_case("recursive") {
                 tokens.next();
@@ -38,17 +49,26 @@ pub(super) fn filter_catalog(statement: &str) -> Option<String> {
         }
         _ => return None,
     };
-    let has_token = |name| tokenize_sql(query).any(|token| unquote_name(token).eq_ignore_ascii_case(name));
+    let mut tables = BTreeSet::new();
+    while let Some(token) = tokens.next() {
+        let table = CATALOG_TABLES.iter().find(|(table, _)| is_name(token, table));
+        // A common table expression takes no arguments.
+        tables.extend(table.filter(|_| tokens.clone().next() != Some("(")));
+    }
+    let has_token = |name| tokenize_sql(query).any(|token| is_name(token, name));
     let define_table = |&(table, name_column): &(&str, &str)| {
-        // A common table expression has no implicit rowid.
-        let columns = if has_token("rowid") && !has_token("*") { "*, rowid AS rowid" } else { "*" };
+        // A common table expression has no implicit rowid. `08-catalog-rowid.patch` hides the three columns.
+        let columns = match has_rowid {
+            true if table.starts_with("sqlite_") => "*, rowid AS rowid, rowid AS oid, rowid AS _rowid_",
+            true if has_token("rowid") => "*, rowid AS rowid",
+            _ => "*",
+        };
         let hidden_name = if has_token(KEY_VALUE_TABLE) { "NULL" } else { &format!("'{KEY_VALUE_TABLE}'") };
         format!(
             "{table} AS (SELECT {columns} FROM main.{table} \
              WHERE {name_column} NOT GLOB '_pindb_*' AND {name_column} IS NOT {hidden_name})"
         )
     };
-    let definitions: Vec<_> =
-        CATALOG_TABLES.iter().filter(|(table, _)| has_token(table)).map(define_table).collect();
+    let definitions: Vec<_> = tables.into_iter().map(define_table).collect();
     (!definitions.is_empty()).then(|| format!("{prefix} {}{separator} {query}", definitions.join(", ")))
 }

@@ -19,14 +19,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
-use pindb_sqlite::sqlite3_begin_deferred;
+use pindb_sqlite::{sqlite3_begin_deferred, sqlite3_has_schema_change};
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
 
 use super::blob::{read_blob, write_blob};
-use super::catalog::filter_catalog;
-use super::counters::CounterBaseline;
+use super::catalog::list_filtered_forms;
+use super::counters::{get_counters, set_counters};
 use super::guard::{Guard, READ_ONLY_MESSAGE, StatementTraits, TRANSACTION_MESSAGE, describe_reserved_name};
 use super::heap::get_memory_shortage;
 use super::math::install_math_functions;
@@ -72,7 +72,6 @@ pub(crate) struct EntityConnection {
     internal_statements: StatementCache,
     inner: VfsConnection,
     guard: Arc<Guard>,
-    counters: Arc<CounterBaseline>,
     interrupt_check: Arc<Mutex<Option<InterruptCheck>>>,
     /// The numbers of open application statements and open internal statements.
     open_statement_counts: Cell<[i32; 2]>,
@@ -85,6 +84,10 @@ pub(crate) struct EntityConnection {
     /// How many consecutive transactions have begun with their database's pages cached.
     pub(super) page_reuse_count: Cell<u8>,
     has_run_schema_statement: Cell<bool>,
+    /// Whether SQLite has changed its parsed schema, which it may keep even if the change is undone in the file.
+    has_changed_parsed_schema: Cell<bool>,
+    /// Whether the latest application statement had read-only access, and began before the transaction's first write.
+    must_stay_unchanged: Cell<bool>,
     /// FTS5 keeps changed rows in memory until the commit, so the journal does not show every write.
     has_changed_rows: Cell<bool>,
     has_run_write_statement: Cell<bool>,
@@ -119,7 +122,6 @@ impl EntityConnection {
         Ok(Rc::new(Self {
             application_statements: StatementCache::new(),
             internal_statements: StatementCache::new(),
-            counters: CounterBaseline::install(&inner.sqlite)?,
             inner,
             guard,
             interrupt_check,
@@ -130,6 +132,8 @@ impl EntityConnection {
             cached_version: Cell::new(None),
             page_reuse_count: Cell::new(0),
             has_run_schema_statement: Cell::new(false),
+            has_changed_parsed_schema: Cell::new(false),
+            must_stay_unchanged: Cell::new(false),
             has_changed_rows: Cell::new(false),
             has_run_write_statement: Cell::new(false),
             settings: Cell::default(),
@@ -153,6 +157,7 @@ impl EntityConnection {
         let files = self.inner.get_files();
         self.is_reusable.set(false);
         self.has_run_schema_statement.set(false);
+        self.must_stay_unchanged.set(false);
         self.has_changed_rows.set(false);
         self.has_run_write_statement.set(false);
         self.guard.has_analyzed.store(false, Relaxed);
@@ -167,7 +172,7 @@ impl EntityConnection {
         if !self.is_configured.replace(true) {
             self.configure().map_err(|error| files.explain_error(error))?;
         }
-        self.counters.set_counters(&self.inner.sqlite, counters);
+        self.set_counters(counters);
         self.max_orphan_count.set(None);
         // SQLite has reset the first without recompiling statements. The second would affect internal queries.
         let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
@@ -258,7 +263,7 @@ impl EntityConnection {
 
     /// Records that the latest commit did not change the schema.
     pub fn confirm_schema(&self) {
-        self.is_reusable.set(!self.has_sqlite_transaction());
+        self.is_reusable.set(!self.has_sqlite_transaction() && !self.has_changed_parsed_schema.get());
     }
 
     /// Records that the latest commit did not change the schema, and was published as `version`.
@@ -296,11 +301,11 @@ impl EntityConnection {
     }
 
     pub fn get_counters(&self) -> ChangeCounters {
-        self.counters.get_counters(&self.inner.sqlite)
+        get_counters(&self.inner.sqlite)
     }
 
     pub fn set_counters(&self, counters: ChangeCounters) {
-        self.counters.set_counters(&self.inner.sqlite, counters);
+        set_counters(&self.inner.sqlite, counters);
     }
 
     pub fn execute_internal(self: &Rc<Self>, sql: &str) -> Result<()> {
@@ -350,7 +355,7 @@ impl EntityConnection {
                 }
             }
         };
-        if !permissions.can_write && !compiled.is_read_only {
+        if !permissions.can_write && (!compiled.is_read_only || compiled.traits.calls_writing_function) {
             return Err(create_sql_error(ffi::SQLITE_READONLY, READ_ONLY_MESSAGE));
         }
         if !permissions.can_use_savepoints && compiled.traits.is_savepoint {
@@ -359,13 +364,22 @@ impl EntityConnection {
                 "SAVEPOINT, RELEASE and ROLLBACK TO are not allowed here",
             ));
         }
+        // SQLite counts the instructions between two checks for each statement, so a script of short ones gets none.
+        if self.interrupt_check.lock().as_mut().is_some_and(|check| check()) {
+            if !compiled.is_read_only {
+                // An interrupted write ends its transaction, whenever the interrupt arrives.
+                self.inner.get_files().failure.get_or_init(|| StorageError::TransactionAborted);
+            }
+            return Err(create_sql_error(ffi::SQLITE_INTERRUPT, "interrupted"));
+        }
+        self.must_stay_unchanged.set(!permissions.can_write && !self.has_writes());
         Ok(Some((Statement::new(self, compiled, false), tail)))
     }
 
     /// A query that does not compile with the filter runs without it, and so reports its own errors.
     fn get_or_compile_filtered(self: &Rc<Self>, sql: &str) -> rusqlite::Result<Rc<CompiledStatement>> {
         let filtered =
-            filter_catalog(sql).and_then(|filtered_sql| self.get_or_compile(&filtered_sql, false).ok());
+            list_filtered_forms(sql).find_map(|filtered_sql| self.get_or_compile(&filtered_sql, false).ok());
         filtered.map_or_else(|| self.get_or_compile(sql, false), Ok)
     }
 
@@ -440,18 +454,29 @@ impl EntityConnection {
         !matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE)
     }
 
+    /// After a failed schema statement, SQLite compiles against the schema that the statement would have produced,
+    /// until a statement runs and compares the schema cookie.
+    fn reload_stale_schema(self: &Rc<Self>) {
+        let compare_cookie = || self.prepare_internal("SELECT 1 FROM sqlite_schema")?.exists([]);
+        if self.get_failure().is_none()
+            && let Err(error) = compare_cookie()
+        {
+            self.inner.get_files().failure.get_or_init(|| error.into());
+        }
+    }
+
     pub(super) fn finish_statement(
-        &self,
+        self: &Rc<Self>,
         compiled: &CompiledStatement,
         initial_counters: ChangeCounters,
         is_internal: bool,
     ) {
-        let mut traits = compiled.traits;
+        let (mut traits, has_failed) = (compiled.traits, self.has_statement_failed());
         if !is_internal && self.get_counters().total_changes != initial_counters.total_changes {
             self.has_changed_rows.set(true);
         }
         let is_write = !compiled.is_read_only && (traits.changes_rows || traits.is_drop);
-        if !is_internal && is_write && !self.has_statement_failed() {
+        if !is_internal && is_write && !has_failed {
             self.has_run_write_statement.set(true);
         }
         if !compiled.is_read_only {
@@ -459,11 +484,19 @@ impl EntityConnection {
             traits.invalidates_statements |=
                 std::mem::take(&mut self.guard.traits.lock().invalidates_statements);
         }
-        match is_internal.then_some(initial_counters) {
-            _ if compiled.is_read_only => {}
-            Some(counters) => self.counters.set_counters(&self.inner.sqlite, counters),
-            None if traits.changes_rows && !traits.changes_schema => self.counters.clear_changes(),
-            None => {}
+        if is_internal && !compiled.is_read_only {
+            self.set_counters(initial_counters);
+        }
+        // A virtual table can write through statements of its own, although SQLite reports the outer one as read-only.
+        if !is_internal && self.must_stay_unchanged.take() && self.has_changed_pages() {
+            self.inner.get_files().failure.get_or_init(|| StorageError::Sql(READ_ONLY_MESSAGE.into()));
+        }
+        // SAFETY: The handle belongs to an open connection.
+        if unsafe { sqlite3_has_schema_change(self.inner.sqlite.handle()) } != 0 {
+            self.has_changed_parsed_schema.set(true);
+            if has_failed && traits.changes_schema {
+                self.reload_stale_schema();
+            }
         }
         if traits.changes_schema {
             self.has_run_schema_statement.set(true);

@@ -32,6 +32,7 @@ const UNRESTRICTED_PRAGMAS: &[&str] = &[
     "table_xinfo",
     "user_version",
 ];
+const HEADER_PRAGMAS: &[&str] = &["application_id", "user_version"];
 const READABLE_PRAGMAS: &[&str] = &[
     "auto_vacuum",
     "collation_list",
@@ -96,6 +97,8 @@ pub(crate) struct StatementTraits {
     pub is_savepoint: bool,
     pub is_savepoint_rollback: bool,
     pub changes_rows: bool,
+    /// SQLite reports a `SELECT` as read-only even if it calls `optimize()` of FTS3, which rewrites the index.
+    pub calls_writing_function: bool,
     pub changes_schema: bool,
     /// Whether the result columns of other statements can change.
     pub invalidates_statements: bool,
@@ -147,6 +150,9 @@ impl Guard {
                 traits.changes_schema = true;
                 self.has_analyzed.store(true, Relaxed);
             }
+            Function { function_name } if function_name.eq_ignore_ascii_case("optimize") => {
+                traits.calls_writing_function = true;
+            }
             Savepoint { operation, .. } => {
                 traits.is_savepoint = true;
                 traits.is_savepoint_rollback = operation == TransactionOperation::Rollback;
@@ -178,6 +184,12 @@ fn check_application_action(context: &AuthContext<'_>) -> Result<Authorization, 
         }
         Attach { .. } | Detach { .. } => Err("ATTACH and DETACH are not allowed".into()),
         Transaction { .. } => Err(TRANSACTION_MESSAGE.into()),
+        // The header of the temporary database belongs to the connection.
+        Pragma { pragma_name, pragma_value: Some(_) }
+            if context.database_name == Some("temp") && contains_name(HEADER_PRAGMAS, pragma_name) =>
+        {
+            Err(format!("PRAGMA {pragma_name} cannot be changed in the temporary database"))
+        }
         Pragma { pragma_name, pragma_value } => check_pragma(pragma_name, pragma_value.is_some()),
         Function { function_name } if contains_name(FORBIDDEN_FUNCTIONS, function_name) => {
             Err(format!("the function {function_name} is not allowed"))

@@ -115,6 +115,8 @@ fn connection_state_cannot_be_changed() {
             "CREATE TRIGGER temp.a AFTER INSERT ON t BEGIN SELECT 1; END",
             "CREATE VIRTUAL TABLE temp.a USING fts5 (n)",
             "ANALYZE temp",
+            "PRAGMA temp.user_version = 1",
+            "PRAGMA \"TEMP\".Application_Id(1)",
         ],
     );
     for setting in [
@@ -236,5 +238,62 @@ fn permissions_apply_to_cached_statements() {
         session.set_permissions(SqlPermissions { can_write: false, can_use_savepoints: false });
         assert!(session.execute_batch(sql).is_err(), "{sql}");
         session.execute_batch("SELECT * FROM t").unwrap();
+    }
+}
+
+#[test]
+fn a_read_only_query_cannot_optimize_a_full_text_index() {
+    let schema = "CREATE VIRTUAL TABLE notes USING fts4 (body); INSERT INTO notes VALUES ('a');
+        CREATE VIEW source AS SELECT rowid AS rowid, optimize(notes) AS body FROM notes LIMIT 1;
+        CREATE VIRTUAL TABLE indirect USING fts4 (body, content='source')";
+    let entity = TestEntity::with_sql(&create_storage(8 << 20), schema);
+    entity.execute("INSERT INTO notes VALUES ('b')").unwrap();
+    for sql in ["SELECT OPTIMIZE(notes) FROM notes LIMIT 1", "SELECT * FROM source", "SELECT * FROM indirect"]
+    {
+        let session = entity.begin();
+        session.set_permissions(SqlPermissions { can_write: false, can_use_savepoints: false });
+        assert!(session.execute_batch(sql).is_err() || session.get_failure().is_some(), "{sql}");
+        assert!(!matches!(session.prepare_commit(), Ok(Some(_))), "{sql}");
+    }
+    entity.execute("SELECT optimize(notes) FROM notes LIMIT 1").unwrap();
+}
+
+#[test]
+fn case_sensitive_like_affects_only_its_own_session() {
+    let storage = create_storage(8 << 20);
+    let atlas = TestEntity::with_sql(&storage, "CREATE VIRTUAL TABLE areas USING rtree (id, low, high)");
+    let schema = "CREATE TABLE names (name TEXT UNIQUE); INSERT INTO names VALUES ('Ada'), ('ada')";
+    let [first, second] = [(); 2].map(|()| TestEntity::with_sql(&storage, schema));
+    for (entity, write) in [(&atlas, "INSERT INTO areas VALUES (1, 0, 1)"), (&first, "")] {
+        let session = entity.begin();
+        session.execute_batch(&format!("{write}; PRAGMA case_sensitive_like = ON")).unwrap();
+        assert_eq!(query_session(&session, "SELECT 'a' LIKE 'A'").unwrap(), [[0.into()]]);
+        entity.commit(&session).unwrap();
+        assert_eq!(second.query_integer("SELECT count(*) FROM names WHERE name LIKE 'ada%'"), 2);
+    }
+    second.execute("CREATE INDEX partial ON names (name) WHERE name LIKE 'a%'").unwrap();
+}
+
+#[test]
+fn a_failed_schema_statement_leaves_the_schema_unchanged() {
+    const INSERT: &str = "INSERT INTO users VALUES (1, 2, 3)";
+    let storage = create_storage(8 << 20);
+    let schema = "CREATE TABLE users (id, name, email); CREATE VIEW names AS SELECT name FROM users";
+    let [first, second] = [(); 2].map(|()| TestEntity::with_sql(&storage, schema));
+    for sql in [
+        "ALTER TABLE users DROP COLUMN name",
+        "ALTER TABLE users ADD COLUMN age DEFAULT 0 CHECK (age > 0)",
+        "CREATE VIRTUAL TABLE search USING fts5 (body, tokenize = absent)",
+    ] {
+        for next_sql in ["", INSERT] {
+            let session = first.begin();
+            session.execute_batch(INSERT).unwrap();
+            session.execute_batch(sql).unwrap_err();
+            session.execute_batch(next_sql).expect(sql);
+            first.commit(&session).unwrap();
+            drop(session);
+            second.execute(INSERT).expect(sql);
+            second.assert_integrity();
+        }
     }
 }

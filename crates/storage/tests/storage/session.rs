@@ -226,3 +226,27 @@ fn commit_omits_an_unchanged_header_page_and_sqlite_keeps_its_cache() {
     assert_eq!(entity.query_integer("PRAGMA data_version"), data_version);
     assert_eq!(entity.query_integer("SELECT data FROM items"), 5);
 }
+
+#[test]
+fn short_statements_and_long_function_calls_can_be_interrupted() {
+    let entity = TestEntity::new(&create_storage(1 << 20));
+    let [text, pattern] = [40_000, 20_000].map(|length| format!("printf('%.*c', {length}, 'a')"));
+    for sql in [
+        (0..10).map(|index| format!("SELECT {index}")).collect::<Vec<_>>().join(";"),
+        format!("SELECT instr({text}, {pattern} || 'b')"),
+        format!("SELECT replace({text}, {pattern} || 'b', '')"),
+        format!("SELECT {text} LIKE '%' || {pattern} || 'b'"),
+        format!("SELECT {text} GLOB '*' || {pattern} || 'b'"),
+        format!("SELECT ltrim({text}, upper({pattern}) || 'a')"),
+        format!("SELECT rtrim({text}, upper({pattern}) || 'a')"),
+        "SELECT length(randomblob(2e6)) FROM json_each('[1, 2, 3, 4, 5, 6, 7, 8]')".into(),
+    ] {
+        let (session, mut check_count) = (entity.begin(), 0);
+        session.set_interrupt_check(Some(Box::new(move || {
+            check_count += 1;
+            check_count > 5
+        })));
+        let error = session.execute_batch(&sql).expect_err(&sql);
+        assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::OperationInterrupted), "{sql}");
+    }
+}
