@@ -135,13 +135,14 @@ impl HeapUsage {
             self.limit_poll_interval(0);
         }
         let excess_bytes = self.excess_bytes.load(Relaxed).saturating_add(byte_count);
-        let is_granted = excess_bytes <= MAX_EXCESS_BYTES;
-        if is_granted {
+        if excess_bytes <= MAX_EXCESS_BYTES {
             self.excess_bytes.store(excess_bytes, Relaxed);
-        } else {
-            self.mark_corrupt();
+            return true;
         }
-        is_granted
+        self.mark_corrupt();
+        let context = self.context.load(Relaxed);
+        // SAFETY: see `set_context`. Only the thread that runs the isolate calls this.
+        !context.is_null() && unsafe { pindb_quickjs::JS_DeferAllocationFailure(context) }
     }
 
     /// Leaves enough memory for the error that stops the isolate.

@@ -11,6 +11,10 @@ unsafe extern "C" {
     /// Makes the interrupt handler run after at most `max_step_count` further calls and loop iterations.
     pub fn JS_LimitInterruptCounter(context: *mut JSContext, max_step_count: c_int);
 
+    /// Returns whether the allocator must grant a request that it would refuse, because the compiler is running. The
+    /// compiler then throws at its next token.
+    pub fn JS_DeferAllocationFailure(context: *mut JSContext) -> bool;
+
     /// Returns the current async context. It is initially `undefined`, and each job sets it to its own.
     pub fn JS_GetAsyncContext(context: *mut JSContext) -> JSValue;
 
