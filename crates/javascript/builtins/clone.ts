@@ -45,6 +45,13 @@ interface Encoder {
 /** The decoded objects by index, and their buffers by id. */
 type DecodedObjects = unknown[] & { buffers?: ArrayBuffer[] };
 
+/** An array, object, `Map` or `Set` whose `fields` from `nextIndex` on are not yet decoded. */
+interface OpenContainer {
+  fields: Node[];
+  nextIndex: number;
+  addItem(item: unknown, index: number): void;
+}
+
 /** The index of an object, the name of one of its properties, and the value. */
 type Property = [index: number, key: string, node: Node];
 
@@ -134,7 +141,20 @@ function encodeNode(value: unknown, encoder: Encoder): Node {
   return encodeItems("Object", Object.entries(value).flat());
 }
 
+/** Decodes without recursion, so that every value that could be encoded can be read. */
 function decodeNode(node: Node, objects: DecodedObjects): unknown {
+  const containers: OpenContainer[] = [];
+  const value = createValue(node, objects, containers);
+  for (let container; (container = containers.at(-1));) {
+    const index = container.nextIndex++;
+    if (index === container.fields.length) containers.pop();
+    else container.addItem(createValue(container.fields[index], objects, containers), index);
+  }
+  return value;
+}
+
+/** Returns the value of `node`. A container is returned empty, and is appended to `containers`. */
+function createValue(node: Node, objects: DecodedObjects, containers: OpenContainer[]): unknown {
   if (!Array.isArray(node)) return node;
   const [tag, ...fields] = node;
   const [first, second, third] = fields as string[];
@@ -142,10 +162,15 @@ function decodeNode(node: Node, objects: DecodedObjects): unknown {
     objects.push(object);
     return object;
   };
-  const decodeFields = (): unknown[] => fields.map((field) => decodeNode(field, objects));
+  const decodeItems = (addItem: OpenContainer["addItem"]): void => {
+    containers.push({ fields, nextIndex: 0, addItem });
+  };
   const decodePairs = (addPair: (key: unknown, value: unknown) => void): void => {
-    const items = decodeFields();
-    for (let index = 0; index < items.length; index += 2) addPair(items[index], items[index + 1]);
+    let key: unknown;
+    decodeItems((item, index) => {
+      if (index % 2 === 0) key = item;
+      else addPair(key, item);
+    });
   };
 
   switch (tag) {
@@ -158,7 +183,7 @@ function decodeNode(node: Node, objects: DecodedObjects): unknown {
     case "reference":
       return objects[Number(first)];
     case "Date":
-      return registerObject(new Date(decodeFields()[0] as number));
+      return registerObject(new Date(decodeNode(fields[0], objects) as number));
     case "RegExp":
       return registerObject(new RegExp(first, second));
     case "Error": {
@@ -169,15 +194,16 @@ function decodeNode(node: Node, objects: DecodedObjects): unknown {
     }
     case "Array": {
       const array = registerObject<unknown[]>([]);
-      for (const field of fields) {
+      decodeItems((item, index) => {
+        const field = fields[index];
         if (Array.isArray(field) && field[0] === "undefined" && field[1] === "hole") array.length++;
-        else array.push(decodeNode(field, objects));
-      }
+        else array.push(item);
+      });
       return array;
     }
     case "Set": {
       const set = registerObject(new Set());
-      for (const item of decodeFields()) set.add(item);
+      decodeItems((item) => set.add(item));
       return set;
     }
     case "Map": {

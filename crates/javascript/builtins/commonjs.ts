@@ -10,15 +10,24 @@ type ModuleBody = (exports: unknown, require: (specifier: string) => unknown, mo
 
 const modules = new Map<string, Module>();
 
+/** Returns the result of `require` for an ES module. Its properties follow the module's variables. */
+function createLiveExports(namespace: object): object {
+  const exports = {};
+  for (const key of Object.getOwnPropertyNames(namespace))
+    Object.defineProperty(exports, key, {
+      enumerable: true,
+      get: (): unknown => Reflect.get(namespace, key),
+    });
+  return "__esModule" in exports ? exports : Object.defineProperty(exports, "__esModule", { value: true });
+}
+
 export function requireModule(name: string): unknown {
   const loadedModule = modules.get(name);
   if (loadedModule !== undefined) return loadedModule.exports;
 
   const namespace = host.importModule(name);
   const isCommonJs = host.isCommonJs(name);
-  const module: Module = {
-    exports: isCommonJs ? {} : Object.defineProperty({ ...namespace }, "__esModule", { value: true }),
-  };
+  const module: Module = { exports: isCommonJs ? {} : createLiveExports(namespace) };
   // In a cycle, the inner `require` returns the exports that exist so far.
   modules.set(name, module);
   try {

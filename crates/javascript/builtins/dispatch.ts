@@ -9,7 +9,12 @@ import { abortInstance } from "./errors.ts";
 import { continueHandler, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
 import { parseExactJson, queueResult } from "./json.ts";
-import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX, FETCH_METHOD } from "./namespace.ts";
+import {
+  CLONED_ARGUMENTS_PREFIX,
+  CLONED_ARGUMENTS_SUFFIX,
+  FETCH_METHOD,
+  isClonedArguments,
+} from "./namespace.ts";
 import { completeOperation, getSession, type Instance, type Session } from "./session.ts";
 import { EntityState } from "./state.ts";
 import { beginTurn, finishTurn } from "./turn.ts";
@@ -82,7 +87,7 @@ export function handleDirectResult(
 
 /** `json` may have a tagged object or an integer that a double cannot hold. */
 export function handleUnparsedCall(callId: number, method: string, json: string): boolean {
-  if (!json.startsWith(CLONED_ARGUMENTS_PREFIX)) {
+  if (!isClonedArguments(json)) {
     const handler = (instance: Instance): unknown => invokeMethod(instance, method, parseExactJson(json));
     return runEvent(callId, handler, queueResult);
   }

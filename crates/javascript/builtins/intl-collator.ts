@@ -27,7 +27,7 @@ export class Collator {
       sensitivity,
       ignorePunctuation,
     );
-    this.#compare = (left, right) => compare(`${left}`, `${right}`);
+    this.#compare = (left, right) => compare(`${left}`.toWellFormed(), `${right}`.toWellFormed());
     this.#options = {
       locale,
       usage: "sort",
@@ -62,11 +62,12 @@ export function localeCompare(left: unknown, right: unknown, locales?: unknown, 
 }
 
 function changeCase(text: unknown, locales: unknown, isUpper: boolean): string {
-  return localeHost.changeCase(
-    getCanonicalLocales(locales)[0] ?? DEFAULT_LOCALE,
-    convertReceiver(text),
-    isUpper,
-  );
+  const locale = getCanonicalLocales(locales)[0] ?? DEFAULT_LOCALE;
+  // An unpaired surrogate cannot be passed to the host, and has no case.
+  return convertReceiver(text)
+    .split(/(\p{Surrogate})/u)
+    .map((part, index) => (index % 2 === 0 ? localeHost.changeCase(locale, part, isUpper) : part))
+    .join("");
 }
 
 export function toLocaleLowerCase(text: unknown, locales?: unknown): string {

@@ -1,8 +1,10 @@
-// The JSON of arguments and results. A blob is `{"$base64": "…"}`, and a `bigint` is an exact integer literal.
+// The JSON of arguments and results. A blob is `{"$base64": "…"}`, a number that is not finite is `{"$float": "…"}`, and a
+// `bigint` is an exact integer literal.
 
 import { host, viewBytes } from "./host.ts";
 
 const createRawJson = Reflect.get(JSON, "rawJSON") as (text: string) => unknown;
+const NON_FINITE_NAMES: unknown[] = ["Infinity", "-Infinity", "NaN"];
 
 function reviveValue(_key: string, value: unknown, context?: { source: string }): unknown {
   if (
@@ -15,13 +17,16 @@ function reviveValue(_key: string, value: unknown, context?: { source: string })
     const isDouble = Math.abs(value) > 2 ** 64 && String(value) === context.source;
     return isDouble ? value : BigInt(context.source);
   }
-  if (typeof value === "object" && value !== null && "$base64" in value && Object.keys(value).length === 1) {
+  if (typeof value !== "object" || value === null) return value;
+  if ("$base64" in value && Object.keys(value).length === 1)
     return Uint8Array.fromBase64(value.$base64 as string).buffer;
-  }
+  if ("$float" in value && Object.keys(value).length === 1 && NON_FINITE_NAMES.includes(value.$float))
+    return Number(value.$float);
   return value;
 }
 
 export function replaceValue(_key: string, value: unknown): unknown {
+  if (typeof value === "number" && !Number.isFinite(value)) return { $float: String(value) };
   // Without an exponent, clients would read such a double as an exact integer, and its last digits are not exact.
   if (Number.isInteger(value) && !Number.isSafeInteger(value))
     return createRawJson((value as number).toExponential());

@@ -7,6 +7,11 @@ import { getSession } from "./session.ts";
 export const CLONED_ARGUMENTS_PREFIX = '[{"$clone":';
 export const CLONED_ARGUMENTS_SUFFIX = "}]";
 
+/** Tells a stub's arguments from a client's object whose first key is `$clone`. */
+export function isClonedArguments(json: string): boolean {
+  return /^\[\{"\$clone":\[\d+,\["(Array|Object)"/.test(json);
+}
+
 /** The method through which a stub reaches the `fetch` handler. */
 export const FETCH_METHOD = "$fetch";
 

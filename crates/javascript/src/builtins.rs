@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use crate::bundler::strip_types;
+use crate::bundler::{ClassFields, strip_types};
 
 pub(crate) const BUILTIN_PREFIX: &str = "pindb:builtins/";
 pub(crate) const DISPATCH_MODULE: &str = "pindb:builtins/dispatch.ts";
@@ -25,7 +25,9 @@ pub(crate) static BUILTINS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "intl-number" "locale-methods" "remote-errors" "stub" "web-idl"
     );
     modules
-        .map(|(name, text)| (name, strip_types(name, text).expect("built-in modules compile").source))
+        .map(|(name, text)| {
+            (name, strip_types(name, text, ClassFields::Define).expect("built-in modules compile").source)
+        })
         .into()
 });
 

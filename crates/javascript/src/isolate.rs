@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pindb_runtime::{Answer, EntityError, Event, Turn};
-use rquickjs::Object;
+use rquickjs::{CatchResultExt, Object};
 
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
 use crate::dispatch::{Dispatcher, call_export};
@@ -107,13 +107,24 @@ impl Isolate {
     pub fn define_facades(program: &Program) -> Result<(), EntityError> {
         Self::create_empty(program)?.engine.enter(begin_startup(), |ctx| {
             let commonjs = host::import_module(ctx, COMMONJS_MODULE)?;
-            for name in program.modules.list_facade_targets() {
-                program.modules.define_facade(
-                    name,
-                    &call_export::<Vec<String>>(&commonjs, "listNamedExports", (name,))?,
-                );
+            let define_facade = |name: &str| {
+                let export_names = call_export::<Vec<String>>(&commonjs, "listNamedExports", (name,))?;
+                program.modules.define_facade(name, &export_names);
+                Ok(())
+            };
+            let (mut targets, mut previous_count) = (program.modules.list_facade_targets(), None);
+            loop {
+                targets.retain(|name| define_facade(name).catch(ctx).is_err());
+                if targets.is_empty() || previous_count.replace(targets.len()) == Some(targets.len()) {
+                    return targets.into_iter().try_for_each(define_facade);
+                }
+                // A target may need a global that an ES module defines. Modules that need a missing facade fail here.
+                for name in program.modules.list_es_modules() {
+                    let evaluation =
+                        host::declare_importer(ctx, name).and_then(|module| module.eval()?.1.finish::<()>());
+                    drop(evaluation.catch(ctx));
+                }
             }
-            Ok(())
         })
     }
 

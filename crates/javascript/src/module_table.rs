@@ -84,6 +84,12 @@ impl ModuleTable {
             .collect()
     }
 
+    /// Lists the application's ES modules.
+    pub fn list_es_modules(&self) -> BTreeSet<&str> {
+        let names = self.0.keys().map(String::as_str);
+        names.filter(|name| !name.starts_with("pindb:") && !self.is_commonjs(name)).collect()
+    }
+
     pub fn define_facade(&self, name: &str, export_names: &[String]) {
         let mut source = format!(
             "import {{ getDefaultExport, requireModule }} from \"{EXACT_NAME_PREFIX}{COMMONJS_MODULE}\";\n\

@@ -1,7 +1,7 @@
 //! Keeps deeply nested source text from overflowing a stack, which would abort the process.
 //!
-//! oxc's parser and visitors recurse without a limit. They run on a large stack, and only on input that has
-//! passed one of the checks below.
+//! oxc's parser and visitors recurse without a limit. They run on a stack that is large enough for their input, and
+//! only on input that has passed one of the checks below.
 
 use oxc::ast::ast::{Expression, Program, Statement, TSType};
 use oxc::ast_visit::{Visit, walk};
@@ -15,10 +15,35 @@ use crate::engine::MAX_STACK_BYTES;
 const MAX_NESTING_DEPTH: usize = 20_000;
 /// Only the pages that are touched cost memory.
 const PARSER_STACK_BYTES: usize = 256 << 20;
+/// An upper bound on the stack that oxc's parser uses for one level without a bracket.
+const STACK_BYTES_PER_TOKEN: usize = 2 << 10;
 
 pub(crate) fn run_on_parser_stack<T: Send>(body: impl FnOnce() -> T + Send) -> std::io::Result<T> {
+    run_on_stack(PARSER_STACK_BYTES, body)
+}
+
+/// Runs `parse` on a stack that suffices even if every operator and keyword of `text` begins a level.
+pub(crate) fn run_on_stack_for_source<T: Send>(
+    name: &str,
+    text: &str,
+    parse: impl FnOnce() -> Result<T, BundleError> + Send,
+) -> Result<T, BundleError> {
+    const KEYWORDS: [&str; 17] = [
+        "await", "delete", "do", "else", "export", "extends", "for", "if", "keyof", "new", "readonly",
+        "typeof", "unique", "void", "while", "with", "yield",
+    ];
+    let operator_count = text.bytes().filter(|byte| b"!~+-*=?:<@.".contains(byte)).count();
+    let words = text.split(|character: char| !character.is_ascii_alphabetic());
+    let token_count = operator_count + words.filter(|word| KEYWORDS.contains(word)).count();
+    run_on_stack(PARSER_STACK_BYTES + token_count * STACK_BYTES_PER_TOKEN, parse).map_err(|error| {
+        let message = format!("cannot reserve the parser's stack for {token_count} operators: {error}");
+        BundleError::Module { location: name.to_owned(), message }
+    })?
+}
+
+fn run_on_stack<T: Send>(stack_bytes: usize, body: impl FnOnce() -> T + Send) -> std::io::Result<T> {
     std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn_scoped(scope, body)?;
+        let thread = std::thread::Builder::new().stack_size(stack_bytes).spawn_scoped(scope, body)?;
         Ok(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     })
 }

@@ -1,9 +1,8 @@
 //! Finds a module's imports.
 
-use oxc::ast::ast::{
-    Argument, CallExpression, Expression, IdentifierReference, ImportExpression, StringLiteral,
-};
+use oxc::ast::ast::{CallExpression, Expression, IdentifierReference, ImportExpression};
 use oxc::ast_visit::{Visit, walk};
+use oxc::span::GetSpan;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ImportKind {
@@ -26,8 +25,18 @@ pub(super) struct ModuleAnalysis {
 }
 
 impl ModuleAnalysis {
-    fn add_import(&mut self, literal: &StringLiteral<'_>, kind: ImportKind) {
-        self.imports.push(Import { specifier: literal.value.to_string(), kind, offset: literal.span.start });
+    fn add_import(&mut self, source: &Expression<'_>, kind: ImportKind) {
+        let specifier = match source {
+            Expression::StringLiteral(literal) => Some(literal.value),
+            Expression::TemplateLiteral(template) => template.single_quasi(),
+            _ => None,
+        };
+        let offset = source.span().start;
+        self.imports.extend(specifier.map(|specifier| Import {
+            specifier: specifier.to_string(),
+            kind,
+            offset,
+        }));
     }
 }
 
@@ -37,17 +46,16 @@ impl<'a> Visit<'a> for ModuleAnalysis {
     }
 
     fn visit_import_expression(&mut self, expression: &ImportExpression<'a>) {
-        if let Expression::StringLiteral(literal) = &expression.source {
-            self.add_import(literal, ImportKind::Dynamic);
-        }
+        self.add_import(&expression.source, ImportKind::Dynamic);
         walk::walk_import_expression(self, expression);
     }
 
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        if let [Argument::StringLiteral(literal)] = call.arguments.as_slice()
+        if let [argument] = call.arguments.as_slice()
+            && let Some(source) = argument.as_expression()
             && call.callee.is_specific_id("require")
         {
-            self.add_import(literal, ImportKind::Require);
+            self.add_import(source, ImportKind::Require);
         }
         walk::walk_call_expression(self, call);
     }

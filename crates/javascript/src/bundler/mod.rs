@@ -1,20 +1,21 @@
 //! Collects the modules that an application's main module reaches.
 
 mod analysis;
+mod interop;
 mod manifest;
+mod namespaces;
 mod transpile;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use oxc_resolver::{ResolveError, ResolveOptions, Resolver};
+use oxc_resolver::{ModuleType, ResolveError, ResolveOptions, Resolver};
 
 use self::analysis::ImportKind;
 use self::manifest::Manifest;
 pub use self::manifest::load_development_secrets;
-pub(crate) use self::transpile::strip_types;
+pub(crate) use self::transpile::{ClassFields, strip_types};
 use crate::builtins::find_public_builtin;
-use crate::nesting::run_on_parser_stack;
 use crate::{Bundle, BundleModule, ModuleFormat};
 
 /// The module for an import that a package's `browser` field maps to `false`.
@@ -66,6 +67,7 @@ pub fn bundle_application_with_inputs(
 
     let main = format_module_name(&root, &main_path);
     let mut modules = BTreeMap::new();
+    let mut node_importers = Vec::new();
     let mut pending_paths = vec![main_path];
     while let Some(path) = pending_paths.pop() {
         let name = format_module_name(&root, &path);
@@ -73,8 +75,12 @@ pub fn bundle_application_with_inputs(
             continue;
         }
         let text = read_text_file(&path, input_paths)?;
-        let (mut module, imports) = run_on_parser_stack(|| transpile::convert_file(&name, &text))
-            .map_err(BundleError::wrap_io(&path))??;
+        let (mut module, imports) = transpile::convert_file(&name, &text, || {
+            read_class_fields(&import_resolver, &path, input_paths)
+        })?;
+        if is_node_module(&import_resolver, &path) {
+            node_importers.push(name.clone());
+        }
         for import in imports {
             let resolver =
                 if import.kind == ImportKind::Require { &require_resolver } else { &import_resolver };
@@ -83,7 +89,11 @@ pub fn bundle_application_with_inputs(
             }
             match resolver.resolve(path.parent().unwrap_or(&root), &import.specifier) {
                 Ok(resolution) => {
-                    module.imports.insert(import.specifier, format_module_name(&root, resolution.path()));
+                    let target = format_module_name(&root, resolution.path());
+                    if import.kind == ImportKind::Dynamic && module.format == ModuleFormat::CommonJs {
+                        interop::add_dynamic_import(&mut modules, &target);
+                    }
+                    module.imports.insert(import.specifier, target);
                     pending_paths.push(resolution.into_path_buf());
                 }
                 Err(ResolveError::Ignored(_)) => {
@@ -102,6 +112,9 @@ pub fn bundle_application_with_inputs(
         }
         modules.insert(name, module);
     }
+    for importer in node_importers {
+        interop::apply_node_interop(&mut modules, &importer);
+    }
     Ok(Bundle {
         format_version: Bundle::FORMAT_VERSION,
         main,
@@ -115,7 +128,6 @@ fn build_resolve_options(condition: &str, main_fields: &[&str]) -> ResolveOption
     let convert = |names: &[&str]| names.iter().map(|name| (*name).to_owned()).collect::<Vec<_>>();
     ResolveOptions {
         alias_fields: vec![convert(&["browser"])],
-        builtin_modules: true,
         condition_names: convert(&["pindb", "workerd", "worker", "browser", condition]),
         extension_alias: vec![
             (".js".to_owned(), convert(&[".js", ".ts"])),
@@ -123,13 +135,46 @@ fn build_resolve_options(condition: &str, main_fields: &[&str]) -> ResolveOption
         ],
         extensions: convert(&[".js", ".ts", ".mjs", ".mts", ".cjs", ".json"]),
         main_fields: convert(main_fields),
+        module_type: true,
         ..ResolveOptions::default()
     }
 }
 
+/// Whether Node.js runs the file as an ES module, because of its extension or its package's `type`.
+fn is_node_module(resolver: &Resolver, path: &Path) -> bool {
+    let resolution = resolver.resolve(path.parent().unwrap_or(path), &path.to_string_lossy());
+    path.extension().is_some_and(|extension| extension != "ts")
+        && resolution.is_ok_and(|resolution| resolution.module_type() == Some(ModuleType::Module))
+}
+
+/// Reads `useDefineForClassFields`, or its default for the `target`, from the nearest tsconfig.json above `path`.
+fn read_class_fields(
+    resolver: &Resolver,
+    path: &Path,
+    input_paths: &mut Vec<PathBuf>,
+) -> Result<ClassFields, BundleError> {
+    let directories = path.ancestors().skip(1).take_while(|directory| !directory.ends_with("node_modules"));
+    let Some(config_path) =
+        directories.map(|directory| directory.join("tsconfig.json")).find(|path| path.is_file())
+    else {
+        return Ok(ClassFields::Define);
+    };
+    input_paths.push(config_path.clone());
+    let config = (resolver.resolve_tsconfig(&config_path))
+        .map_err(|error| BundleError::Manifest { path: config_path, message: error.to_string() })?;
+    let options = &config.compiler_options;
+    let edition = (options.target.as_ref())
+        .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
+    let uses_define =
+        options.use_define_for_class_fields.unwrap_or(edition.is_none_or(|edition| edition >= 2022));
+    Ok(if uses_define { ClassFields::Define } else { ClassFields::Assign })
+}
+
 fn describe_resolve_error(specifier: &str, error: &ResolveError) -> String {
+    // An installed package or a `browser` field takes precedence over a Node.js module of the same name.
+    let node_resolver = Resolver::new(ResolveOptions { builtin_modules: true, ..ResolveOptions::default() });
     match error {
-        ResolveError::Builtin { .. } => {
+        _ if matches!(node_resolver.resolve("/", specifier), Err(ResolveError::Builtin { .. })) => {
             format!("{specifier:?} is a Node.js module, which entities cannot use")
         }
         ResolveError::NotFound(_) if !specifier.starts_with(['.', '/']) => {

@@ -13,11 +13,23 @@ use oxc::transformer::{TransformOptions, Transformer};
 
 use super::BundleError;
 use super::analysis::{Import, ImportKind, ModuleAnalysis};
-use crate::nesting::{check_bracket_depth, check_tree_depth};
+use super::namespaces::qualify_members;
+use crate::nesting::{check_bracket_depth, check_tree_depth, run_on_stack_for_source};
 use crate::{BundleModule, ModuleFormat};
 
+/// How TypeScript initializes class fields: its option `useDefineForClassFields`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ClassFields {
+    Define,
+    Assign,
+}
+
 /// Returns the module for the file `name` with the contents `text`, and its unresolved imports.
-pub(super) fn convert_file(name: &str, text: &str) -> Result<(BundleModule, Vec<Import>), BundleError> {
+pub(super) fn convert_file(
+    name: &str,
+    text: &str,
+    read_class_fields: impl FnOnce() -> Result<ClassFields, BundleError>,
+) -> Result<(BundleModule, Vec<Import>), BundleError> {
     let reject = |message: String| BundleError::Module { location: name.to_owned(), message };
     let export_value = |expression: String| {
         let source = format!("module.exports = {expression};");
@@ -30,15 +42,12 @@ pub(super) fn convert_file(name: &str, text: &str) -> Result<(BundleModule, Vec<
         .to_lowercase()
         .as_str()
     {
-        "js" | "mjs" | "cjs" => convert_script(name, text, SourceType::unambiguous()),
+        "js" | "mjs" | "cjs" => {
+            run_on_stack_for_source(name, text, || convert_script(name, text, SourceType::unambiguous()))
+        }
         "ts" | "mts" => {
-            let (_, all_imports) = convert_script(name, text, SourceType::ts().with_module(true))?;
-            let module = strip_types(name, text)?;
-            // Imports of types are gone now, and their packages need not exist.
-            let (_, kept_imports) = convert_script(name, &module.source, SourceType::mjs())?;
-            let is_kept =
-                |import: &Import| kept_imports.iter().any(|kept| kept.specifier == import.specifier);
-            Ok((module, all_imports.into_iter().filter(is_kept).collect()))
+            let class_fields = read_class_fields()?;
+            run_on_stack_for_source(name, text, || convert_typescript(name, text, class_fields))
         }
         "json" => {
             serde_json::from_str::<serde::de::IgnoredAny>(text).map_err(|error| reject(error.to_string()))?;
@@ -52,6 +61,24 @@ pub(super) fn convert_file(name: &str, text: &str) -> Result<(BundleModule, Vec<
             "cannot import a .{extension} file; expected JavaScript, TypeScript, JSON, .sql, .txt or .html"
         ))),
     }
+}
+
+fn convert_typescript(
+    name: &str,
+    text: &str,
+    class_fields: ClassFields,
+) -> Result<(BundleModule, Vec<Import>), BundleError> {
+    let source_type = SourceType::ts().with_module(true);
+    let (_, all_imports) = convert_script(name, text, source_type)?;
+    let allocator = Allocator::default();
+    let program = parse_script(&allocator, name, text, source_type)?.program;
+    let qualified_text =
+        qualify_members(name, &SemanticBuilder::new().with_build_nodes(true).build(&program).semantic)?;
+    let module = strip_types(name, &qualified_text, class_fields)?;
+    // Imports of types are gone now, and their packages need not exist.
+    let (_, kept_imports) = convert_script(name, &module.source, SourceType::mjs())?;
+    let is_kept = |import: &Import| kept_imports.iter().any(|kept| kept.specifier == import.specifier);
+    Ok((module, all_imports.into_iter().filter(is_kept).collect()))
 }
 
 fn convert_script(
@@ -69,7 +96,8 @@ fn convert_script(
         source.replace_range(..2, "//");
     }
 
-    let is_commonjs = analysis.uses_commonjs_names && !parsed.module_record.has_module_syntax;
+    let is_commonjs =
+        (analysis.uses_commonjs_names || name.ends_with(".cjs")) && !parsed.module_record.has_module_syntax;
     let mut imports = analysis.imports;
     imports.retain(|import| is_commonjs || import.kind != ImportKind::Require);
     for (specifier, requests) in &parsed.module_record.requested_modules {
@@ -82,13 +110,20 @@ fn convert_script(
 }
 
 /// Compiles a TypeScript module. Types are removed, not checked.
-pub(crate) fn strip_types(name: &str, text: &str) -> Result<BundleModule, BundleError> {
+pub(crate) fn strip_types(
+    name: &str,
+    text: &str,
+    class_fields: ClassFields,
+) -> Result<BundleModule, BundleError> {
     let allocator = Allocator::default();
     let mut program = parse_script(&allocator, name, text, SourceType::ts().with_module(true))?.program;
     let semantic = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     check_diagnostics(name, text, &semantic.diagnostics)?;
     let scoping = semantic.semantic.into_scoping();
-    let transformer = Transformer::new(&allocator, Path::new(name), &TransformOptions::default());
+    let mut options = TransformOptions::default();
+    options.assumptions.set_public_class_fields = class_fields == ClassFields::Assign;
+    options.typescript.remove_class_fields_without_initializer = class_fields == ClassFields::Assign;
+    let transformer = Transformer::new(&allocator, Path::new(name), &options);
     check_diagnostics(name, text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
 
     let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };

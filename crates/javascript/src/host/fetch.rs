@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pindb_runtime::TaskOutput;
+use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
 use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
 
@@ -32,7 +33,7 @@ pub(crate) struct FetchResponse {
 
 pub(crate) struct FetchClient {
     /// The clients that do not and that do follow redirects. Each is created on first use.
-    clients: [OnceLock<reqwest::Result<reqwest::Client>>; 2],
+    clients: [OnceLock<reqwest::Client>; 2],
     timeout: Duration,
     max_response_mib: usize,
 }
@@ -82,19 +83,34 @@ impl FetchClient {
         }
     }
 
+    /// A failure is not cached, because its cause, such as a lack of file descriptors, may end.
+    fn get_client(&self, follows_redirects: bool) -> reqwest::Result<&reqwest::Client> {
+        let cached_client = &self.clients[usize::from(follows_redirects)];
+        if let Some(client) = cached_client.get() {
+            return Ok(client);
+        }
+        let policy = if follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
+        let builder = reqwest::Client::builder().redirect(policy).referer(false);
+        let client = builder.timeout(self.timeout).user_agent("pindb").build()?;
+        Ok(cached_client.get_or_init(|| client))
+    }
+
     async fn send_request(&self, request: FetchRequest) -> FetchOutput {
-        let client = self.clients[usize::from(request.follows_redirects)].get_or_init(|| {
-            let policy =
-                if request.follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
-            reqwest::Client::builder().redirect(policy).timeout(self.timeout).user_agent("pindb").build()
-        });
+        let client = self.get_client(request.follows_redirects).map_err(|error| describe_causes(&error))?;
         let method = request.method.parse().map_err(|error| describe_causes(&error))?;
-        let mut builder =
-            client.as_ref().map_err(|error| describe_causes(error))?.request(method, request.url);
+        let mut builder = client.request(method, request.url);
         for header in request.headers {
-            if let [name, value] = header.as_slice() {
+            // The body alone determines the framing.
+            if let [name, value] = header.as_slice()
+                && CONTENT_LENGTH != name.as_str()
+                && TRANSFER_ENCODING != name.as_str()
+            {
                 builder = builder.header(name, value);
             }
+        }
+        let expects_body = matches!(request.method.as_str(), "POST" | "PUT" | "PATCH");
+        if request.body.as_ref().map_or(expects_body, Vec::is_empty) {
+            builder = builder.header(CONTENT_LENGTH, 0);
         }
         if let Some(body) = request.body {
             builder = builder.body(body);

@@ -159,6 +159,9 @@ fn format_time_zone(
 }
 
 fn get_offset_seconds(ctx: Ctx<'_>, time_zone: String, time_ms: i64) -> Result<i32> {
+    // jiff ends in the year 9999. The calendar, and so each zone's last rule, repeats every 400 years.
+    const CALENDAR_CYCLE_MS: i64 = 146_097 * 86_400_000;
+    let time_ms = time_ms.min(CALENDAR_CYCLE_MS + time_ms % CALENDAR_CYCLE_MS);
     let timestamp = check(&ctx, jiff::Timestamp::from_millisecond(time_ms))?;
     Ok(find_time_zone(&ctx, &time_zone)?.to_offset(timestamp).seconds())
 }

@@ -1,11 +1,14 @@
 //! JavaScript applications on the real runtime and storage, with an in-memory log.
 
+mod allocation_failures;
 mod call_order;
 mod concurrent_calls;
 mod crashes;
 mod direct_calls;
 mod durable_methods;
 mod durable_objects;
+mod fetch;
+mod language;
 mod limits;
 mod modules;
 mod nesting;

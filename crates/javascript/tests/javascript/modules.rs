@@ -161,3 +161,100 @@ async fn async_function_has_the_columns_of_a_synchronous_one() {
         assert_eq!(frames[0], frames[1]);
     }
 }
+
+/// Returns the result of the function `compute`, which the first of `files` exports.
+async fn compute_value(files: &[(&str, &str)]) -> serde_json::Value {
+    let main = format_main_module(
+        &format!("import {{ compute }} from './{}';", files[0].0),
+        "run() { return compute(); }",
+    );
+    let host = start_files(&[&[("index.js", main.as_str())], files].concat());
+    call_method(&host, "a", "run").await.unwrap()
+}
+
+#[tokio::test]
+async fn default_import_of_commonjs_follows_the_importer_type() {
+    let importer = "import value from './library.cjs'; export const compute = () => value;";
+    let library = "Object.defineProperty(exports, '__esModule', { value: true }); exports.default = 1;";
+    for (name, package, expected) in [
+        ("a.mjs", "{}", json!({"default": 1})),
+        ("a.js", r#"{"type": "module"}"#, json!({"default": 1})),
+        ("a.js", "{}", json!(1)),
+    ] {
+        let files = [(name, importer), ("library.cjs", library), ("package.json", package)];
+        assert_eq!(compute_value(&files).await, expected, "{name} with {package}");
+    }
+}
+
+#[tokio::test]
+async fn required_es_module_has_live_bindings() {
+    let files = [
+        ("a.cjs", "const b = require('./b.mjs'); exports.compute = () => { b.setRate(7); return b.rate; };"),
+        ("b.mjs", "export let rate = 1; export function setRate(value) { rate = value; }"),
+    ];
+    assert_eq!(compute_value(&files).await, 7);
+}
+
+#[tokio::test]
+async fn valid_imports_load() {
+    let programs: [&[(&str, &str)]; 7] = [
+        &[
+            ("a.js", "import 'crypto'; export const compute = () => 1;"),
+            ("package.json", r#"{"browser": {"crypto": false}}"#),
+        ],
+        &[
+            ("a.js", "export * from 'events';"),
+            ("node_modules/events/index.js", "exports.compute = () => 1;"),
+        ],
+        &[
+            ("a.js", "import './polyfill.js'; export * from './b.cjs';"),
+            ("polyfill.js", "import value from './c.cjs'; globalThis.one = value;"),
+            ("b.cjs", "const value = one; exports.compute = () => value;"),
+            ("c.cjs", "module.exports = 1;"),
+        ],
+        &[("a.cjs", "exports.compute = async () => (await import('./b.json')).default;"), ("b.json", "1")],
+        &[("a.cjs", "this.compute = () => require(`./b.cjs`).one;"), ("b.cjs", "this.one = 1;")],
+        &[
+            ("a.js", "export * from './b.js'; export * from './c.js';"),
+            ("b.js", "export const compute = () => 1;"),
+            ("c.js", "import { compute } from './b.js'; export { compute };"),
+        ],
+        &[
+            ("a.js", "import './b.js'; export const compute = async () => (await import('./d.js')).one;"),
+            ("b.js", "export * from './c.js';"),
+            ("c.js", "export const one = await 1;"),
+            ("d.js", "export * from './b.js';"),
+        ],
+    ];
+    for files in programs {
+        assert_eq!(compute_value(files).await, 1, "{files:?}");
+    }
+}
+
+#[tokio::test]
+async fn namespace_members_are_shared() {
+    let source = "const fee = 0;
+        namespace A.B { export let rate = 0; export const fee = 30; export const raise = () => ({ rate } = { rate: rate + 1 }); }
+        namespace A { export namespace B { export const list = () => [fee, { rate }, ((fee: number) => fee)(2)]; } }
+        namespace A { export const getFee = () => B.fee + fee; }
+        export function compute() { A.B.rate = 18; A.B.raise(); return [...A.B.list(), A.getFee()]; }";
+    assert_eq!(compute_value(&[("a.ts", source)]).await, json!([30, {"rate": 19}, 2, 30]));
+}
+
+#[tokio::test]
+async fn class_fields_follow_tsconfig() {
+    let source = "class Base { constructor() { Object.assign(this, { price: 250 }); } }
+        class Fare extends Base { price!: number; isGroup = this.size > 9; constructor(private size: number) { super(); } }
+        export const compute = () => new Fare(12);";
+    let (assigned, defined) =
+        (json!({"price": 250, "size": 12, "isGroup": true}), json!({"size": 12, "isGroup": false}));
+    for (config, expected) in [
+        ("\u{feff}{\"compilerOptions\": {\"target\": \"ES2021\",}} // comment\r\n", &assigned),
+        (r#"{"extends": "./base.json"}"#, &assigned),
+        (r#"{"compilerOptions": {"target": "esnext"}}"#, &defined),
+    ] {
+        let base = r#"{"compilerOptions": {"useDefineForClassFields": false}}"#;
+        let files = [("a.ts", source), ("tsconfig.json", config), ("base.json", base)];
+        assert_eq!(&compute_value(&files).await, expected, "{config}");
+    }
+}

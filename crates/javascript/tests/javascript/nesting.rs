@@ -85,3 +85,26 @@ async fn deeply_nested_value_fails_only_its_call() {
         assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
     }
 }
+
+#[test]
+fn bundler_refuses_millions_of_nested_operators() {
+    for name in ["index.js", "index.ts"] {
+        for (opening, depth) in [("!", 3_000_000), ("a=>", 300_000), ("new ", 300_000), ("if(a)", 300_000)] {
+            let result = load_files(&[(name, &(opening.repeat(depth) + "a"))], &JavaScriptConfig::default());
+            assert_contains(&result.err().unwrap(), "nested too deeply");
+        }
+    }
+}
+
+#[tokio::test]
+async fn deepest_stored_value_is_readable() {
+    let host = start_class(
+        "store() {
+           for (let list = { depth: 1 }; ; list = { depth: list.depth + 1, list })
+             try { this.ctx.storage.kv.put('key', list); } catch { return list.depth - 1; }
+         }
+         read() { return this.ctx.storage.kv.get('key').depth; }",
+    );
+    let depth = call_method(&host, "a", "store").await.unwrap();
+    assert_eq!(call_method(&host, "a", "read").await.unwrap(), depth);
+}

@@ -52,7 +52,7 @@ async fn results_have_exact_json() {
 async fn ordinary_results_match_json_stringify() {
     let host = start_class(
         r#"run() {
-             const leaves = [null, undefined, true, -0, 7, 1e21, 0.1, NaN, -Infinity, '"\\\n\0é😀', '\ud800', Symbol(), () => 1,
+             const leaves = [null, undefined, true, -0, 7, 1e21, 0.1, '"\\\n\0é😀', '\ud800', Symbol(), () => 1,
                new Date(0), Object(1), Object('a'), new Error('a'), new Proxy({ a: 1 }, {}), new Proxy([1], {}), [, 1], {},
                { __proto__: null, a: 1 }, { toJSON() {} }, Object.assign([], { toJSON: () => 2 }), new (class { a = 1; })(),
                { 2: 0, 1: 0, '\udc00"': 0, [Symbol()]: 0, get b() { return 3; } }];
@@ -199,4 +199,24 @@ async fn large_double_is_not_written_as_an_integer() {
     let host = start_class("run() { return [2 ** 60, new Set([1e18]), 2n ** 60n, 2 ** 53 - 1]; }");
     let expected = json!([2f64.powi(60), [1e18], 1i64 << 60, (1i64 << 53) - 1]);
     assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn non_finite_number_keeps_its_value() {
+    let host = start_class("echo(value) { return [typeof value, value]; }");
+    for (argument, expected_type) in [
+        (json!({"$float": "Infinity"}), "number"),
+        (json!({"$float": "-Infinity"}), "number"),
+        (json!({"$float": "NaN"}), "number"),
+        (json!({"$float": "other"}), "object"),
+    ] {
+        let request = create_call_request("Test", "a", "echo", &json!([argument]));
+        assert_eq!(host.execute_json(request).await.unwrap(), json!([expected_type, argument]));
+    }
+}
+
+#[tokio::test]
+async fn argument_with_clone_key_is_unchanged() {
+    let (host, argument) = (start_class("echo(value) { return value; }"), json!({"$clone": true, "id": 1}));
+    assert_eq!(host.call_method("Test", "a", "echo", json!([argument])).await.unwrap(), argument);
 }

@@ -1,0 +1,82 @@
+//! The engine and its built-ins compute the values that V8 computes.
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+async fn evaluate_body(body: &str) -> Value {
+    call_method(&start_class(&format!("async run() {{ {body} }}")), "a", "run").await.unwrap()
+}
+
+#[tokio::test]
+async fn concatenated_string_equals_flat_string() {
+    let body = "const tail = 'x'.repeat(600), flat = 'x'.repeat(601); return ['x' + tail == flat, flat != 'x' + tail];";
+    assert_eq!(evaluate_body(body).await, json!([true, false]));
+}
+
+#[tokio::test]
+async fn bigint_compares_with_double_by_value() {
+    let body = "const numbers = [-1e30, -1e16, -5e9, -3, 0, 3, 5e9, 1e16, 1e30];
+        return numbers.flatMap((a) => [...numbers, -0.5, 0.5].filter((b) => BigInt(a) < b !== a < b || b < BigInt(a) !== b < a));";
+    assert_eq!(evaluate_body(body).await, json!([]));
+}
+
+#[tokio::test]
+async fn continue_begins_a_new_binding() {
+    let body = "const getters = [];
+        for (let i = 0; i < 2; i++) { getters.push(() => i); continue; }
+        outer: for (let i = 1; i++ < 3; ) for (const _ of [0]) { getters.push(() => i); continue outer; }
+        return getters.map((get) => get());";
+    assert_eq!(evaluate_body(body).await, json!([0, 1, 2, 3]));
+}
+
+#[tokio::test]
+async fn for_await_awaits_cleanup_before_it_rethrows() {
+    let body = "const log = [];
+        async function* generate() { try { yield 1; } finally { await scheduler.wait(1); log.push('cleanup'); throw 'ignored'; } }
+        try { for await (const _ of generate()) throw 'body'; } catch (error) { log.push(error); }
+        try { for await (const _ of [1]) throw 'array'; } catch (error) { log.push(error); }
+        const iterator = { next: () => Promise.reject('next'), return: () => log.push('unexpected') };
+        try { for await (const _ of { [Symbol.asyncIterator]: () => iterator }); } catch (error) { log.push(error); }
+        for await (const _ of [1]) for await (const _ of [1]) return log;";
+    assert_eq!(evaluate_body(body).await, json!(["cleanup", "body", "array", "next"]));
+}
+
+#[tokio::test]
+async fn completed_async_generator_answers_every_request() {
+    let body = "const iterator = (async function* () { await null; })();
+        const results = await Promise.all([iterator.next(), iterator.next(), iterator.return(), iterator.next()]);
+        return results.map((result) => result.done);";
+    assert_eq!(evaluate_body(body).await, json!([true, true, true, true]));
+}
+
+#[tokio::test]
+async fn division_in_brackets_is_not_a_regular_expression() {
+    let body = "const fare = { return: 6 }, of = 8;
+        return [(fare.return / 2),
+          (fare?.return / 3),
+          (`${of}` / 2),
+          (of / 8),
+          (() => { if (of) /[)']/.test(''); return 0; })()];";
+    assert_eq!(evaluate_body(body).await, json!([3, 2, 4, 1, 0]));
+}
+
+#[tokio::test]
+async fn date_parses_sql_timestamps() {
+    for (text, expected) in [
+        ("2027-03-04 10:00:00-08", Some("2027-03-04T18:00:00.000Z")),
+        ("2027-03-04 10:00:00.5-03:30", Some("2027-03-04T13:30:00.500Z")),
+        ("2027-03-04 10:00Z", Some("2027-03-04T10:00:00.000Z")),
+        ("2027-03-04 GMT-0800", Some("2027-03-04T08:00:00.000Z")),
+        ("2027-00-10", None),
+    ] {
+        assert_eq!(evaluate_body(&format!("return new Date('{text}');")).await, json!(expected), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn locale_methods_accept_unpaired_surrogates_and_late_dates() {
+    let body = r"return ['a\ud83d'.localeCompare('b'), 'a\ud83db'.toLocaleUpperCase() === 'A\ud83dB',
+        new Date('9999-12-31').toLocaleDateString()];";
+    assert_eq!(evaluate_body(body).await, json!([-1, true, "12/31/9999"]));
+}
