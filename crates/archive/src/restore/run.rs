@@ -383,7 +383,7 @@ mod tests {
     fn the_spans_of_a_block_are_ordered_by_chunk() {
         let keys = Vec::from_iter((0..8).map(|index| EntityKey::new("Class", &index.to_string()).unwrap()));
         let create_span =
-            |index| BlockSpan { block_index: index / 50, first_chunk: 2 * index, last_chunk: 2 * index };
+            |index: u32| BlockSpan { block_index: index / 50, first_chunk: 2 * index, last_chunk: 2 * index };
         let entities = keys.iter().map(|key| IndexedEntity {
             key: key.clone(),
             metadata: None,
