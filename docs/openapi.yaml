@@ -19,6 +19,7 @@ paths:
       security: [{ token: [call] }]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OutcomeScope"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
@@ -53,6 +54,7 @@ paths:
       security: [{ token: [sql-read] }]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OutcomeScope"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
@@ -955,6 +957,11 @@ components:
       in: header
       schema: { type: boolean, default: true }
       description: If false, a node that is not the owner answers 421.
+    OutcomeScope:
+      name: Pindb-Outcome
+      in: header
+      schema: { type: string, enum: [key, request], default: key }
+      description: Whether the outcome of a 503 or 504 also covers earlier requests with the same idempotency key.
     ReadOnly:
       name: Pindb-Read-Only
       in: header

@@ -32,6 +32,19 @@ pub struct Arguments {
     connection: Box<ConnectionOptions>,
 }
 
+fn parse_parameter(text: &str) -> anyhow::Result<SqlValue> {
+    Ok(match crate::call::parse_argument(text)?.get() {
+        json @ ("true" | "false") => (json == "true").into(),
+        // serde_json would round an integer of more than 64 bits to a real.
+        json if json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()) => {
+            SqlValue::Integer(json.parse().with_context(|| {
+                format!("it does not fit a signed 64-bit integer; write '\"{json}\"' for text")
+            })?)
+        }
+        json => serde_json::from_str(json)?,
+    })
+}
+
 fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<Statement>> {
     check_line_endings(script)?;
     let (complete, remainder) = split_statements(script.trim_start_matches('\u{feff}'));
@@ -46,8 +59,8 @@ fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<State
         statements.iter_mut().filter(|statement| has_printed_result(&statement.sql)).collect();
     anyhow::ensure!(parameters.is_empty() || queries.len() == 1, "parameters need a single statement");
     for text in parameters {
-        let value: SqlValue = serde_json::from_str(crate::call::parse_argument(text)?.get())
-            .with_context(|| format!("the parameter {text} is not an SQL value"))?;
+        let value =
+            parse_parameter(text).with_context(|| format!("the parameter {text} is not an SQL value"))?;
         queries[0].params.push(value);
     }
     Ok(statements)
@@ -82,6 +95,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_integer_parameter_is_exact_or_refused() {
+        let parse =
+            |text: &str| parse_script("SELECT ?", &[text.into()]).map(|mut list| list[0].params.remove(0));
+        for text in ["89014103211118510720", "9223372036854775808", "-9223372036854775809"] {
+            assert!(parse(text).is_err(), "{text}");
+        }
+        assert_eq!(parse("-9223372036854775808").unwrap(), SqlValue::Integer(i64::MIN));
+        assert_eq!(parse("1e20").unwrap(), SqlValue::Real(1e20));
+        assert_eq!(parse("true").unwrap(), SqlValue::Integer(1));
+    }
 
     #[test]
     fn comment_in_a_script_with_cr_line_endings_is_rejected() {

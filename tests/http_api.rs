@@ -199,3 +199,19 @@ async fn read_only_requests_cannot_write_through_any_node() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_retry_that_times_out_before_the_lookup_of_its_key_is_unknown() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let create_request = |suffix: &str| {
+        let url = format!("{}/v1/entities/Notebook/a/{suffix}", cluster.file.nodes[0].url);
+        http.post(url).bearer_auth(&cluster.file.token)
+    };
+    let create_call = || create_request("call/addNote").header("idempotency-key", "key").json(&["a"]);
+    create_call().send().await.unwrap().error_for_status().unwrap();
+    let begin = json!({ "requests": [{ "type": "execute", "stmt": { "sql": "BEGIN IMMEDIATE" } }] });
+    create_request("v2/pipeline").json(&begin).send().await.unwrap().error_for_status().unwrap();
+    let response = create_call().header("pindb-timeout-ms", "1").send().await.unwrap();
+    assert_eq!(response.json::<serde_json::Value>().await.unwrap()["error"]["outcome"], "unknown");
+}

@@ -9,13 +9,14 @@ from functools import wraps
 from typing import Any, ParamSpec
 
 import pytest
+import uvloop
 from h2 import events
 from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.errors import ErrorCodes
 from h2.settings import SettingCodes, Settings
 
-from pindb import AsyncClient, Outcome, PindbError, RequestOptions
+from pindb import AsyncClient, PindbError, RequestOptions
 
 Parameters = ParamSpec("Parameters")
 
@@ -135,17 +136,34 @@ async def test_a_silent_owners_call_is_copied_to_the_standby_and_stays_unknown()
     assert standby.calls[0].headers["idempotency-key"] == unanswered_call.headers["idempotency-key"]
 
 
-@pytest.mark.parametrize(
-    ("code", "expected"), [(ErrorCodes.REFUSED_STREAM, "not_applied"), (ErrorCodes.INTERNAL_ERROR, "unknown")]
-)
 @run_in_event_loop
-async def test_only_a_refused_stream_counts_as_not_sent(code: ErrorCodes, expected: Outcome) -> None:
+async def test_a_truncated_response_is_retried() -> None:
+    def send_truncated_response(call: Call) -> None:
+        call.connection.send_headers(call.stream_id, [(":status", "200"), ("content-length", "100")])
+        call.connection.send_data(call.stream_id, b"{", end_stream=True)
+
+    handlers: list[Handler] = [send_truncated_response, echo_arguments]
+    async with start_node(lambda call: handlers.pop(0)(call)) as node, node.create_client() as client:
+        assert await client.get_entity("Flight", "a").call("echo", 1) == [1]
+
+
+def test_a_call_succeeds_on_uvloop() -> None:
+    async def send_call() -> None:
+        async with start_node(echo_arguments) as node, node.create_client() as client:
+            assert await client.get_entity("Flight", "a").call("echo", 1) == [1]
+
+    uvloop.run(send_call())
+
+
+@pytest.mark.parametrize("code", [ErrorCodes.REFUSED_STREAM, ErrorCodes.INTERNAL_ERROR])
+@run_in_event_loop
+async def test_a_reset_stream_counts_as_sent(code: ErrorCodes) -> None:
     handlers: list[Handler] = [
         lambda call: call.connection.reset_stream(call.stream_id, code),
         refuse_with(422),
     ]
     async with start_node(lambda call: handlers.pop(0)(call)) as node, node.create_client() as client:
-        with pytest.raises(PindbError, match=f"scripted, outcome: {expected}"):
+        with pytest.raises(PindbError, match="scripted, outcome: unknown"):
             await client.get_entity("Flight", "a").call("hold")
 
 

@@ -3,11 +3,14 @@
 import asyncio
 import json
 import math
+import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
 import pytest
 
@@ -98,9 +101,9 @@ def test_the_outcome_covers_all_attempts(first_reply: Reply, expected: Outcome) 
 
 @pytest.mark.parametrize(
     ("status", "code", "expected"),
-    [(429, "overloaded", "unknown"), (422, "application_error", "not_applied")],
+    [(429, "overloaded", "unknown"), (422, "application_error", "unknown")],
 )
-def test_only_an_error_after_the_lookup_of_the_callers_key_resolves_an_earlier_request(
+def test_no_error_resolves_an_earlier_request_with_the_callers_key(
     status: int, code: str, expected: Outcome
 ) -> None:
     error = {"code": code, "message": "", "outcome": "not_applied", "retry_after_ms": 1_000_000}
@@ -140,8 +143,34 @@ def test_a_stalled_call_delays_the_queued_ones_for_a_limited_time() -> None:
     assert [request.path.split("/")[-1] for request in node.requests] == ["connect", "wait", "hold"]
 
 
-@pytest.mark.parametrize(("method", "argument"), [("..", 1), ("hold", math.nan), ("hold", {1})])
+@pytest.mark.parametrize(("method", "argument"), [("..", 1), ("hold", {1})])
 def test_values_and_names_that_would_change_are_refused(method: str, argument: object) -> None:
     with start_node(Reply()) as node, pytest.raises(PindbError, match="not_applied"):
         node.entity.call(method, argument)
     assert not node.requests
+
+
+@pytest.mark.parametrize("params", ["ab", b"ab", {1, 2}, [math.nan], {"price": math.nan}])
+def test_parameters_that_would_change_are_refused(params: Any) -> None:
+    with start_node(Reply()) as node, pytest.raises(PindbError, match="not_applied"):
+        node.entity.execute_sql(("SELECT ?, ?", params))
+    assert not node.requests
+
+
+def test_only_a_generated_key_asks_for_the_outcome_of_one_request() -> None:
+    with start_node(Reply()) as node:
+        node.entity.call("hold")
+        node.entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
+    assert [request.headers.get("pindb-outcome") for request in node.requests] == ["request", None]
+
+
+def test_a_host_name_is_resolved_after_the_main_thread_has_returned() -> None:
+    program = """
+import sys, threading, pindb
+entity = pindb.Client(sys.argv[1], "token").get_entity("Flight", "a")
+entity.call("hold")
+threading.Thread(target=lambda: (threading.main_thread().join(), print(entity.call("hold")))).start()
+"""
+    with start_node(Reply()) as node:
+        command = [sys.executable, "-c", program, node.url.replace("127.0.0.1", "localhost")]
+        assert subprocess.check_output(command) == b"7\n"

@@ -82,13 +82,13 @@ impl Drop for OpenRequest<'_> {
 
 fn convert_stream_error(error: h2::Error) -> Error {
     // h2 reports a GOAWAY only to the streams after the last one that the server may have processed.
-    let is_refusal = error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM);
-    let converted = Error::from_transport(&error, error.is_remote() && is_refusal);
+    // REFUSED_STREAM proves nothing, because HAProxy also sends it for a request that it has forwarded.
+    let converted = Error::from_transport(&error, error.is_remote() && error.is_go_away());
     if error.is_reset() { Error { code: STREAM_RESET_CODE.to_owned(), ..converted } } else { converted }
 }
 
 impl Connection {
-    /// Fails with the outcome `not_applied` if the server has stopped accepting streams, or has refused this one.
+    /// Fails with the outcome `not_applied` if the server has stopped accepting streams.
     pub async fn send_request(mut self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
         let ((head, body), start_time) = (request.into_parts(), Instant::now());
         self.activity.lock().record_request_start(start_time);

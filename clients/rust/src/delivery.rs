@@ -24,9 +24,6 @@ use crate::{Client, Entity, Error, ErrorKind, Outcome};
 /// The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
 const FIRST_LOOKUP_AGE: Duration = Duration::from_millis(500);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
-/// The errors that follow the lookup of a key. Any other says nothing about an earlier request with that key.
-const CONCLUSIVE_CODES: [&str; 4] =
-    ["application_error", "sql_error", "limit_exceeded", "idempotency_key_reused"];
 
 type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
@@ -115,7 +112,8 @@ impl Client {
         });
         result.map_err(|error| {
             delivery.cancel_attempts(0);
-            let outcome = if request.has_caller_key && !CONCLUSIVE_CODES.contains(&error.code.as_ref()) {
+            // An earlier request with the caller's key may still be in transit, whatever this one has found.
+            let outcome = if request.has_caller_key {
                 Outcome::Unknown
             } else {
                 error.outcome.max(delivery.retries.outcome)

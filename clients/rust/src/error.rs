@@ -62,7 +62,7 @@ pub struct Error {
     pub exception: Option<Box<serde_json::Value>>,
     /// The delay that the server asked for.
     pub retry_after: Option<Duration>,
-    /// The key that the request carried. Sending the request again with it resolves an unknown outcome.
+    /// The key that the request carried. Sending the request again with it applies it at most once.
     pub idempotency_key: Option<String>,
 }
 

@@ -77,6 +77,8 @@ impl Network {
             .connect_timeout(config.attempt_timeout / 2)
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
+            // By default reqwest repeats a request after REFUSED_STREAM, although a proxy may have forwarded it.
+            .retry(reqwest::retry::never())
             .tls_backend_preconfigured(tls_config.clone())
             .build()?;
         Ok(Self {

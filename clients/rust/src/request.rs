@@ -15,6 +15,7 @@ pub(crate) const NO_ENTITY_HASH: u64 = 0;
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_HEADER: HeaderName = HeaderName::from_static("pindb-timeout-ms");
 const READ_ONLY_HEADER: HeaderName = HeaderName::from_static("pindb-read-only");
+const OUTCOME_HEADER: HeaderName = HeaderName::from_static("pindb-outcome");
 const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
 /// The server's deadline is earlier by at most this, so that its error, with an exact outcome, arrives in time.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(250);
@@ -84,6 +85,9 @@ impl Request {
         headers.insert(TIMEOUT_HEADER, compute_timeout_ms(remaining_time).into());
         if let Some(key) = &self.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
+            if !self.has_caller_key {
+                headers.insert(OUTCOME_HEADER, const { HeaderValue::from_static("request") });
+            }
         }
         if self.is_read_only {
             headers.insert(READ_ONLY_HEADER, const { HeaderValue::from_static("true") });

@@ -39,7 +39,6 @@ export interface Location {
 /** The methods of an entity class whose type is not given. */
 export type Methods = Record<string, (...args: unknown[]) => unknown>;
 
-type EncodedRow = (SqlValue | { $float: string })[];
 type Arguments<Method> = Method extends (...args: infer List) => unknown ? List : never;
 type Result<Method> = Method extends (...args: never[]) => infer Value ? Awaited<Value> : never;
 
@@ -53,18 +52,8 @@ function encodePathSegment(text: string): string {
 
 function encodeStatement(statement: Statement): object {
   const { sql, params = [] } = typeof statement === "string" ? { sql: statement } : statement;
-  return {
-    sql,
-    params: params.map((value) =>
-      value === Infinity || value === -Infinity ? { $float: String(value) } : value,
-    ),
-  };
-}
-
-function decodeRow(row: EncodedRow): SqlValue[] {
-  return row.map((value) =>
-    typeof value === "object" && value !== null && "$float" in value ? Number(value.$float) : value,
-  );
+  if (Object.values(params).some(Number.isNaN)) throw createInvalidRequestError("SQLite cannot store NaN");
+  return { sql, params };
 }
 
 /** The connections and routes of one cluster. Create one and share it. */
@@ -156,13 +145,13 @@ export class Entity<Class = Methods> {
     const body = { statements: statements.map(encodeStatement) };
     const suffix = options.isReadOnly ? "query" : "sql";
     const { results, sequence } = (await this.#transport.send(this.#target, suffix, body, options)) as {
-      results: { columns: string[]; rows: EncodedRow[]; rows_affected: number }[];
+      results: { columns: string[]; rows: SqlValue[][]; rows_affected: number }[];
       sequence: number;
     };
     return {
       results: results.map(({ columns, rows, rows_affected }) => ({
         columns,
-        rows: rows.map(decodeRow),
+        rows,
         rowsAffected: rows_affected,
       })),
       sequence,

@@ -15,8 +15,6 @@ const MAX_TABLE_WAIT_MS = 1000;
 /** The age at which a request first asks whether its owner has been replaced. No failover ends sooner. */
 const FIRST_LOOKUP_AGE_MS = 500;
 const MIN_LOOKUP_INTERVAL_MS = 250;
-/** The errors that follow the lookup of a key. Any other says nothing about an earlier request with that key. */
-const CONCLUSIVE_CODES = ["application_error", "sql_error", "limit_exceeded", "idempotency_key_reused"];
 
 /** Whether the attempt's node is silent, or has been replaced as the owner. */
 function isStalled({ node, isDirect }: Attempt, route: Route | undefined): boolean {
@@ -269,11 +267,8 @@ export class Delivery {
       this.#transport.deliveries[this.#index] = lastDelivery;
     }
     if (typeof bodyOrError === "string") return this.#resolve(bodyOrError);
-    if (
-      this.#isOutcomeUnknown ||
-      (this.#request.hasCallerKey && !CONCLUSIVE_CODES.includes(bodyOrError.code))
-    )
-      bodyOrError.outcome = "unknown";
+    // An earlier request with the caller's key may still be in transit, whatever this one has found.
+    if (this.#isOutcomeUnknown || this.#request.hasCallerKey) bodyOrError.outcome = "unknown";
     bodyOrError.idempotencyKey = this.#request.idempotencyKey;
     this.#reject(bodyOrError);
   }

@@ -10,7 +10,7 @@ const DEFAULT_TABLE_BYTES = 4096;
 const ENTRY_OVERHEAD_BYTES = 32;
 const MAX_DYNAMIC_ENTRIES = DEFAULT_TABLE_BYTES / ENTRY_OVERHEAD_BYTES;
 /** The response headers that the client reads. */
-const DECODED_HEADERS = new Set([":status", "pindb-owner-url", "retry-after"]);
+const DECODED_HEADERS = new Set([":status", "pindb-owner-url", "content-length", "retry-after"]);
 /** The symbols by their code, which has a leading 1 bit to make its length significant. */
 const HUFFMAN_SYMBOLS = new Map(
   huffmanCodes.map(([bitCount, code], symbol) => [(1 << bitCount) | code, String.fromCharCode(symbol)]),

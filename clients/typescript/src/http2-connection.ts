@@ -209,7 +209,8 @@ class Http2Connection implements Connection {
         if (!stream) return;
         const code = payload.readUInt32BE();
         const cause = new Error(`the server reset the stream with code ${code}`);
-        return this.#failStream(stream, cause, code === ResetCode.REFUSED_STREAM);
+        // HAProxy also sends REFUSED_STREAM for a request that it has forwarded.
+        return this.#failStream(stream, cause, false);
       }
       case FrameType.SETTINGS:
         if (!(flags & Flag.ACK)) this.#handleSettings(payload);
@@ -271,8 +272,13 @@ class Http2Connection implements Connection {
     const { headers, chunks, handleResult } = stream;
     if (!headers) return this.#failStream(stream, new Error("the response has no status"), false);
     this.#removeStream(stream, stream.unsentBody.length > 0);
-    const body = (chunks.length === 1 ? chunks[0] : Buffer.concat(chunks)).toString();
-    handleResult?.({ status: Number(headers.get(":status")), headers, body });
+    const body = chunks.length === 1 ? chunks[0] : Buffer.concat(chunks);
+    const expectedLength = Number(headers.get("content-length") ?? body.length);
+    if (body.length !== expectedLength) {
+      const cause = new Error(`the response has ${body.length} bytes, but content-length ${expectedLength}`);
+      return handleResult?.(createConnectionError(this.#url, cause, "unknown"));
+    }
+    handleResult?.({ status: Number(headers.get(":status")), headers, body: body.toString() });
   }
 
   #failStream(stream: Stream, cause: unknown, isRefused: boolean): void {

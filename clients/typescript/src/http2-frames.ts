@@ -23,7 +23,7 @@ export const Setting = {
   MAX_CONCURRENT_STREAMS: 3,
   INITIAL_WINDOW_SIZE: 4,
 } as const;
-export const ResetCode = { REFUSED_STREAM: 7, CANCEL: 8 } as const;
+export const ResetCode = { CANCEL: 8 } as const;
 
 /** Returns one character per byte, in network order. */
 export function encodeUint32(value: number): string {

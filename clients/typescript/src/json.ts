@@ -1,19 +1,19 @@
-// The API's JSON, in which integers are exact and a blob is {"$base64": "..."}.
+// The API's JSON, in which integers are exact, a blob is {"$base64": "..."} and a non-finite number is {"$float": "..."}.
 import { base64 } from "@scure/base";
-import { isInteger, parse, stringify } from "lossless-json";
+import { stringify } from "lossless-json";
+import { v4 as generateUuid } from "uuid";
 
 import { createInvalidRequestError } from "./error.ts";
+
+const BASE64_CHUNK_LENGTH = 2 ** 16;
 
 function encodeValue(_key: string, value: unknown): unknown {
   if (value instanceof ArrayBuffer) return { $base64: base64.encode(new Uint8Array(value)) };
   if (ArrayBuffer.isView(value)) {
     return { $base64: base64.encode(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)) };
   }
-  if (
-    (typeof value === "number" && !Number.isFinite(value)) ||
-    value instanceof Map ||
-    value instanceof Set
-  ) {
+  if (typeof value === "number" && !Number.isFinite(value)) return { $float: String(value) };
+  if (value instanceof Map || value instanceof Set) {
     throw new TypeError(`JSON cannot represent ${String(value)}`);
   }
   return value;
@@ -35,18 +35,48 @@ export function encodeJson(value: object): string | undefined {
   }
 }
 
-function decodeValue(_key: string, value: unknown): unknown {
-  const isBlob =
-    typeof value === "object" && value !== null && "$base64" in value && Object.keys(value).length === 1;
-  return isBlob && typeof value.$base64 === "string" ? base64.decode(value.$base64) : value;
+/** An object that only resembles a blob or a number stays an object. */
+function decodeTaggedValue(tag: string, text: string): unknown {
+  if (tag === "$float") return /^(-?Infinity|NaN)$/.test(text) ? Number(text) : undefined;
+  try {
+    return tag === "$base64" ? decodeBase64(text) : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
-function decodeNumber(text: string): number | bigint {
-  return isInteger(text) && !Number.isSafeInteger(Number(text)) ? BigInt(text) : Number(text);
+/** Decodes in chunks, because the library's intermediate arrays take many bytes per character. */
+function decodeBase64(text: string): Uint8Array {
+  if (text.length <= BASE64_CHUNK_LENGTH) return base64.decode(text);
+  const paddingIndex = text.indexOf("=");
+  const bytes = new Uint8Array(Math.floor(((paddingIndex < 0 ? text.length : paddingIndex) * 3) / 4));
+  for (let offset = 0; offset < text.length; offset += BASE64_CHUNK_LENGTH)
+    bytes.set(base64.decode(text.slice(offset, offset + BASE64_CHUNK_LENGTH)), (offset / 4) * 3);
+  return bytes;
+}
+
+/** Replaces each integer in `text` that a `number` would round by `{"<tag>": "<digits>"}`. */
+function tagLongIntegers(text: string, tag: string): string {
+  let [output, copiedLength, isInString] = ["", 0, false];
+  for (const { 0: token, index } of text.matchAll(/\\.|"|[-+.\deE]{16}[-+.\deE]*/g)) {
+    if (token === '"') isInString = !isInString;
+    else if (!isInString && /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token))) {
+      output += `${text.slice(copiedLength, index)}{"${tag}":"${token}"}`;
+      copiedLength = index + token.length;
+    }
+  }
+  return output + text.slice(copiedLength);
 }
 
 export function decodeJson(text: string): unknown {
-  // The built-in parser is several times faster, and exact for text without long integers and blobs.
-  if (!/\d{16}|base64/.test(text)) return JSON.parse(text);
-  return parse(text, decodeValue, decodeNumber);
+  if (!/\d{16}|\$base64|\$float/.test(text)) return JSON.parse(text);
+  // The tag is random, so that no key in `text` equals it.
+  const integerTag = generateUuid();
+  return JSON.parse(tagLongIntegers(text, integerTag), (_key, value: unknown) => {
+    if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
+    const entries = Object.entries(value);
+    if (entries.length !== 1 || typeof entries[0][1] !== "string") return value;
+    const [tag, content] = entries[0] as [string, string];
+    return tag === integerTag ? BigInt(content) : (decodeTaggedValue(tag, content) ?? value);
+  });
 }

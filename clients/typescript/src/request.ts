@@ -67,6 +67,7 @@ export class RequestFactory {
     else if (!isReadOnly) idempotencyKey = generateUuid();
     let headers = this.#commonHeaders;
     if (isReadOnly) headers = [...headers, ["pindb-read-only", "true"]];
+    else if (options.idempotencyKey == null) headers = [...headers, ["pindb-outcome", "request"]];
     if (isQuorumRead) headers = [...headers, ["pindb-read", "quorum"]];
     const startTime = performance.now();
     return {

@@ -138,9 +138,19 @@ test("a silent owner's call is copied to the standby, whose refusal leaves the o
   assert.equal(owner.calls.length, 2);
 });
 
-test("only a refused stream, or one past a GOAWAY, counts as not sent", async (context) => {
+test("a truncated response is retried", async (context) => {
+  const sendTruncatedResponse: Handler = (stream) => {
+    stream.respond({ "content-length": 100 });
+    stream.end("{");
+  };
+  const handlers = [sendTruncatedResponse, succeed];
+  const node = await startNode(context, (stream, headers) => handlers.shift()?.(stream, headers));
+  assert.equal(await createClient(node).getEntity("Flight", "a").call("hold"), 7);
+});
+
+test("only a stream past a GOAWAY counts as not sent", async (context) => {
   const cases: [Handler, string][] = [
-    [(stream) => stream.close(constants.NGHTTP2_REFUSED_STREAM), "not_applied"],
+    [(stream) => stream.close(constants.NGHTTP2_REFUSED_STREAM), "unknown"],
     [(stream) => stream.session?.goaway(0, 1), "not_applied"],
     [(stream) => stream.close(constants.NGHTTP2_INTERNAL_ERROR), "unknown"],
   ];

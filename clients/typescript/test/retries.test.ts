@@ -1,5 +1,6 @@
 // Retries, routing and outcomes, against scripted HTTP/1.1 nodes without `/v1/routes`.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -78,10 +79,10 @@ test("the outcome covers all attempts", async (context) => {
   }
 });
 
-test("only an error after the lookup of the caller's key resolves an earlier request", async (context) => {
+test("no error resolves an earlier request with the caller's key", async (context) => {
   for (const [status, code, outcome] of [
     [429, "overloaded", "unknown"],
-    [422, "application_error", "not_applied"],
+    [422, "application_error", "unknown"],
   ] as const) {
     const body = JSON.stringify({
       error: { code, message: "", outcome: "not_applied", retry_after_ms: 1e6 },
@@ -144,7 +145,8 @@ test("a slow call delays the others for a limited time", async (context) => {
 test("values and names that would change are refused before they are sent", async (context) => {
   const { entity, requests } = await startNode(context, succeed);
   const expected = { kind: "invalid_request", outcome: "not_applied" };
-  await assert.rejects(entity.call("hold", NaN), expected);
+  await assert.rejects(entity.call("hold", new Set()), expected);
+  await assert.rejects(entity.executeSql({ sql: "SELECT ?", params: [NaN] }), expected);
   for (const method of ["", "..", "\ud800"]) await assert.rejects(entity.call(method), expected);
   assert.equal(requests.length, 0);
 });
@@ -161,4 +163,24 @@ test("JSON keeps blobs, large integers and every key", () => {
   assert.equal(encodeJson(values), text);
   assert.equal(encodeJson([2 ** 53 - 1, -(2 ** 53)]), "[9007199254740991,-9.007199254740992e+15]");
   assert.equal(encodeJson([{ data: Buffer.from([0, 255]) }]), '[{"data":{"$base64":"AP8="}}]');
+});
+
+test("JSON keeps non-finite numbers, and values that only resemble tagged ones", () => {
+  assert.equal(encodeJson([-Infinity, NaN]), '[{"$float":"-Infinity"},{"$float":"NaN"}]');
+  const values = [
+    [Infinity, -Infinity, NaN, 1 / 3, 2 ** 60, -(10n ** 30n)],
+    [{ $base64: "AA" }, { $float: "1" }, { $base64: "AA==".repeat(20_000) }],
+    ['"12345678901234567890\\', 12345678901234567890n, new Uint8Array(100_000).fill(7)],
+  ];
+  assert.deepEqual(decodeJson(encodeJson(values) ?? ""), values);
+});
+
+test("a large text or blob is decoded in a small heap", () => {
+  const program = `
+    import { decodeJson } from ${JSON.stringify(new URL("../src/json.ts", import.meta.url))};
+    const text = JSON.stringify("1".repeat(16e6));
+    const values = decodeJson(\`[\${text},{"$base64":\${text}},\${1 / 3}]\`);
+    process.stdout.write(String(values[0].length + values[1].length));`;
+  const options = ["--max-old-space-size=256", "--import=tsx", "--input-type=module", "--eval", program];
+  assert.equal(Number(execFileSync(process.execPath, options)), 28e6);
 });

@@ -60,6 +60,8 @@ def build_headers(request: Request[Any], authorization: str, remaining_seconds: 
     ]
     if request.options.is_read_only:
         headers.append(("pindb-read-only", "true"))
+    elif request.options.idempotency_key is None:
+        headers.append(("pindb-outcome", "request"))
     if request.options.is_quorum_read:
         headers.append(("pindb-read", "quorum"))
     return headers

@@ -26,8 +26,6 @@ _MAX_TABLE_WAIT_SECONDS = 1
 # The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
 _FIRST_LOOKUP_AGE_SECONDS = 0.5
 _MIN_LOOKUP_INTERVAL_SECONDS = 0.25
-# The errors that follow the lookup of a key. Any other says nothing about an earlier request with that key.
-_CONCLUSIVE_CODES = ("application_error", "sql_error", "limit_exceeded", "idempotency_key_reused")
 
 
 class Transport:
@@ -138,9 +136,8 @@ class _Delivery:
         del self._transport.deliveries[self._request]
         options = self._request.options
         has_caller_key = options.idempotency_key is not None and not options.is_read_only
-        if isinstance(result, PindbError) and (
-            self._is_outcome_unknown or (has_caller_key and result.code not in _CONCLUSIVE_CODES)
-        ):
+        # An earlier request with the caller's key may still be in transit, whatever this one has found.
+        if isinstance(result, PindbError) and (self._is_outcome_unknown or has_caller_key):
             result.outcome = "unknown"
         self._handle_completion(result)
 

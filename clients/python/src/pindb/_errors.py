@@ -41,7 +41,7 @@ class PindbError(Exception):
         code: The server's error code, such as ``sql_error``, or the client's own.
         outcome: ``not_applied`` if no attempt had or will have an effect, and otherwise ``unknown``.
         retry_after_seconds: The delay that the server asked for.
-        idempotency_key: The request's key. Sending the request again with it resolves an unknown outcome.
+        idempotency_key: The request's key. Sending the request again with it applies it at most once.
         exception: What the method threw, if ``code`` is ``application_error``: its ``name``, ``message``,
             ``cause`` and own fields, such as ``code``.
     """

@@ -17,7 +17,7 @@ _ENTRY_OVERHEAD_BYTES = 32
 _STATIC_TABLE = [(name.decode(), value.decode()) for name, value in HeaderTable.STATIC_TABLE]
 _STATIC_ENTRY_COUNT = len(_STATIC_TABLE)
 # The response headers that the client reads.
-_DECODED_HEADERS = {":status", "pindb-owner-url", "retry-after"}
+_DECODED_HEADERS = {":status", "pindb-owner-url", "content-length", "retry-after"}
 
 # These refer to the static table. A name is followed by a value that is not indexed.
 _METHOD_GET = b"\x82"

@@ -37,7 +37,7 @@ _END_STREAM, _ACK, _END_HEADERS, _PADDED, _PRIORITY = 1, 1, 4, 8, 32
 # Settings.
 _HEADER_TABLE_SIZE, _ENABLE_PUSH, _MAX_CONCURRENT_STREAMS, _INITIAL_WINDOW_SIZE = 1, 2, 3, 4
 # Error codes.
-_REFUSED_STREAM, _CANCEL = 7, 8
+_CANCEL = 8
 
 _MAX_PAYLOAD_BYTES = 16_384
 _MAX_HEADER_BLOCK_BYTES = 2**18
@@ -224,7 +224,8 @@ class Http2Connection(asyncio.Protocol):
         elif frame_type == _RST_STREAM and stream:
             [code] = _UINT32.unpack(payload)
             cause = ConnectionError(f"the server reset the stream with code {code}")
-            self._fail_stream(stream, cause, is_refused=code == _REFUSED_STREAM)
+            # HAProxy also sends REFUSED_STREAM for a request that it has forwarded.
+            self._fail_stream(stream, cause, is_refused=False)
         elif frame_type == _SETTINGS and not flags & _ACK:
             self._handle_settings(payload)
         elif frame_type == _PING and not flags & _ACK:
@@ -282,7 +283,12 @@ class Http2Connection(asyncio.Protocol):
             raise ValueError("a response has no status")
         self._remove_stream(stream, needs_reset=bool(stream.unsent_body))
         stream.response.body = b"".join(stream.chunks)
-        stream.handle_result(stream.response)
+        length, expected_length = len(stream.response.body), stream.response.headers.get("content-length", "")
+        if expected_length.isdecimal() and int(expected_length) != length:
+            cause = ConnectionError(f"the response has {length} bytes, but content-length {expected_length}")
+            stream.handle_result(create_connection_error(self._url, cause, is_sent=True))
+        else:
+            stream.handle_result(stream.response)
 
     def _fail_stream(self, stream: _Stream, cause: Exception, *, is_refused: bool) -> None:
         self._remove_stream(stream, needs_reset=False)

@@ -188,13 +188,17 @@ class _Link:
         # An eager task factory must not report a failure before the first attempt is queued.
         await asyncio.sleep(0)
         node, network, uses_tls = self._node, self._network, self._url.scheme == "https"
+        options: dict[str, Any] = {}
+        # Other event loops, such as uvloop's, lack this parameter and try a host's addresses in turn.
+        if isinstance(network.loop, asyncio.BaseEventLoop):
+            options["happy_eyeballs_delay"] = MAX_HANDSHAKE_STEP_SECONDS
         try:
             handshake = network.loop.create_connection(
                 lambda: Http2Connection(node.url, self),
                 self._url.raw_host.decode(),
                 self._url.port or (443 if uses_tls else 80),
                 ssl=network.config.tls_context if uses_tls else None,
-                happy_eyeballs_delay=MAX_HANDSHAKE_STEP_SECONDS,
+                **options,
             )
             _, connection = await asyncio.wait_for(handshake, CONNECT_TIMEOUT_SECONDS)
             self._handshake_timer.cancel()

@@ -1,10 +1,8 @@
-"""The API's requests and responses. In their JSON a blob is {"$base64": "..."}."""
+"""The API's requests and responses."""
 
-import base64
-import json
 import math
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
@@ -12,9 +10,10 @@ from urllib.parse import quote
 from xxhash import xxh3_64_intdigest
 
 from ._errors import Outcome, PindbError, create_invalid_request_error, get_error_kind
+from ._json import decode_json, encode_json
 
 SqlValue = int | float | str | bytes | None
-Statement = str | tuple[str, Sequence[SqlValue]]
+Statement = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
 Result = TypeVar("Result")
 
 
@@ -113,8 +112,8 @@ class Request(Generic[Result]):
         """Decode the body of a successful response, or raise the request's final error."""
         if isinstance(result, bytes):
             try:
-                return self._convert_response(_JSON_DECODER.decode(result.decode()))
-            except (KeyError, TypeError, ValueError) as cause:
+                return self._convert_response(decode_json(result.decode()))
+            except (KeyError, RecursionError, TypeError, ValueError) as cause:
                 message = f"cannot decode the response: {cause!r}"
                 result = PindbError("internal", "invalid_response", message, "unknown")
                 result.__cause__ = cause
@@ -132,7 +131,7 @@ def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbE
     """A body that pindb did not write, such as a proxy's, has an unknown outcome."""
     kind, text = get_error_kind(status), body.decode(errors="replace")
     try:
-        fields = _JSON_DECODER.decode(text)["error"]
+        fields = decode_json(text)["error"]
         outcome: Outcome = "not_applied" if fields["outcome"] == "not_applied" else "unknown"
         error = PindbError(kind, fields["code"], fields["message"], outcome)
         error.exception = fields.get("exception")
@@ -145,34 +144,20 @@ def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbE
     return error
 
 
-def _decode_blob(value: dict[str, Any]) -> Any:
-    is_blob = len(value) == 1 and isinstance(value.get("$base64"), str)
-    return base64.b64decode(value["$base64"], validate=True) if is_blob else value
+def _convert_to_list(name: str, values: Iterable[Any]) -> list[Any]:
+    """Refuse the iterables whose items are not the values that the caller means, in their order."""
+    if isinstance(values, str | bytes | bytearray | memoryview | Mapping | set | frozenset):
+        raise create_invalid_request_error(f"{name} must be a list or a tuple, not {type(values).__name__}")
+    return list(values)
 
 
-def _encode_blob(value: object) -> dict[str, str]:
-    if not isinstance(value, bytes | bytearray | memoryview):
-        raise TypeError(f"JSON cannot represent a {type(value).__name__}")
-    return {"$base64": base64.b64encode(value).decode()}
-
-
-_JSON_DECODER = json.JSONDecoder(object_hook=_decode_blob)
-_JSON_ENCODER = json.JSONEncoder(default=_encode_blob, allow_nan=False, ensure_ascii=False)
-
-
-def _encode_parameter(value: SqlValue) -> object:
-    return {"$float": json.dumps(value)} if isinstance(value, float) and math.isinf(value) else value
-
-
-def _decode_rows(rows: list[list[Any]]) -> list[list[SqlValue]]:
-    return [[float(value["$float"]) if isinstance(value, dict) else value for value in row] for row in rows]
-
-
-def _encode_json(value: object) -> bytes:
-    try:
-        return _JSON_ENCODER.encode(value).encode()
-    except (TypeError, ValueError) as error:
-        raise create_invalid_request_error(f"cannot encode the request: {error}") from error
+def _encode_statement(statement: Statement) -> dict[str, object]:
+    sql, params = (statement, ()) if isinstance(statement, str) else statement
+    encoded = dict(params) if isinstance(params, Mapping) else _convert_to_list("params", params)
+    values = encoded.values() if isinstance(encoded, dict) else encoded
+    if any(isinstance(value, float) and math.isnan(value) for value in values):
+        raise create_invalid_request_error("SQLite cannot store NaN")
+    return {"sql": sql, "params": encoded}
 
 
 def _encode_path_segment(text: str) -> str:
@@ -196,7 +181,8 @@ def build_call_request(
         return CallResponse(body["result"], body["sequence"])
 
     suffix = f"call/{_encode_path_segment(method)}"
-    return Request(target, suffix, _encode_json(arguments), options, convert_response)
+    content = encode_json(_convert_to_list("arguments", arguments))
+    return Request(target, suffix, content, options, convert_response)
 
 
 def build_sql_request(
@@ -204,14 +190,11 @@ def build_sql_request(
 ) -> Request[SqlResponse]:
     def convert_response(body: Any) -> SqlResponse:
         results = [
-            StatementResult(item["columns"], _decode_rows(item["rows"]), item["rows_affected"])
-            for item in body["results"]
+            StatementResult(item["columns"], item["rows"], item["rows_affected"]) for item in body["results"]
         ]
         return SqlResponse(results, body["sequence"])
 
-    pairs = [(statement, ()) if isinstance(statement, str) else statement for statement in statements]
-    encoded = [{"sql": sql, "params": list(map(_encode_parameter, params))} for sql, params in pairs]
-    content = _encode_json({"statements": encoded})
+    content = encode_json({"statements": list(map(_encode_statement, statements))})
     suffix = "query" if options.is_read_only else "sql"
     return Request(target, suffix, content, options, convert_response)
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any
@@ -15,10 +16,32 @@ from ._requests import Request
 from ._route_discovery import CompletionHandler
 
 
+class _ResolverExecutor(ThreadPoolExecutor):
+    """Runs host name lookups. The base class refuses work once the main thread has returned."""
+
+    def submit(self, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+        future.set_running_or_notify_cancel()
+
+        def run_function() -> None:
+            try:
+                future.set_result(function(*arguments, **keywords))
+            except Exception as error:
+                future.set_exception(error)
+
+        try:
+            threading.Thread(target=run_function, name="pindb-resolver", daemon=True).start()
+        except RuntimeError:
+            # Python 3.12 and later start no thread during the interpreter's shutdown.
+            run_function()
+        return future
+
+
 class TransportThread:
     def __init__(self, config: Config) -> None:
         self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
+        self._loop.set_default_executor(_ResolverExecutor())
         self._stop_event = asyncio.Event()
         # Guards the next two attributes. It is reentrant because a finalizer can run at any time.
         self._lock = threading.RLock()

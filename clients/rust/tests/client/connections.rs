@@ -76,3 +76,17 @@ async fn a_proxy_may_have_a_path_prefix_and_lack_http2() {
     entity.call_with_options::<u32>("hold", (), &Idempotency::None.into()).await.unwrap();
     assert_eq!(proxy.requests.lock()[0].uri, "/pindb/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
 }
+
+#[tokio::test]
+async fn a_refused_stream_counts_as_sent() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+        while let Some(Ok((_, mut response))) = connection.accept().await {
+            response.send_reset(h2::Reason::REFUSED_STREAM);
+        }
+    });
+    let result = create_client(&url).request_json::<()>(http::Method::POST, "/v1/tokens", None).await;
+    assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+}

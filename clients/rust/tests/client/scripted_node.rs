@@ -75,8 +75,7 @@ impl ScriptedNode {
             Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
             Reply::Error(status, outcome) => {
                 let exception = json!({"name": "SoldOutError"});
-                let error =
-                    json!({"code": "scripted", "message": "", "outcome": outcome, "exception": exception});
+                let error = json!({"code": "application_error", "message": "", "outcome": outcome, "exception": exception});
                 (StatusCode::from_u16(status).unwrap(), Json(json!({"error": error}))).into_response()
             }
             Reply::ProxyError => (StatusCode::BAD_GATEWAY, "<html>").into_response(),

@@ -176,7 +176,7 @@ pub(super) async fn execute_operation(
     let owner_timings = report.map(|report| report.compute_timings(end_time));
     let timings = RequestTimings { total_duration: end_time - start_time, owner_timings };
     REQUEST_DURATION.record(timings.total_duration);
-    (result.map_err(|error| attach_owner(node, &target.key, error)), timings)
+    (result.map_err(|error| attach_owner(node, &target.key, target.include_earlier_requests(error))), timings)
 }
 
 /// Names the owner in a `not_owner` error.

@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use pindb_protocol::EntityKey;
-use pindb_runtime::{ErrorCode, Operation, Request};
+use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -113,6 +113,8 @@ pub(crate) struct EntityTarget {
     pub is_read_only: bool,
     pub client_id: ClientId,
     pub is_timing_requested: bool,
+    /// Whether an outcome also covers the earlier requests with `idempotency_key`.
+    is_outcome_per_key: bool,
     is_quorum_read: bool,
     sender_time_ms: Option<u64>,
 }
@@ -133,9 +135,23 @@ impl EntityTarget {
             is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?,
             client_id: ClientId::default(),
             is_timing_requested: parse_choice(headers, "pindb-timing", [("false", false), ("true", true)])?,
+            is_outcome_per_key: parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?,
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
         })
+    }
+
+    /// An owner that was unreachable or too late has not looked up the key, with which an earlier request may have committed.
+    pub fn include_earlier_requests(&self, error: CallError) -> CallError {
+        use ErrorCode::{DeadlineExceeded, NoOwner, Unavailable};
+        let has_key = self.idempotency_key.is_some() && !self.is_read_only;
+        if has_key
+            && self.is_outcome_per_key
+            && matches!(error.code, NoOwner | Unavailable | DeadlineExceeded)
+        {
+            return CallError { outcome: Outcome::Unknown, ..error };
+        }
+        error
     }
 
     pub fn create_request(&self, operation: Operation) -> Request {
