@@ -10,9 +10,8 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
 use pindb_archive::{Archive, connect_object_store};
-use pindb_cluster::list_missing_manifests;
 use pindb_executor::{SystemEnvironment, TaskScope};
-use pindb_node::NodeConfig;
+use pindb_node::{NodeConfig, find_metadata_problems, find_partition_problems};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PartitionId};
 use serde_json::json;
 
@@ -90,16 +89,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-async fn find_manifest_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
-    match list_missing_manifests(archive).await {
-        Err(error) if error.is_damage() => Ok(vec![error.to_string()]),
-        paths => Ok(paths?.iter().map(|path| format!("object {path} does not exist")).collect()),
-    }
-}
-
 /// Runs after a command, so that the entities of the intact partitions can still be read.
 async fn require_all_manifests(archive: &Archive) -> anyhow::Result<()> {
-    let problems = find_manifest_problems(archive).await?;
+    let problems = find_partition_problems(archive).await?;
     ensure!(
         problems.is_empty(),
         "the archive is damaged, so entities may be missing: {}",
@@ -116,7 +108,7 @@ async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> 
             progress.set_position(finished_count as u64);
         })
         .await?;
-    report.problems.extend(find_manifest_problems(archive).await?);
+    report.problems.extend(find_metadata_problems(archive).await?);
     progress.finish_and_clear();
     if is_json {
         println!("{}", serde_json::to_string_pretty(&report)?);

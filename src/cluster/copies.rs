@@ -46,6 +46,10 @@ pub struct ForkArguments {
     /// Delete the application's secrets, so that a drill cannot act on other services in production's name
     #[arg(long)]
     without_secrets: bool,
+    /// Keep the application's secrets, for a cluster that replaces the original. If the copy has secrets, this option
+    /// or --without-secrets is required
+    #[arg(long, conflicts_with = "without_secrets")]
+    with_secrets: bool,
     /// Confirm that every node of the original cluster has stopped for good. It is needed if the copy is at the
     /// original's location, or if neither the original bucket nor its nodes answer
     #[arg(long)]
@@ -121,6 +125,11 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
         fork.check_copy(arguments.original_is_stopped)
             .await
             .with_context(|| format!("cannot fork {copy_url}"))?;
+        ensure!(
+            arguments.with_secrets || arguments.without_secrets || !fork.has_secrets().await?,
+            "the copy has application secrets, with which the fork's alarms would repeat the original's requests; add \
+             --without-secrets for a drill, or --with-secrets to replace the original cluster"
+        );
         if stored_secret.is_none() {
             files.create_directory()?;
             files.write_config(&create_fork_config(&arguments.copy.config, &copy_store, &new_secret)?)?;
@@ -135,6 +144,10 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
         files.write_credentials(&new_secret, &fork.replace_state(!arguments.without_secrets).await?)?;
         fork.complete_fork().await?;
     }
+    ensure!(
+        !arguments.without_secrets || !fork.has_secrets().await?,
+        "{copy_url} is already a separate cluster and has application secrets; fork a new copy with --without-secrets"
+    );
     print!("{copy_url} is a separate cluster, whose nodes need empty data directories. ");
     files.print_instructions("pindb status");
     Ok(())

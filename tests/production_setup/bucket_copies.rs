@@ -86,7 +86,9 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     let restored = open_prefix(directory, "restored");
     let tokens = restored.get_object("tokens").await.unwrap();
     restored.put_object("tokens", "damaged").await.unwrap();
-    run_script(&fork).await.expect_failure("manifest tokens");
+    run_script(&fork.replace("--with-secrets", "")).await.expect_failure("the copy has application secrets");
+    run_script(&fork).await.expect_failure("the copy is incomplete or damaged");
+    run_script(&format!("{fork} --no-verify")).await.expect_failure("manifest tokens");
     let run_node = async |id: &str, prefix: &str| {
         let mut command = create_node_command(directory, "node.toml", id);
         run_command(command.args(["--set", &format!("object_store.prefix={prefix}")]), "").await
@@ -111,6 +113,9 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     assert!(call_counter(directory, "pindb-fork", fork_url, "addEvent").await.contains("event 2"));
     run_script(&format!("NODE_URL={fork_url}\n{check_fork}")).await.expect_success();
     run_script(&fork).await.expect_success();
+    run_script(&fork.replace("--with-secrets", "--without-secrets"))
+        .await
+        .expect_failure("already a separate cluster");
     assert!(call_counter(directory, "pindb-fork", fork_url, "readSecret").await.contains("value"));
     run_client_command(directory, fork_url, &["status"], "pindb-fork/ca.pem", "")
         .await
@@ -118,9 +123,17 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
 
     let run_fork = async |prefix: &str, options: &str| {
         let location = format!("--bucket bookings --prefix {prefix} --output-directory fork-of-{prefix}");
-        run_script(&format!("pindb cluster fork --config node.toml {location} {options}")).await
+        run_script(&format!("pindb cluster fork --config node.toml {location} --with-secrets {options}"))
+            .await
     };
     run_fork("first", "--original-is-stopped").await.expect_failure("is running on this bucket");
+    // A restore into the running cluster's own bucket leaves the identity of a backup there.
+    let original = open_prefix(directory, "first");
+    let identity = original.get_object("identity").await.unwrap();
+    let backup_identity = open_prefix(directory, "backup").get_object("identity").await.unwrap();
+    original.put_object("identity", backup_identity).await.unwrap();
+    run_fork("first", "--original-is-stopped").await.expect_failure("is running on this bucket");
+    original.put_object("identity", identity).await.unwrap();
     run_script("pindb cluster backup --config node.toml --bucket bookings --prefix restored")
         .await
         .expect_failure("already holds cluster");
@@ -145,4 +158,89 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     run_fork("first", &alias).await.expect_failure("this is the bucket that --config names");
     run_fork("first", "--original-is-stopped").await.expect_success();
     run_node("a", "first").await.expect_failure("another security.cluster_secret");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_report_each_kind_of_damaged_object() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let run_script = async |script: &str| run_command(&mut create_shell_command(directory, script), "").await;
+    let endpoint = start_object_store(directory);
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
+    let settings = "[archive]\ncheckpoint_age_seconds = 1\n[log]\nsegment_interval_ms = 200\n\
+                    [cluster]\ngroup_partitions_per_host = 1";
+    let config =
+        std::fs::read_to_string(directory.join("first/node.toml")).unwrap().replace("[cluster]", settings);
+    for path in ["first/node.toml", "node.toml"] {
+        std::fs::write(directory.join(path), &config).unwrap();
+    }
+    let mut nodes = futures::future::join_all(NODE_IDS.map(|id| start_node(directory, id))).await;
+    let (url, application) = (nodes[0].1.clone(), write_application(APPLICATION));
+    let arguments = ["deploy", application.path().to_str().unwrap()];
+    run_client_command(directory, &url, &arguments, "first/ca.pem", "").await.expect_success();
+    let source = open_prefix(directory, "first");
+    let list_paths = async |prefix: &str| source.list_paths(prefix).await.unwrap();
+    wait_until("every partition is claimed", async || (list_paths("epochs").await.len() >= 8).then_some(()))
+        .await;
+    copy_prefix(directory, "earlier", |_| true).await;
+    call_counter(directory, "first", &url, "addEvent").await;
+    let manifest = wait_until("the commit is in a checkpoint that its epoch record shows", async || {
+        let manifests = source.list_partition_manifests().await.unwrap();
+        let manifest = manifests.into_iter().find(|manifest| manifest.checkpoint_count > 0)?;
+        let path = format!("epochs/{}", manifest.partition);
+        let record: serde_json::Value = source.read_manifest(&path).await.unwrap()?;
+        (record["replay_start"] == serde_json::json!(manifest.checkpoint.replay_start)).then_some(manifest)
+    })
+    .await;
+    for (process, _) in &mut nodes {
+        process.kill().await.unwrap();
+    }
+
+    let segment_path = list_paths("segments").await.remove(0);
+    let partition_path = format!("partitions/{}", manifest.partition);
+    let earlier_version = open_prefix(directory, "earlier").get_object(&partition_path).await.unwrap();
+    let mut replacements = vec![(partition_path.clone(), Some(earlier_version))];
+    for (path, is_required) in [
+        (partition_path, true),
+        (format!("logs/{}", segment_path.split('/').nth(1).unwrap()), true),
+        (segment_path, true),
+        (list_paths("layers").await.remove(0), true),
+        (list_paths("cluster/groups").await.remove(0), true),
+        (list_paths("application/bundles").await.remove(0), true),
+        ("identity".into(), true),
+        ("application/deployments".into(), false),
+        ("tokens".into(), false),
+    ] {
+        let content = source.get_object(&path).await.unwrap();
+        replacements.push((path.clone(), Some(content.slice(..content.len() / 2))));
+        replacements.extend(is_required.then_some((path, None)));
+    }
+    let check_commands = async |(index, (path, content)): (usize, (String, Option<bytes::Bytes>))| {
+        let prefix = format!("damaged-{index}");
+        copy_prefix(directory, &prefix, |copied_path| copied_path != path).await;
+        if let Some(content) = content {
+            open_prefix(directory, &prefix).put_object(&path, content).await.unwrap();
+        }
+        let run_on_copy = async |arguments: &str| {
+            let command = format!("PINDB_OBJECT_STORE__PREFIX={prefix} pindb {arguments} --config node.toml");
+            run_script(&format!("{command} 2>&1 || echo exit code $?")).await.stdout
+        };
+        // A missing segment is named without its id and index offset.
+        let name = if path.starts_with("segments/") { path.split('-').next().unwrap() } else { &path };
+        let output = run_on_copy("archive verify").await;
+        assert!(output.contains(name) && output.contains("exit code 1"), "{path}: {output}");
+        let output = run_on_copy(&format!("archive export-all export-{index}")).await;
+        assert!(output.contains("Exported 1 entities") || output.contains("exit code 1"), "{path}: {output}");
+        let output = run_on_copy(&format!("cluster backup --bucket bookings --prefix backup-{index}")).await;
+        assert!(output.contains("exit code 1"), "{path}: {output}");
+        let location = format!("--bucket bookings --prefix {prefix} --output-directory fork-{index}");
+        let output = run_script(&format!("pindb cluster fork --config node.toml {location}")).await;
+        if index == 0 {
+            // A fork rebuilds the log manifest to suit the earlier partition manifest, and so keeps the only commit.
+            assert!(output.expect_success().contains("Verified 1 entities"));
+        } else {
+            output.expect_failure("error");
+        }
+    };
+    futures::future::join_all(replacements.into_iter().enumerate().map(check_commands)).await;
 }

@@ -35,5 +35,5 @@ pub use process_metrics::{install_recorder, read_cpu_seconds, read_resident_byte
 pub use quarantine::load_quarantine;
 pub use routes::ClusterActivity;
 pub use secrets::Secret;
-pub use stored_settings::{delete_all_secrets, list_missing_bundles, reencrypt_secrets};
+pub use stored_settings::{delete_all_secrets, find_bundle_problems, has_secrets, reencrypt_secrets};
 pub use tokens::{Permissions, Scope, TokenCache, create_token, revoke_all_tokens};

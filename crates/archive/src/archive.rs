@@ -10,6 +10,7 @@ use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ArchiveConfig;
+use crate::copy::fence::WriteFence;
 use crate::disk_cache::{DiskCache, DownloadPacer};
 use crate::error::{ArchiveError, Result};
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
@@ -59,6 +60,8 @@ pub(crate) struct SharedState {
     pub hedge_credit: HedgeCredit,
     pub request_permits: Semaphore,
     pub manifests: ManifestCache,
+    /// Only a backup or a fork sets one.
+    pub write_fence: parking_lot::Mutex<Option<WriteFence>>,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
     /// Only a host has one.
@@ -112,6 +115,7 @@ impl Archive {
             hedge_credit: HedgeCredit::default(),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
+            write_fence: Default::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
             disk_cache: OnceLock::new(),

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use pindb_api::list_missing_bundles;
+use futures::{StreamExt, stream};
+use pindb_api::find_bundle_problems;
 use pindb_archive::{Archive, VerificationReport};
 use pindb_cluster::{list_missing_manifests, list_placement_groups};
 use pindb_protocol::PlacementGroup;
@@ -13,6 +14,11 @@ use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
 
 /// Each pass copies less than the one before, so the cluster changes less during it.
 const MAX_COPY_PASSES: usize = 4;
+
+/// The manifests that the verification of partitions may not read.
+const MANIFEST_PATHS: [&str; 5] = [IDENTITY_PATH, "tokens", "quarantine", "cluster/pins", "upgrade-time"];
+const LOG_DIRECTORY: &str = "logs";
+const CONCURRENT_READS: usize = 32;
 
 /// Receives the progress of a backup or a fork.
 pub trait CopyProgress {
@@ -37,7 +43,9 @@ pub async fn back_up_bucket(
     );
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
-    let stored = match read_identity(target).await? {
+    let stored = read_identity(target).await?;
+    target.set_write_fence(IDENTITY_PATH, stored.as_ref());
+    let stored = match stored {
         Some(stored) => stored,
         None => {
             ensure!(
@@ -53,8 +61,12 @@ pub async fn back_up_bucket(
         if stored.copy_state.is_some() { "a copy of " } else { "" },
         stored.cluster_id
     );
+    target.set_write_fence(IDENTITY_PATH, Some(&stored));
+    update_identity(target, |identity| *identity = incomplete.clone()).await?;
+    target.set_write_fence(IDENTITY_PATH, Some(&incomplete));
     let mut report = VerificationReport::default();
     for _ in 0..MAX_COPY_PASSES {
+        source.replace_damaged_copies(target, &report.problems).await?;
         source
             .copy_objects(target, IDENTITY_PATH, |byte_count| progress.add_copied_bytes(byte_count))
             .await?;
@@ -80,9 +92,7 @@ pub(crate) async fn verify_copy(
     let mut report =
         archive.verify_contents(|count, total| progress.set_verified_partitions(count, total)).await?;
     report.problems.extend(known_problems);
-    let missing_paths =
-        [list_missing_bundles(archive).await?, list_missing_manifests(archive).await?].concat();
-    report.problems.extend(missing_paths.iter().map(|path| format!("object {path} does not exist")));
+    report.problems.extend(find_metadata_problems(archive).await?);
     let groups: BTreeSet<PlacementGroup> = list_placement_groups(archive).await?.into_iter().collect();
     let partitioned_groups = archive.list_root_partitions().await?.iter().map(|root| root.group).collect();
     report.problems.extend(groups.symmetric_difference(&partitioned_groups).map(|group| {
@@ -93,4 +103,31 @@ pub(crate) async fn verify_copy(
         report.problems.push("the copy holds no partition".into());
     }
     Ok(report)
+}
+
+/// Describes the missing or damaged objects that hold no entity data, but that a cluster needs.
+pub async fn find_metadata_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
+    let mut problems = find_partition_problems(archive).await?;
+    problems.extend(find_bundle_problems(archive).await?);
+    let paths = MANIFEST_PATHS.map(String::from).into_iter().chain(archive.list_paths(LOG_DIRECTORY).await?);
+    let read_manifest =
+        async |path: String| (archive.read_manifest::<serde::de::IgnoredAny>(&path).await, path);
+    let mut results = stream::iter(paths).map(read_manifest).buffered(CONCURRENT_READS);
+    while let Some((result, path)) = results.next().await {
+        match result {
+            Ok(None) if path == IDENTITY_PATH => problems.push(format!("object {path} does not exist")),
+            Ok(_) => {}
+            Err(error) if error.is_damage() => problems.push(error.to_string()),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(problems)
+}
+
+/// Describes the damage that can hide a partition from a listing.
+pub async fn find_partition_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
+    match list_missing_manifests(archive).await {
+        Err(error) if error.is_damage() => Ok(vec![error.to_string()]),
+        paths => Ok(paths?.iter().map(|path| format!("object {path} does not exist")).collect()),
+    }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pindb_api::{delete_all_secrets, reencrypt_secrets, revoke_all_tokens};
+use pindb_api::{delete_all_secrets, has_secrets, reencrypt_secrets, revoke_all_tokens};
 use pindb_archive::{Archive, VerificationReport};
 use pindb_cluster::{delete_membership, read_boot_version, record_boot};
 use pindb_protocol::{BootId, NodeInstance};
@@ -14,7 +14,9 @@ use pindb_replication::delete_recovery_state;
 
 use crate::backup::{CopyProgress, verify_copy};
 use crate::bucket_probe::{BucketProbe, PROBE_NODE_ID};
-use crate::identity::{BucketIdentity, CopyState, create_admin_token, read_identity, update_identity};
+use crate::identity::{
+    BucketIdentity, CopyState, IDENTITY_PATH, create_admin_token, read_identity, update_identity,
+};
 use crate::{NodeConfig, Secret};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +43,10 @@ impl BucketFork<'_> {
         Ok(self.require_identity().await?.has_secret(self.new_secret))
     }
 
+    pub async fn has_secrets(&self) -> anyhow::Result<bool> {
+        Ok(has_secrets(self.copy).await?)
+    }
+
     /// Fails unless the bucket is a copy of the original cluster's that no node uses. With `is_original_stopped` it
     /// may be at the original's location.
     pub async fn check_copy(&self, is_original_stopped: bool) -> anyhow::Result<()> {
@@ -49,23 +55,29 @@ impl BucketFork<'_> {
             .check_access(&self.original_config.security)
             .context("--config is not that of the copied cluster")?;
         self.copy.check_object_store().await?;
-        match identity.copy_state {
-            None => self.reject_live_bucket(is_original_stopped).await,
-            Some(CopyState::Backup) => Ok(()),
+        self.copy.set_write_fence(IDENTITY_PATH, Some(&identity));
+        match &identity.copy_state {
+            None | Some(CopyState::Backup) => {}
             Some(CopyState::IncompleteBackup) => {
                 bail!("the backup is incomplete; run `pindb cluster backup` again")
             }
-            Some(state) if state == self.create_fork_state() => Ok(()),
+            Some(state) if *state == self.create_fork_state() => {}
             Some(CopyState::IncompleteFork { .. }) => {
                 bail!(
                     "another fork of this bucket has begun; repeat the command with that one's --output-directory"
                 )
             }
         }
+        self.reject_live_bucket(is_original_stopped, identity.copy_state.is_some()).await
     }
 
     /// Two URLs can name one bucket. So this writes a boot id into the bucket, and checks who else can read it.
-    async fn reject_live_bucket(&self, is_original_stopped: bool) -> anyhow::Result<()> {
+    /// `is_marked_as_copy` says that no node can start on the bucket, but nodes may be running since before a restore.
+    async fn reject_live_bucket(
+        &self,
+        is_original_stopped: bool,
+        is_marked_as_copy: bool,
+    ) -> anyhow::Result<()> {
         let instance = NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id: BootId(rand::random()) };
         let manifest_versions = self.copy.list_manifest_versions().await?;
         record_boot(self.copy, &instance).await?;
@@ -94,6 +106,7 @@ impl BucketFork<'_> {
         let problem = match original_boot {
             Ok(Ok(None)) => None,
             Ok(Ok(Some(_))) => Some("this is the bucket that --config names"),
+            _ if is_marked_as_copy => None,
             _ => Some("the bucket that --config names cannot be read, so this one may be the same"),
         };
         if let Some(problem) = problem.filter(|_| !is_original_stopped) {
@@ -101,6 +114,9 @@ impl BucketFork<'_> {
                 "{problem}. A fork of a cluster's own bucket loses the writes that are not archived yet. If every \
                  node of the original cluster has stopped for good, add --original-is-stopped"
             );
+        }
+        if is_marked_as_copy {
+            return Ok(());
         }
         // No node is reachable from here. One that has writes would archive them within this time.
         tokio::time::sleep(Duration::from_millis(self.original_config.log.segment_interval_ms) * 3 / 2).await;
@@ -127,13 +143,18 @@ impl BucketFork<'_> {
     pub async fn replace_state(&self, keeps_secrets: bool) -> anyhow::Result<String> {
         let (state, security) = (self.create_fork_state(), &self.original_config.security);
         let identity = update_identity(self.copy, |identity| {
-            if matches!(identity.copy_state, None | Some(CopyState::Backup))
+            if identity
+                .copy_state
+                .as_ref()
+                .is_none_or(|stored| *stored == CopyState::Backup || *stored == state)
                 && identity.check_access(security).is_ok()
             {
                 identity.set_copy_state(state.clone());
             }
         });
-        ensure!(identity.await?.copy_state.as_ref() == Some(&state), "another fork of this bucket has begun");
+        let identity = identity.await?;
+        ensure!(identity.copy_state.as_ref() == Some(&state), "another fork of this bucket has begun");
+        self.copy.set_write_fence(IDENTITY_PATH, Some(&identity));
         self.copy.close_copied_logs().await?;
         self.copy.record_upgrade_time().await?;
         delete_membership(self.copy).await?;
@@ -144,7 +165,10 @@ impl BucketFork<'_> {
             delete_all_secrets(self.copy).await?;
         }
         revoke_all_tokens(self.copy).await?;
-        create_admin_token(self.copy).await
+        let token = create_admin_token(self.copy).await?;
+        // A later run may have revoked the token, and stored its own in the caller's file.
+        self.copy.check_write_fence().await?;
+        Ok(token)
     }
 
     /// Gives the bucket its new identity, with which nodes can start. The caller must have stored the admin token.

@@ -30,6 +30,9 @@ pub(crate) struct BucketIdentity {
     pub protocol_version: ProtocolVersion,
     /// Present while no node may start on the bucket.
     pub copy_state: Option<CopyState>,
+    /// Identifies the latest run of a backup or a fork. Earlier runs stop once it has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_nonce: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -51,6 +54,7 @@ impl BucketIdentity {
             secret_fingerprint: cluster_secret.compute_fingerprint(),
             protocol_version: ProtocolVersion::CURRENT,
             copy_state: None,
+            copy_nonce: None,
         }
     }
 
@@ -58,6 +62,7 @@ impl BucketIdentity {
     pub fn set_copy_state(&mut self, state: CopyState) {
         self.format_version = self.format_version.max(ProtocolVersion::V2);
         self.copy_state = Some(state);
+        self.copy_nonce = Some(rand::random());
     }
 
     pub fn has_secret(&self, cluster_secret: &Secret) -> bool {

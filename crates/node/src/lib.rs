@@ -21,7 +21,7 @@ mod process;
 mod startup;
 
 pub use allocator::{Allocator, disable_huge_pages};
-pub use backup::{CopyProgress, back_up_bucket};
+pub use backup::{CopyProgress, back_up_bucket, find_metadata_problems, find_partition_problems};
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
 pub use faults::NodeFaults;

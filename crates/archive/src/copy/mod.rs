@@ -1,5 +1,6 @@
 //! Copies of a bucket whose cluster may be running, so that each object is of another instant.
 
+pub mod fence;
 mod reconciliation;
 mod transfer;
 

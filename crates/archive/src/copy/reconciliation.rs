@@ -25,15 +25,21 @@ struct RequiredBatches {
     first: BatchIndex,
     /// The last batch that a release or a checkpoint shows to have been archived.
     last: BatchIndex,
+    /// Like `first`, for the partitions that have layers from after their manifests. Those layers may hold the commits
+    /// of pruned segments.
+    first_of_outdated: BatchIndex,
 }
 
 impl Default for RequiredBatches {
     fn default() -> Self {
-        Self { first: BatchIndex(u64::MAX), last: BatchIndex(0) }
+        Self { first: BatchIndex(u64::MAX), last: BatchIndex(0), first_of_outdated: BatchIndex(u64::MAX) }
     }
 }
 
-fn find_required_batches(leaves: &[PartitionManifest]) -> BTreeMap<LogId, RequiredBatches> {
+fn find_required_batches(
+    leaves: &[PartitionManifest],
+    outdated: &BTreeSet<PartitionId>,
+) -> BTreeMap<LogId, RequiredBatches> {
     let mut logs: BTreeMap<LogId, RequiredBatches> = BTreeMap::new();
     for leaf in leaves {
         let start = leaf.checkpoint.replay_start;
@@ -49,6 +55,9 @@ fn find_required_batches(leaves: &[PartitionManifest]) -> BTreeMap<LogId, Requir
         {
             let required = logs.entry(range.log_id).or_default();
             required.first = required.first.min(range.first_batch);
+            if outdated.contains(&leaf.partition) {
+                required.first_of_outdated = required.first_of_outdated.min(range.first_batch);
+            }
         }
     }
     logs
@@ -81,14 +90,26 @@ fn find_segment_chain(
     Some(chain)
 }
 
-/// Whether `partition` results from a split that the manifest of its ancestor does not show. `leaves` is ordered by
-/// group and first hash.
-fn is_orphan(leaves: &[PartitionManifest], partition: PartitionId) -> bool {
+/// The leaf that is `partition` or its ancestor. `leaves` is ordered by group and first hash.
+fn find_leaf(leaves: &[PartitionManifest], partition: PartitionId) -> Option<&PartitionManifest> {
     let start = (partition.group, partition.first_hash);
     let end_index = leaves.partition_point(|leaf| (leaf.partition.group, leaf.partition.first_hash) <= start);
-    leaves[..end_index].last().map(|leaf| leaf.partition).is_some_and(|leaf| {
-        leaf != partition && leaf.group == partition.group && partition.last_hash <= leaf.last_hash
+    leaves[..end_index].last().filter(|leaf| {
+        leaf.partition.group == partition.group && partition.last_hash <= leaf.partition.last_hash
     })
+}
+
+/// Whether `partition` results from a split that the manifest of its ancestor does not show.
+fn is_orphan(leaves: &[PartitionManifest], partition: PartitionId) -> bool {
+    find_leaf(leaves, partition).is_some_and(|leaf| leaf.partition != partition)
+}
+
+/// The leaf whose manifest is older than the layer at `path`, if there is one.
+fn find_outdated_leaf(leaves: &[PartitionManifest], path: &str) -> Option<PartitionId> {
+    let id = parse_layer_path(path)?;
+    let leaf = find_leaf(leaves, id.partition)?;
+    (leaf.partition != id.partition || id.number >= leaf.create_layer_id(id.kind, 0).number)
+        .then_some(leaf.partition)
 }
 
 impl Archive {
@@ -101,6 +122,8 @@ impl Archive {
             .try_concat()
             .await?;
         leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
+        let layer_paths = self.list_paths(LAYER_DIRECTORY).await?;
+        let outdated = layer_paths.iter().filter_map(|path| find_outdated_leaf(&leaves, path)).collect();
         let (partitions, mut problems) = self.delete_orphans(&leaves).await?;
         // Another program may have copied an epoch record after its manifest. The fork's claims write new records.
         for partition in self.list_recorded_partitions().await? {
@@ -108,7 +131,7 @@ impl Archive {
                 self.delete_object(&format_epoch_path(partition)).await?;
             }
         }
-        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
+        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves, &outdated));
         let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
         // Garbage collection would fail on the segments of a log that has no manifest.
         for log_id in
@@ -182,10 +205,9 @@ impl Archive {
             .await?;
         // Garbage collection deletes a log's segments from its start, so a gap is a fault of the copy.
         let pruned_index = log.get_pruned_index();
-        if !is_ordered
-            && required.first <= pruned_index
-            && stored.first().is_some_and(|first| first.first_batch <= pruned_index)
-        {
+        let has_gap = required.first <= pruned_index
+            && stored.first().is_some_and(|first| first.first_batch <= pruned_index);
+        if !is_ordered && (has_gap || required.first_of_outdated <= pruned_index) {
             return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
         }
         let written_partitions = self.list_written_partitions(&log).await?;

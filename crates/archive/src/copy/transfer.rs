@@ -1,16 +1,32 @@
 //! Copies a bucket's objects in an order from which a consistent state follows.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 
 use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
-    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY,
+    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY, format_log_path,
+    format_partition_path,
 };
 
 fn get_directory(path: &str) -> &str {
     path.split_once('/').map_or("", |(directory, _)| directory)
+}
+
+fn is_immutable(path: &str) -> bool {
+    [SEGMENT_DIRECTORY, LAYER_DIRECTORY].contains(&get_directory(path))
+}
+
+/// The paths of the log manifests that `manifest` names, for itself or for its children.
+fn list_log_paths(manifest: &PartitionManifest) -> Vec<String> {
+    match &manifest.ownership {
+        Ownership::Split { children } => children.iter().flat_map(list_log_paths).collect(),
+        _ => manifest.log_ranges.iter().map(|range| format_log_path(range.log_id)).collect(),
+    }
 }
 
 impl Archive {
@@ -30,9 +46,14 @@ impl Archive {
             let copy_object = async |path: String| match self.get_object(&path).await {
                 Err(ArchiveError::NotFound(_)) => Ok(()),
                 content => {
-                    target
-                        .put_object(&path, content.inspect(|bytes| report_progress(bytes.len() as u64))?)
-                        .await
+                    let content = content.inspect(|bytes| report_progress(bytes.len() as u64))?;
+                    match is_immutable(&path) {
+                        true => {
+                            target.check_write_fence().await?;
+                            target.put_object(&path, content).await
+                        }
+                        false => target.replace_object(&path, content).await,
+                    }
                 }
             };
             let paths = paths.into_iter().filter(|path| path != excluded_path);
@@ -42,7 +63,6 @@ impl Archive {
                 .try_collect::<()>()
                 .await
         };
-        let is_immutable = |path: &str| [SEGMENT_DIRECTORY, LAYER_DIRECTORY].contains(&get_directory(path));
         let missing_paths = self.list_missing_paths(target, "").await?;
         copy_paths(missing_paths.into_iter().filter(|path| is_immutable(path)).collect()).await?;
         let mutable_paths = self.list_paths("").await?.into_iter().filter(|path| !is_immutable(path));
@@ -55,10 +75,42 @@ impl Archive {
         copy_paths(log_paths).await?;
         copy_paths(other_paths).await?;
         // A manifest that was created meanwhile can name objects that are newer than the listing that shows it.
-        for directory in [PARTITION_DIRECTORY, LOG_DIRECTORY, ""] {
-            let mut paths = self.list_missing_paths(target, directory).await?;
-            paths.retain(|path| !is_epoch_record(path));
-            copy_paths(paths).await?;
+        let mut added_log_paths = BTreeSet::new();
+        loop {
+            copy_paths(self.list_missing_paths(target, PARTITION_DIRECTORY).await?).await?;
+            let mut new_log_paths = self.list_missing_paths(target, LOG_DIRECTORY).await?;
+            new_log_paths.retain(|path| !added_log_paths.contains(path));
+            if new_log_paths.is_empty() {
+                break;
+            }
+            let mut manifests = target.list_partition_manifests().await?;
+            manifests
+                .retain(|manifest| list_log_paths(manifest).iter().any(|path| new_log_paths.contains(path)));
+            if manifests.is_empty() {
+                break;
+            }
+            // To keep the order, the partitions that name a new log are copied again after it.
+            added_log_paths.extend(new_log_paths.clone());
+            copy_paths(new_log_paths).await?;
+            copy_paths(manifests.iter().map(|manifest| format_partition_path(manifest.partition)).collect())
+                .await?;
+        }
+        let mut paths = self.list_missing_paths(target, "").await?;
+        paths.retain(|path| {
+            ![EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY].contains(&get_directory(path))
+        });
+        copy_paths(paths).await
+    }
+
+    /// Copies the segments and layers again that `problems`, from a verification of `target`, name.
+    pub async fn replace_damaged_copies(&self, target: &Self, problems: &[String]) -> Result<()> {
+        let words = problems.iter().flat_map(|problem| problem.split([' ', ':', ';', ',']));
+        for path in BTreeSet::from_iter(words.filter(|word| is_immutable(word) && !word.ends_with('/'))) {
+            let content = match self.get_object(path).await {
+                Err(ArchiveError::NotFound(_)) => continue,
+                result => result?,
+            };
+            target.replace_object(path, content).await?;
         }
         Ok(())
     }

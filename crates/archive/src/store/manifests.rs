@@ -23,6 +23,8 @@ const FORMAT_VERSION: u32 = 1;
 const NONCE_COUNT: usize = 32;
 const COPY_DIRECTORY: &str = "manifest-copies";
 const MAX_CACHED_MANIFESTS: usize = 256;
+/// About 25 s of backoff. A node has no such limit, since it must learn each outcome.
+const MAX_FENCED_PUT_FAILURES: u32 = 40;
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -218,6 +220,7 @@ impl Archive {
         base: Option<&StoredManifest>,
         body: Box<RawValue>,
     ) -> Result<PutOutcome> {
+        self.check_write_fence().await?;
         let nonce = self.generate_random();
         let earlier_nonces = base.iter().flat_map(|base| base.envelope.nonces.iter().copied());
         let envelope = Envelope {
@@ -270,6 +273,9 @@ impl Archive {
                 Err(error) => return Err(error),
             }
             metrics::counter!("pindb_object_store_errors_total").increment(1);
+            if failure_count >= MAX_FENCED_PUT_FAILURES && self.shared.write_fence.lock().is_some() {
+                return Err(error);
+            }
             if failure_count >= 4 && failure_count.is_power_of_two() {
                 tracing::warn!(%path, %error, failure_count, "a manifest put keeps failing");
             }

@@ -24,6 +24,24 @@ impl Archive {
         self.retry_request(|| self.send_put(&path, &payload, PutMode::Overwrite)).await.map(drop)
     }
 
+    /// Overwrites an object with a conditional put, so that no late duplicate can undo a later change.
+    pub(crate) async fn replace_object(&self, path: &str, content: Bytes) -> Result<()> {
+        let (path, payload) = (Path::from(path), PutPayload::from(content.clone()));
+        self.retry_request(|| async {
+            let mode = match self.send_get(&path, None).await {
+                Ok((stored, _)) if stored == content => return Ok(()),
+                Err(ArchiveError::NotFound(_)) => PutMode::Create,
+                result => PutMode::Update(result?.1),
+            };
+            self.check_write_fence().await?;
+            let Err(error) = self.send_put(&path, &payload, mode).await else { return Ok(()) };
+            // A 412 can answer the duplicate of a put that was applied.
+            let is_applied = self.send_get(&path, None).await.is_ok_and(|(stored, _)| stored == content);
+            if is_applied { Ok(()) } else { Err(error) }
+        })
+        .await
+    }
+
     pub async fn get_object(&self, path: &str) -> Result<Bytes> {
         let path = Path::from(path);
         Ok(self.retry_request(|| self.send_get(&path, None)).await?.0)
@@ -63,6 +81,7 @@ impl Archive {
     /// Deletes an object, if it exists. R11 says when that is allowed.
     pub async fn delete_object(&self, path: &str) -> Result<()> {
         let path = Path::from(path);
+        self.check_write_fence().await?;
         count_request("delete", 0);
         match self.retry_request(|| apply_timeout(0, self.shared.store.delete(&path))).await {
             Err(ArchiveError::NotFound(_)) => Ok(()),

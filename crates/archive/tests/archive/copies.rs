@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use object_store::ObjectStoreExt;
+use futures::{FutureExt, TryStreamExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 use pindb_archive::Archive;
 use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{EntityKey, EntityMetadata};
@@ -11,7 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use crate::faulty_store::FaultyStore;
+use crate::faulty_store::{FaultyStore, PutFault};
 use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
 use crate::model::{Model, assert_commit, create_key};
 use crate::randomized::{ENTITY_COUNT, run_workload};
@@ -143,4 +144,108 @@ async fn a_copy_between_a_split_and_the_creation_of_its_children_is_complete() {
     }
     assert!(has_no_problems(&host.archive, CopyOrder::Ascending).await);
     assert_eq!(host.archive.list_entities(ROOT_PARTITION).await.unwrap().len(), 1);
+}
+
+fn create_empty_archive() -> (std::sync::Arc<FaultyStore>, Archive) {
+    let store = FaultyStore::new(2);
+    (store.clone(), TestCluster::new(store, create_eager_config(60), 2).create_archive())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_superseded_backup_or_fork_changes_nothing() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(60), 1);
+    let (host, stalled) = (cluster.start_first_host(1).await, cluster.create_archive());
+    stalled.set_write_fence("identity", Some(&1));
+    host.archive.create_manifest("identity", 2).await.unwrap();
+    host.archive.create_manifest("tokens", 2).await.unwrap();
+    let (_, source) = create_empty_archive();
+    source.create_manifest("tokens", 1).await.unwrap();
+    assert!(source.copy_objects(&stalled, "identity", |_| {}).await.is_err());
+    assert!(stalled.close_copied_logs().await.is_err());
+    assert!(stalled.delete_object("tokens").await.is_err());
+    assert_eq!(host.archive.read_manifest("tokens").await, Ok(Some(2)));
+    assert!(!host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap().is_closed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_put_of_a_backup_undoes_no_later_change() {
+    let ((_, source), (store, target)) = (create_empty_archive(), create_empty_archive());
+    source.create_manifest("tokens", 1).await.unwrap();
+    store.state.lock().next_put_faults.push_back(PutFault::AppliedLate(Duration::from_secs(60)));
+    source.copy_objects(&target, "", |_| {}).await.unwrap();
+    target.update_manifest("tokens", |_| Ok::<_, ()>(2)).await.unwrap();
+    sleep_seconds(120).await;
+    assert_eq!(target.read_manifest("tokens").await, Ok(Some(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_or_fork_fails_if_its_puts_keep_failing() {
+    let (store, target) = create_empty_archive();
+    store.state.lock().next_put_faults.extend((0..1000).map(|_| PutFault::Refused));
+    target.set_write_fence("identity", None::<&u32>);
+    assert!(target.create_manifest("identity", 1).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_failed_verification_is_copied_again() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(1000), 1);
+    let (mut host, (store, target)) = (cluster.start_first_host(1).await, create_empty_archive());
+    host.append_commit(&mut Model::new(1), &create_key(0), 1);
+    host.archive_tail().await;
+    host.archive.copy_objects(&target, "", |_| {}).await.unwrap();
+    store.objects.put(&store.list_objects("segments").await[0].location, "damaged".into()).await.unwrap();
+    let problems = target.verify_contents(|_, _| {}).await.unwrap().problems;
+    host.archive.replace_damaged_copies(&target, &problems).await.unwrap();
+    assert!(!problems.is_empty() && has_no_problems(&target, CopyOrder::Backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_partition_manifest_precedes_the_retention_window_is_refused() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(10), 1);
+    let mut host = cluster.start_first_host(1).await;
+    host.append_commit(&mut Model::new(1), &create_key(0), 1);
+    host.archive_tail().await;
+    let path = format!("partitions/{ROOT_PARTITION}").into();
+    let early_manifest = store.read_object(&path).await;
+    sleep_seconds(100).await;
+    drop(host);
+    assert_eq!(store.list_objects("segments").await, []);
+    store.objects.put(&path, early_manifest.into()).await.unwrap();
+    for _ in 0..2 {
+        assert!(!has_no_problems(&cluster.create_archive(), CopyOrder::Random).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_no_history_beyond_its_state_if_a_log_is_created_during_it() {
+    let (store, mut model) = (FaultyStore::new(1), Model::new(1));
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let host = cluster.start_first_host(1).await;
+    let source_store = FaultyStore::new(3);
+    sync_objects(&store, &source_store, CopyOrder::Ascending, 0).await;
+    let mut host = cluster.fail_over(host).await;
+    let mut states = vec![store.objects.fork()];
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    sleep_seconds(60).await;
+    states.insert(0, store.objects.fork());
+    // The source advances by one state after the copy of the first log, and by another after that of the partition.
+    let states = std::cell::RefCell::new(states);
+    let advance_source = |_| {
+        let Some(state) = states.borrow_mut().pop() else { return };
+        let replace_objects = async {
+            for object in state.list(None).try_collect::<Vec<_>>().await? {
+                let content = state.get(&object.location).await?.bytes().await?;
+                source_store.objects.put(&object.location, content.into()).await?;
+            }
+            object_store::Result::<()>::Ok(())
+        };
+        replace_objects.now_or_never().unwrap().unwrap();
+    };
+    let source = TestCluster::new(source_store.clone(), create_eager_config(1000), 3).create_archive();
+    let (_, target) = create_empty_archive();
+    source.copy_objects(&target, "", advance_source).await.unwrap();
+    assert!(has_no_problems(&target, CopyOrder::Backup).await);
+    assert_eq!(target.list_entities(ROOT_PARTITION).await.unwrap().len(), 1);
 }
