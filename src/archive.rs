@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
 use pindb_archive::{Archive, connect_object_store};
 use pindb_executor::{SystemEnvironment, TaskScope};
-use pindb_node::{NodeConfig, find_metadata_problems, find_partition_problems};
+use pindb_node::{NodeConfig, find_metadata_problems, find_partition_problems, wait_until_archived};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PartitionId};
 use serde_json::json;
 
@@ -67,7 +67,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let store = connect_object_store(&config.object_store)
         .context("--config must name a file with an [object_store] section")?;
     let archive =
-        Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
+        Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
     let partitions = archive.list_root_partitions().await?;
     ensure!(
         !partitions.is_empty(),
@@ -83,10 +83,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
         Command::ExportAll(arguments) => {
+            // The archived commits are exported even if later ones are missing.
+            let wait_result = wait_for_acknowledged_writes(&archive, &config).await;
             export::export_bucket(&archive, partitions, arguments).await?;
-            require_all_manifests(&archive).await
+            require_all_manifests(&archive).await.and(wait_result)
         }
     }
+}
+
+pub async fn wait_for_acknowledged_writes(archive: &Archive, config: &NodeConfig) -> anyhow::Result<()> {
+    if !wait_until_archived(archive, config).await? {
+        eprintln!(
+            "warning: not every host answered, so the result lacks any writes that they have not archived"
+        );
+    }
+    Ok(())
 }
 
 /// Runs after a command, so that the entities of the intact partitions can still be read.

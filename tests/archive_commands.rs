@@ -72,3 +72,19 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
     notes.sort();
     assert_eq!(notes, ["large", "new"]);
 }
+
+#[tokio::test]
+async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
+    let cluster =
+        TestCluster::start(&["--nodes", "4", "--sites", "4", "--set", "object_store.prefix=source"]).await;
+    let [config_path, export_path] = ["config/node-1.toml", "export"]
+        .map(|name| cluster.get_data_directory().join(name).display().to_string());
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    let output =
+        cluster.run_command(&["archive", "export-all", &export_path, "--config", &config_path]).await;
+    assert!(output.expect_success().contains("Exported 1 entities"));
+    execute_sql(&cluster, "b", "CREATE TABLE notes (note)").await;
+    let arguments =
+        ["cluster", "backup", "--config", &config_path, "--bucket", "pindb", "--prefix", "backup"];
+    assert!(cluster.run_command(&arguments).await.expect_success().contains("Verified 2 entities"));
+}

@@ -9,6 +9,7 @@ use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket};
 
 use super::files::ClusterFiles;
 use super::open_archive;
+use crate::archive::wait_for_acknowledged_writes;
 
 const MAX_PRINTED_PROBLEMS: usize = 50;
 /// The settings of the original cluster that would give the fork its machines' names or its credentials.
@@ -99,6 +100,7 @@ pub async fn back_up_cluster(arguments: CopyArguments) -> anyhow::Result<()> {
         "the destination {copy_url} is within the source {source_url}"
     );
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
+    wait_for_acknowledged_writes(&source, &config).await?;
     let report =
         back_up_bucket(&source, &config.security, &copy, &Spinner(ProgressBar::new_spinner())).await?;
     check_report(

@@ -1,6 +1,7 @@
 //! A node's HTTP API, Hrana, console, tokens and forwarding.
 
 mod application_logs;
+mod archive_lag;
 mod bucket_challenge;
 mod call_router;
 mod config;
@@ -23,6 +24,7 @@ mod stored_settings;
 mod tokens;
 
 pub use application_logs::create_application_log_layer;
+pub use archive_lag::{ArchiveLag, query_archive_lag};
 pub use bucket_challenge::is_bucket_shared;
 pub use config::{HttpConfig, SecurityConfig};
 pub use deployments::Deployments;

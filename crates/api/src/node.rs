@@ -11,6 +11,7 @@ use pindb_flow_control::MemoryBudget;
 use pindb_runtime::Runtime;
 use pindb_transport::NodeContext;
 
+use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
@@ -104,6 +105,8 @@ impl Node {
         });
         let routes = routes::create_router(&node);
         node.register_query::<SharedManifest>();
+        node.register_query::<HostLagQuery>();
+        node.register_query::<ClusterLagQuery>();
         node.serve_queries();
         node.context.tasks.spawn(record_samples(node.clone()));
         for manifest in [SharedManifest::Deployments, SharedManifest::Tokens, SharedManifest::Quarantine] {

@@ -35,7 +35,9 @@ pub use cluster::{Cluster, ClusterOptions};
 pub use config::ClusterConfig;
 pub use fact::{FailoverEvent, PinTarget};
 pub use groups::{list_missing_manifests, list_placement_groups};
-pub use membership::acceptance::{create_accepted_peers, read_boot_version, record_boot};
+pub use membership::acceptance::{
+    create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
+};
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use routing::{Route, RouteError};

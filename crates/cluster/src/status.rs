@@ -64,6 +64,11 @@ impl Cluster {
         self.membership.read_directory().site_view().round_trips.clone()
     }
 
+    /// The age of this host's oldest unarchived write.
+    pub fn get_archive_lag(&self) -> Duration {
+        self.get_owned_log().map_or(Duration::ZERO, |owned| owned.log.get_archive_lag())
+    }
+
     pub fn count_partitions(&self) -> usize {
         self.membership.read_directory().routes().count_entries()
     }

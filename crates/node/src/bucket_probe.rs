@@ -2,6 +2,7 @@
 //!
 //! The probe turns a mistake into an error message. A node that it cannot reach is still protected by C1.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -40,22 +41,8 @@ impl BucketProbe<'_> {
     pub async fn ask_coordinators(&self) -> anyhow::Result<Vec<ProbedNode>> {
         let mut coordinators = read_coordinator_addresses(self.archive, self.max_node_count).await?;
         coordinators.retain(|(_, peer)| Some(peer.address.as_str()) != self.own_address);
-        let (tasks, archive) = (TaskScope::new(), self.archive.clone());
-        // The probe serves no request and changes nothing in a peer, so it may talk to a process of another bucket.
-        let accepted_peers = AcceptedPeers::new(self.boot_id, tasks.clone(), move |peer| {
-            let archive = archive.clone();
-            async move { Ok(read_boot_version(&archive, &peer).await.ok().flatten().unwrap_or_default()) }
-        });
-        let network = TcpNetwork::start(TcpNetworkOptions {
-            instance: NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id: self.boot_id },
-            address: PeerAddress { site: Default::default(), address: String::new() },
-            listener: None,
-            accepted_peers,
-            authority: &self.security.create_authority()?,
-            tls_mode: self.security.peer_tls,
-            conditions: None,
-            tasks: tasks.clone(),
-        })?;
+        let tasks = TaskScope::new();
+        let network = start_probe_network(self.archive, self.security, self.boot_id, &tasks)?;
         let requests = coordinators.into_iter().map(async |(node_id, address)| {
             network.set_address(&node_id, address.clone());
             let uses_bucket =
@@ -77,4 +64,30 @@ impl BucketProbe<'_> {
             Ok(()) => is_bucket_shared(self.archive, network, node_id).await.ok(),
         }
     }
+}
+
+/// `boot_id` must be recorded in the bucket.
+pub(crate) fn start_probe_network(
+    archive: &Archive,
+    security: &SecurityConfig,
+    boot_id: BootId,
+    tasks: &TaskScope,
+) -> anyhow::Result<Arc<TcpNetwork>> {
+    let archive = archive.clone();
+    // The probe serves no request and changes nothing in a peer, so it may talk to a process of another bucket.
+    let accepted_peers = AcceptedPeers::new(boot_id, tasks.clone(), move |peer| {
+        let archive = archive.clone();
+        async move { Ok(read_boot_version(&archive, &peer).await.ok().flatten().unwrap_or_default()) }
+    });
+    let network = TcpNetwork::start(TcpNetworkOptions {
+        instance: NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id },
+        address: PeerAddress { site: Default::default(), address: String::new() },
+        listener: None,
+        accepted_peers,
+        authority: &security.create_authority()?,
+        tls_mode: security.peer_tls,
+        conditions: None,
+        tasks: tasks.clone(),
+    })?;
+    Ok(network)
 }

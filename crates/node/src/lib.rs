@@ -2,6 +2,7 @@
 
 mod allocator;
 mod archive_runtime;
+mod archive_wait;
 mod backup;
 mod bucket_probe;
 mod cluster_version;
@@ -21,6 +22,7 @@ mod process;
 mod startup;
 
 pub use allocator::{Allocator, disable_huge_pages};
+pub use archive_wait::wait_until_archived;
 pub use backup::{CopyProgress, back_up_bucket, find_metadata_problems, find_partition_problems};
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};

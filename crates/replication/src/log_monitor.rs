@@ -39,6 +39,13 @@ impl Drop for SampledBatch {
     }
 }
 
+impl HostLog {
+    /// The age of the oldest unarchived write.
+    pub fn get_archive_lag(&self) -> Duration {
+        self.writer.lock().get_status().archive_lag
+    }
+}
+
 /// Publishes metrics, and keeps the lease's clock offset at its minimum over the last lease period. A wall
 /// clock that steps forward after a pause thus cannot move the end of an earlier lease.
 pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {

@@ -56,6 +56,16 @@ pub async fn read_boot_version(
     Ok(registration.filter(|current| current.boot_id == instance.boot_id).map(|_| ProtocolVersion::V1))
 }
 
+/// The boot id of the node's last registered process.
+pub async fn read_registered_boot_id(
+    archive: &Archive,
+    node_id: &NodeId,
+) -> Result<Option<BootId>, ArchiveError> {
+    let registration: Option<Registration> =
+        archive.read_manifest(&format_registration_path(node_id)).await?;
+    Ok(registration.map(|registration| registration.boot_id))
+}
+
 /// The peers of the process with `own_boot_id`, whose bucket is that of `archive`.
 pub fn create_accepted_peers(archive: Archive, own_boot_id: BootId, tasks: TaskScope) -> Arc<AcceptedPeers> {
     AcceptedPeers::new(own_boot_id, tasks, move |instance| {
