@@ -77,8 +77,13 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
 async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
     let cluster =
         TestCluster::start(&["--nodes", "4", "--sites", "4", "--set", "object_store.prefix=source"]).await;
-    let [config_path, export_path] = ["config/node-1.toml", "export"]
-        .map(|name| cluster.get_data_directory().join(name).display().to_string());
+    let [config_path, export_path] =
+        ["source.toml", "export"].map(|name| cluster.get_data_directory().join(name).display().to_string());
+    let node_config =
+        std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
+    let mut config: toml::Table = node_config.parse().unwrap();
+    config["object_store"].as_table_mut().unwrap().insert("prefix".into(), "source".into());
+    std::fs::write(&config_path, config.to_string()).unwrap();
     execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
     let output =
         cluster.run_command(&["archive", "export-all", &export_path, "--config", &config_path]).await;

@@ -294,6 +294,10 @@ impl Archive {
         Ok(Some(stored))
     }
 
+    pub(super) fn evict_cached_manifest(&self, path: &Path) {
+        self.shared.manifests.0.lock().remove(path);
+    }
+
     fn get_cached_manifest(&self, path: &Path) -> Option<StoredManifest> {
         let (expiry_time, stored) = self.shared.manifests.0.lock().remove(path)?;
         (self.get_monotonic_time() < expiry_time).then_some(stored)

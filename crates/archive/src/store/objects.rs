@@ -27,6 +27,8 @@ impl Archive {
     /// Overwrites an object with a conditional put, so that no late duplicate can undo a later change.
     pub(crate) async fn replace_object(&self, path: &str, content: Bytes) -> Result<()> {
         let (path, payload) = (Path::from(path), PutPayload::from(content.clone()));
+        // `content` can be a lower version, after which an update of the cached one would be retried in vain.
+        self.evict_cached_manifest(&path);
         self.retry_request(|| async {
             let mode = match self.send_get(&path, None).await {
                 Ok((stored, _)) if stored == content => return Ok(()),

@@ -179,6 +179,16 @@ async fn a_late_put_of_a_backup_undoes_no_later_change() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_manifest_can_be_changed_after_each_pass_of_a_backup() {
+    let ((_, source), (_, target)) = (create_empty_archive(), create_empty_archive());
+    source.create_manifest("tokens", 1).await.unwrap();
+    for _ in 0..2 {
+        source.copy_objects(&target, "", |_| {}).await.unwrap();
+        assert_eq!(target.update_manifest("tokens", |value: &u32| Ok::<_, ()>(value + 1)).await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_or_fork_fails_if_its_puts_keep_failing() {
     let (store, target) = create_empty_archive();
     store.state.lock().next_put_faults.extend((0..1000).map(|_| PutFault::Refused));
