@@ -40,9 +40,9 @@ impl Drop for SampledBatch {
 }
 
 impl HostLog {
-    /// The age of the oldest unarchived write.
+    /// The present age of the oldest unarchived write. `WriterStatus` has its age at the last heartbeat round.
     pub fn get_archive_lag(&self) -> Duration {
-        self.writer.lock().get_status().archive_lag
+        self.writer.lock().get_archive_lag(self.context.environment.get_monotonic_time())
     }
 }
 

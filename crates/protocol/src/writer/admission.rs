@@ -72,7 +72,7 @@ impl<T> LogWriter<T> {
         tail_bytes + self.queue.get_queued_bytes()
     }
 
-    pub(super) fn get_archive_lag(&self, now: Duration) -> Duration {
+    pub fn get_archive_lag(&self, now: Duration) -> Duration {
         now.saturating_sub(self.tail.get_creation_time(self.tail.get_archived_index().next()).unwrap_or(now))
     }
 
