@@ -48,3 +48,14 @@ async fn an_operator_removes_lost_relays_and_accepts_the_possible_loss() {
     assert_eq!(results[0].rows, [["1A".into()]]);
     assert!(!cluster.run_command(&["recovery", "list"]).await.expect_success().contains(&log_id));
 }
+
+#[tokio::test]
+async fn a_running_node_is_never_removed() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    cluster.run_command(&["node", "remove", "node-5/"]).await.expect_failure("not part of this cluster");
+    let other_ids = ["node-1", "node-2", "node-3", "node-4"];
+    cluster.set_node_faults("node-5", serde_json::json!({ "blocked_nodes": other_ids })).await;
+    let removal = cluster.build_request("node-1", Method::DELETE, "/v1/nodes/node-5");
+    let (status, body) = pindb_test_support::send_request(removal).await;
+    assert_eq!(status, 400, "{body}");
+}

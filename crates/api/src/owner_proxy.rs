@@ -14,6 +14,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{Client, Error as ClientError};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use pindb_transport::ClusterAuthority;
 use rustls::pki_types::CertificateDer;
@@ -25,6 +26,8 @@ use crate::SecurityConfig;
 
 /// The `Host` header that the client sent to the forwarding node.
 pub(crate) const ORIGINAL_HOST_HEADER: &str = "pindb-original-host";
+/// Names the node that answered `/healthz`.
+pub(crate) const NODE_ID_HEADER: &str = "pindb-node";
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
@@ -60,6 +63,15 @@ impl OwnerProxy {
         let connector = HttpsConnector::from((connector, create_tls_config(config, authority)?));
         // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
         Ok(Self(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector)))
+    }
+
+    /// Whether `node_id` itself answers at `url`, and not a load balancer or a node that has taken over its address.
+    pub(crate) async fn is_node_answering(&self, node_id: &NodeId, url: &str) -> bool {
+        let Ok(uri) = format!("{url}/healthz").parse() else { return false };
+        let Ok(Ok(reply)) = tokio::time::timeout(CONNECT_TIMEOUT, self.0.get(uri)).await else {
+            return false;
+        };
+        reply.headers().get(NODE_ID_HEADER).is_some_and(|value| value == node_id.as_str())
     }
 
     /// The exchange is cut off when `replacement` completes, since a paused owner would never end it.

@@ -183,4 +183,6 @@ pub enum MemberStatus {
     Restarted,
     /// The disk does not record the boot id, or it is corrupt.
     Lost,
+    /// Like `Restarted`, but the files are known to be a copy, of unknown age. It needs protocol version 3.
+    Copied,
 }

@@ -2,11 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pindb_executor::Environment;
 use pindb_protocol::BootId;
 
-use crate::catalog::{Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name};
+use crate::catalog::{
+    CATALOG_BYTES, Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name,
+};
 use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};
 use crate::{Disk, DiskLimits, DiskLog};
 
@@ -38,7 +41,12 @@ impl Allocator {
     }
 
     pub async fn run(&self, log: &DiskLog) -> io::Result<()> {
+        let mut synced_tick = 0;
         loop {
+            let tick = log.tick_count.load(Ordering::Relaxed);
+            if std::mem::replace(&mut synced_tick, tick) != tick {
+                log.watermarks.sync_records().await?;
+            }
             self.recycle_files(log).await?;
             self.measure_free_space(log)?;
             if !self.add_file(log).await? {
@@ -61,7 +69,11 @@ impl Allocator {
             let is_unreferenced =
                 |file: &mut DataFile| !state.locations.is_file_referenced(file.description.number);
             for file in state.full_files.extract_if(.., is_unreferenced) {
-                if spare_bytes < MAX_SPARE_BYTES {
+                // Both happen only after the limit was lowered.
+                let exceeds_limit = state.allocated_bytes + CATALOG_BYTES > self.limits.max_disk_bytes
+                    || file.description.size_bytes as u64
+                        > MIN_FILE_BYTES.max(self.limits.max_disk_bytes / 4);
+                if spare_bytes < MAX_SPARE_BYTES && !exceeds_limit {
                     spare_bytes += file.description.size_bytes as u64;
                     recycled_files.push(file);
                 } else {

@@ -14,11 +14,13 @@ use crate::frame::{has_valid_checksum, write_checksum};
 use crate::{Disk, DiskFile, SECTOR_BYTES};
 
 const FORMAT_VERSION: u8 = 1;
-const COPY_NAMES: [&str; 2] = ["catalog-a", "catalog-b"];
+pub(crate) const COPY_NAMES: [&str; 2] = ["catalog-a", "catalog-b"];
 const COPY_BYTES: usize = 64 << 10;
+/// The rest of a copy is reserved for the watermarks.
+pub(crate) const MAX_ENCODED_CATALOG_BYTES: usize = COPY_BYTES - (8 << 10);
 const HEADER_BYTES: usize = 12;
 pub(crate) const CATALOG_BYTES: u64 = (COPY_NAMES.len() * COPY_BYTES) as u64;
-/// With these counts, the encoded catalog fits in `COPY_BYTES`.
+/// With these counts, the encoded catalog fits in `MAX_ENCODED_CATALOG_BYTES`.
 pub(crate) const MAX_BOOT_COUNT: usize = 1024;
 pub(crate) const MAX_FILE_COUNT: usize = 2048;
 pub(crate) const DATA_FILE_PREFIX: &str = "data-";
@@ -83,7 +85,7 @@ impl CatalogStore {
         data.put_slice(&body);
         write_checksum(0, 0, &mut data);
         data.resize(data.len().next_multiple_of(SECTOR_BYTES), 0);
-        assert!(data.len() <= COPY_BYTES, "the catalog has {} bytes", data.len());
+        assert!(data.len() <= MAX_ENCODED_CATALOG_BYTES, "the catalog has {} bytes", data.len());
         for copy in &self.copies {
             copy.write_at(0, &data)?;
             copy.sync_data().await?;

@@ -36,6 +36,11 @@ pub trait DiskFile: Send + Sync + 'static {
     /// `offset` and the length of `data` are multiples of [`SECTOR_BYTES`].
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
+    /// When the file system created this file, as Unix time, if it records that.
+    fn get_creation_time_ns(&self) -> Option<u64> {
+        None
+    }
+
     /// Makes all earlier writes durable.
     fn sync_data(&self) -> BoxFuture<'_, io::Result<()>>;
 }

@@ -13,11 +13,12 @@ use pindb_protocol::{BatchIndex, BootId, LogId};
 use tokio::sync::{Notify, oneshot};
 
 use crate::allocator::Allocator;
-use crate::catalog::{CATALOG_BYTES, CatalogStore, MAX_BOOT_COUNT};
+use crate::catalog::{CATALOG_BYTES, COPY_NAMES, CatalogStore, MAX_BOOT_COUNT};
 use crate::flusher::run_flusher;
 use crate::frame::{ENTRY_HEADER_BYTES, FRAME_HEADER_BYTES, decode_entry};
 use crate::replay::replay_files;
 use crate::state::{MIN_FILE_BYTES, State};
+use crate::watermarks::Watermarks;
 use crate::{Disk, DiskContents, DiskLimits};
 
 /// The largest payload of one batch: what fits in the smallest file.
@@ -60,6 +61,7 @@ pub struct DiskLog {
     pub(crate) flusher_signal: Notify,
     pub(crate) allocator_signal: Notify,
     pub(crate) tick_count: AtomicU64,
+    pub(crate) watermarks: Watermarks,
     allocator: Allocator,
     tasks: TaskScope,
 }
@@ -76,7 +78,10 @@ impl DiskLog {
         let (worker_disk, worker_tasks) = (disk.clone(), tasks.clone());
         let open_log = async move {
             let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
-            let (state, contents) = replay_files(&*disk, catalog.unwrap_or_default())?;
+            let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
+            let (state, mut contents) =
+                replay_files(&*disk, catalog.unwrap_or_default(), watermarks.read_synced_end()?)?;
+            contents.copied_boot_ids = watermarks.detect_copied_boots(&contents.boot_ids).await?;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
             let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
             let log = Arc::new(Self {
@@ -84,6 +89,7 @@ impl DiskLog {
                 flusher_signal: Notify::new(),
                 allocator_signal: Notify::new(),
                 tick_count: AtomicU64::new(0),
+                watermarks,
                 allocator: Allocator { disk, environment, limits, catalog_store, boot_ids },
                 tasks,
             });
@@ -203,7 +209,7 @@ impl DiskLog {
         }
     }
 
-    /// Measures the free space again and finishes an idle file's last frame. Call it a few times a second.
+    /// Measures the free space, syncs the watermarks and finishes an idle file's last frame. Call it a few times a second.
     pub fn handle_tick(&self) {
         self.tick_count.fetch_add(1, Ordering::Relaxed);
         self.flusher_signal.notify_one();

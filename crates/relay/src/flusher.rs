@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use crate::frame::encode_frame;
+use crate::watermarks::SyncedEnd;
 use crate::{DiskLog, DiskLogListener};
 
 const CACHE_PAGE_BYTES: usize = 4096;
@@ -13,8 +14,8 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
     let sync_counter = metrics::counter!("pindb_relay_syncs_total");
     let byte_counter = metrics::counter!("pindb_relay_written_bytes_total");
     let mut buffer = Vec::new();
-    // Damage to the very last frame looks like a torn write. An empty frame after a whole tick without
-    // batches confines that doubt to a crash under load.
+    // An empty frame after a whole tick without batches tells damage to the frame before it from a torn write,
+    // even if the record of the synced end is damaged too.
     let mut empty_frame_tick = None;
     loop {
         let tick = log.tick_count.load(Ordering::Relaxed);
@@ -22,6 +23,7 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             let mut state = log.state.lock();
             let is_due = state.queued_bytes > 0 || empty_frame_tick.is_some_and(|due_tick| tick >= due_tick);
             let file_count = state.writable_files.len();
+            state.release_trimmed_file();
             let frame = if is_due && !state.has_failed { state.begin_frame() } else { None };
             if state.writable_files.len() < file_count {
                 log.allocator_signal.notify_one();
@@ -33,11 +35,15 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             continue;
         };
         let entries = encode_frame(frame.position, &frame.batches, &mut buffer);
+        let synced_end =
+            SyncedEnd { salt: frame.position.salt, end_offset: frame.position.offset + buffer.len() };
         // A write that ends inside a page which is not cached would first have to read that page.
-        let end_offset = (frame.position.offset + buffer.len()).next_multiple_of(CACHE_PAGE_BYTES);
+        let end_offset = synced_end.end_offset.next_multiple_of(CACHE_PAGE_BYTES);
         buffer.resize(end_offset - frame.position.offset, 0);
         frame.file.handle.write_at(frame.position.offset as u64, &buffer)?;
         frame.file.handle.sync_data().await?;
+        // After the sync, so that the record is a lower bound, and before the acknowledgement.
+        log.watermarks.write_synced_end(synced_end)?;
         log.state.lock().finish_frame(frame.file.description.number, entries);
         listener.handle_synced(&frame.batches);
         empty_frame_tick = (!frame.batches.is_empty()).then_some(tick + 2);

@@ -14,6 +14,7 @@ mod local_disk;
 mod memory_disk;
 mod replay;
 mod state;
+mod watermarks;
 
 pub use disk::{Disk, DiskFile, SECTOR_BYTES};
 pub use disk_log::{DiskLog, DiskLogListener, DiskUsage, MAX_PAYLOAD_BYTES, StoredBatch};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::future::{BoxFuture, select};
 use pindb_executor::TaskScope;
@@ -128,6 +128,11 @@ impl DiskFile for LocalFile {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.file.write_all_at(data, offset)
+    }
+
+    fn get_creation_time_ns(&self) -> Option<u64> {
+        let creation_time = self.file.metadata().ok()?.created().ok()?;
+        Some(creation_time.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
     }
 
     fn sync_data(&self) -> BoxFuture<'_, io::Result<()>> {

@@ -8,6 +8,7 @@ use pindb_protocol::{BatchIndex, BootId, LogId};
 
 use crate::catalog::{Catalog, FileDescription, format_file_name, read_whole_file};
 use crate::state::{DataFile, State};
+use crate::watermarks::SyncedEnd;
 use crate::{Disk, scan_file};
 
 /// What earlier runs left on a disk. All of it is synced.
@@ -15,6 +16,8 @@ use crate::{Disk, scan_file};
 pub struct DiskContents {
     /// The earlier runs whose batches are intact. A corrupt disk has none, which makes it *lost* (R7).
     pub boot_ids: Vec<BootId>,
+    /// Those of `boot_ids` whose files were copied, possibly before their last write.
+    pub copied_boot_ids: Vec<BootId>,
     /// The stored batches of each log, possibly with some that were trimmed. A corrupt disk keeps those that
     /// were written before the damaged frame.
     pub logs: BTreeMap<LogId, RangeInclusive<BatchIndex>>,
@@ -22,7 +25,11 @@ pub struct DiskContents {
 
 /// Reads the files of `catalog`. All of them are full in the returned state, so that this run never writes
 /// behind a torn frame.
-pub(crate) fn replay_files(disk: &dyn Disk, catalog: Catalog) -> io::Result<(State, DiskContents)> {
+pub(crate) fn replay_files(
+    disk: &dyn Disk,
+    catalog: Catalog,
+    synced_end: Option<SyncedEnd>,
+) -> io::Result<(State, DiskContents)> {
     let mut state = State::default();
     let mut corruption = None;
     // The end of the previous file, if the catalog did not confirm it.
@@ -45,7 +52,12 @@ pub(crate) fn replay_files(disk: &dyn Disk, catalog: Catalog) -> io::Result<(Sta
         }
         let is_intact = match description.end_offset {
             Some(expected) => scanned.end_offset == expected,
-            None => !scanned.has_later_frame,
+            None => {
+                !scanned.has_later_frame
+                    && synced_end.is_none_or(|end| {
+                        end.salt != description.salt || end.end_offset <= scanned.end_offset
+                    })
+            }
         };
         if !is_intact {
             corruption = Some(format!("{name} is damaged at offset {}", scanned.end_offset));
@@ -57,7 +69,11 @@ pub(crate) fn replay_files(disk: &dyn Disk, catalog: Catalog) -> io::Result<(Sta
         state.full_files.push(DataFile { description, handle });
     }
 
-    let mut contents = DiskContents { boot_ids: catalog.boot_ids, logs: state.locations.get_last_ranges() };
+    let mut contents = DiskContents {
+        boot_ids: catalog.boot_ids,
+        copied_boot_ids: Vec::new(),
+        logs: state.locations.get_last_ranges(),
+    };
     for (&log_id, range) in &contents.logs {
         state.trim_log(log_id, BatchIndex(range.start().0.saturating_sub(1)));
     }

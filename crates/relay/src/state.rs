@@ -121,14 +121,33 @@ impl State {
         }
     }
 
+    /// Lets the allocator recycle the current file if all its batches are trimmed and they reduce the credit
+    /// noticeably. The file might otherwise never become full, because no batch beyond the credit is queued.
+    /// No frame may be pending.
+    pub fn release_trimmed_file(&mut self) {
+        if self.queue.is_empty()
+            && self.write_offset as u64 > self.get_credit_bytes() / 8
+            && self
+                .writable_files
+                .front()
+                .is_some_and(|file| !self.locations.is_file_referenced(file.description.number))
+        {
+            self.close_current_file();
+        }
+    }
+
+    fn close_current_file(&mut self) {
+        let Some(mut file) = self.writable_files.pop_front() else { return };
+        self.previous_file_end_offset = std::mem::take(&mut self.write_offset);
+        file.description.end_offset = Some(self.previous_file_end_offset);
+        self.full_files.push(file);
+    }
+
     /// Takes as many queued batches as fit in one frame. Returns `None` if no file has space.
     pub fn begin_frame(&mut self) -> Option<PendingFrame> {
         let min_frame_bytes = FRAME_HEADER_BYTES + self.queue.front().map_or(0, StoredBatch::get_entry_bytes);
         if self.write_offset + min_frame_bytes > self.writable_files.front()?.description.size_bytes {
-            let mut full_file = self.writable_files.pop_front()?;
-            self.previous_file_end_offset = std::mem::take(&mut self.write_offset);
-            full_file.description.end_offset = Some(self.previous_file_end_offset);
-            self.full_files.push(full_file);
+            self.close_current_file();
         }
         let file = self.writable_files.front()?.clone();
         let max_frame_bytes = MAX_FRAME_BYTES.min(file.description.size_bytes - self.write_offset);

@@ -42,9 +42,13 @@ struct Run {
 
 impl Run {
     async fn start(disk: Arc<dyn Disk>, boot_id: u64) -> Self {
+        Self::start_with_limits(disk, boot_id, LIMITS).await
+    }
+
+    async fn start_with_limits(disk: Arc<dyn Disk>, boot_id: u64, limits: DiskLimits) -> Self {
         let (tasks, environment) = (TaskScope::new(), Arc::new(SystemEnvironment::default()));
         let (log, contents) =
-            DiskLog::open(disk, LIMITS, BootId(boot_id), environment, tasks.clone()).await.unwrap();
+            DiskLog::open(disk, limits, BootId(boot_id), environment, tasks.clone()).await.unwrap();
         let (sender, completions) = mpsc::unbounded_channel();
         log.start_workers(Arc::new(Listener(sender))).unwrap();
         Self { log, contents, completions, tasks }
@@ -272,4 +276,84 @@ async fn a_failed_sync_stops_the_log() {
     run.wait_until_idle().await;
     assert!(run.completions.try_recv().is_err());
     assert_eq!(run.read_log(LOG_ID, 1), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_up_to_the_last_synced_frame_is_corruption() {
+    for first_damaged_offset in [0, 512, 1024] {
+        let disk = MemoryDisk::new(64 * MIB);
+        let mut run = Run::start(disk.clone(), 1).await;
+        for index in 1..=3 {
+            run.store_batch(create_batch(LOG_ID, index, 10)).await;
+        }
+        let loses_power = first_damaged_offset == 512;
+        if loses_power {
+            run.wait_until_idle().await;
+        }
+        drop(run);
+        if loses_power {
+            disk.lose_power(|| 0);
+        }
+        disk.open_file("data-0000").unwrap().write_at(first_damaged_offset, &[0xA5; 4096]).unwrap();
+        assert_eq!(Run::start(disk.clone(), 2).await.contents.boot_ids, []);
+        assert_eq!(Run::start(disk, 3).await.contents.boot_ids, [BootId(2)]);
+    }
+}
+
+#[tokio::test]
+async fn copied_files_are_reported_for_the_runs_before_the_copy() {
+    let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let disk = LocalDisk::open(original.path()).unwrap();
+    let open_log = async |disk: &Arc<LocalDisk>, boot_id| {
+        let environment = Arc::new(SystemEnvironment::default());
+        DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), environment, TaskScope::new()).await.unwrap().1
+    };
+    for boot_id in [1, 2] {
+        assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, []);
+    }
+    // Creation times have the resolution of the kernel's tick.
+    tokio::time::sleep(Duration::from_millis(30)).await;
+    for name in disk.list_files().unwrap() {
+        std::fs::copy(original.path().join(&name), copy.path().join(&name)).unwrap();
+    }
+    let has_creation_times = copy.path().metadata().unwrap().created().is_ok();
+    let expected = if has_creation_times { vec![BootId(1), BootId(2)] } else { Vec::new() };
+    let disk = LocalDisk::open(copy.path()).unwrap();
+    for boot_id in [3, 4] {
+        assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_file_is_reused() {
+    let disk = MemoryDisk::new(5 * MIB / 2);
+    let mut run = Run::start(disk.clone(), 1).await;
+    for index in 1..=20 {
+        run.log.trim_log(LOG_ID, BatchIndex(index - 1));
+        run.wait_until_idle().await;
+        assert!(run.log.get_credit_bytes() > 3 * MIB / 4, "batch {index} has no credit");
+        run.store_batch(create_batch(LOG_ID, index, 100_000)).await;
+    }
+    drop(run);
+    let run = Run::start(disk, 2).await;
+    assert_eq!(run.contents.boot_ids, [BootId(1)]);
+    assert_eq!(run.read_log(LOG_ID, 20), [create_batch(LOG_ID, 20, 100_000)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_beyond_a_lowered_limit_are_removed_once_trimmed() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run =
+        Run::start_with_limits(disk.clone(), 1, DiskLimits { max_disk_bytes: 32 * MIB, ..LIMITS }).await;
+    for index in 1..=20 {
+        run.store_batch(create_batch(LOG_ID, index, 900_000)).await;
+    }
+    drop(run);
+    let mut run = Run::start(disk.clone(), 2).await;
+    run.wait_until_idle().await;
+    assert_eq!(run.read_log(LOG_ID, 1).len(), 20);
+    run.log.trim_log(LOG_ID, BatchIndex(20));
+    run.wait_until_idle().await;
+    assert!(disk.get_used_bytes() <= LIMITS.max_disk_bytes);
+    run.store_batch(create_batch(LOG_ID, 21, 900_000)).await;
 }

@@ -10,9 +10,9 @@ use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
 
 pub(crate) const REPORT_DIRECTORY: &str = "recovery/blocked";
 const FORMAT_VERSION: u8 = 1;
-const MAX_CONCURRENT_READS: usize = 16;
+const MAX_CONCURRENT_READS: usize = 64;
 
-/// The latest failed attempt to recover a log that is still open.
+/// The latest failed attempt to recover a log that is still open, or the latest probe of its relays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockedRecovery {
     pub log_id: LogId,
@@ -56,6 +56,55 @@ pub async fn list_blocked_recoveries(
     let reads =
         stream::iter(paths).map(|path| read_report(context, archive, path)).buffered(MAX_CONCURRENT_READS);
     Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// Describes those of `log_ids` that are open although no relay hears their writers. Such a log has no report while
+/// no node attempts its recovery, as when too few nodes are left for a quorum.
+pub async fn list_unrecovered_logs(
+    context: &NodeContext,
+    archive: &Archive,
+    log_ids: Vec<LogId>,
+) -> Result<Vec<BlockedRecovery>, ArchiveError> {
+    let probes = stream::iter(log_ids)
+        .map(|log_id| probe_log(context, archive, log_id))
+        .buffered(MAX_CONCURRENT_READS);
+    Ok(probes.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+async fn probe_log(
+    context: &NodeContext,
+    archive: &Archive,
+    log_id: LogId,
+) -> Result<Option<BlockedRecovery>, ArchiveError> {
+    let read_open_manifest = || async {
+        Ok::<_, ArchiveError>(
+            archive.read_log_manifest(log_id).await?.filter(|manifest| !manifest.is_closed()),
+        )
+    };
+    let Some(manifest) = read_open_manifest().await? else { return Ok(None) };
+    let message = match probe_writer_liveness(context, &manifest).await {
+        WriterLiveness::Heard => return Ok(None),
+        WriterLiveness::Unknown { unreachable_nodes } => {
+            RecoveryBlocked::Unreachable { log_id, unreachable_nodes }.to_string()
+        }
+        WriterLiveness::Silent => {
+            let relays: Vec<_> =
+                manifest.ensemble.members.iter().map(|member| member.node_id.as_str()).collect();
+            format!(
+                "log {log_id} is not recovered yet, and the relays {} may hold acknowledged writes; start those \
+                 that are down, with their disks",
+                relays.join(", ")
+            )
+        }
+    };
+    // A recovery may have ended during the probe.
+    Ok(read_open_manifest().await?.map(|manifest| BlockedRecovery {
+        log_id,
+        writer: manifest.writer.node_id,
+        reporter: context.instance.node_id.clone(),
+        report_time_ms: context.environment.get_wall_time_ms(),
+        message,
+    }))
 }
 
 async fn read_report(

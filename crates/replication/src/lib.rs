@@ -17,7 +17,7 @@ mod relay_service;
 mod wakeup;
 mod writer_liveness;
 
-pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries};
+pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries, list_unrecovered_logs};
 pub use floor_probe::{ProbeError, probe_floor};
 pub use host_log::{HostLog, RelaySelector};
 pub use log_monitor::monitor_request;

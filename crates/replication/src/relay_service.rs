@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::Timer;
 use pindb_protocol::{
-    Batch, BatchIndex, DiskContents, LogId, LogManifest, NodeInstance, ProtocolVersion, RecoveryReply,
-    RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
+    Batch, BatchIndex, DiskContents, LogId, LogManifest, MemberStatus, NodeInstance, ProtocolVersion,
+    RecoveryReply, RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
 use pindb_transport::{NodeContext, Responder, Service};
@@ -93,8 +93,10 @@ impl RelayService {
         let (disk_log, contents) =
             DiskLog::open(disk.clone(), limits, instance.boot_id, environment.clone(), tasks.clone()).await?;
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
+        let copied_boot_ids = contents.copied_boot_ids;
         let contents = DiskContents { boot_ids: contents.boot_ids, logs };
-        let core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
+        let mut core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
+        core.set_copied_boot_ids(copied_boot_ids);
         let relay = Arc::new(Relay {
             context,
             archive,
@@ -336,7 +338,12 @@ impl Relay {
         let Some(respond) = responder else { return };
         match request {
             RecoveryRequest::Seal { log_id, member } => {
-                if let Some(reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
+                if let Some(mut reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
+                    if reply.status == MemberStatus::Copied
+                        && self.context.network.accepted_peers().get_cluster_version() < ProtocolVersion::V3
+                    {
+                        reply.status = MemberStatus::Restarted;
+                    }
                     respond(RecoveryReply::Sealed(reply).encode());
                 }
             }

@@ -27,8 +27,8 @@ pub struct HostConfig {
     pub max_threads: usize,
     /// Idle in-memory instances that are kept for later calls.
     pub max_cached_instances: usize,
-    /// Confirms every read with the relays instead of the lease. Reads then depend on no clock, but each costs a
-    /// round trip. Turn it on where a hypervisor can pause a machine's clock; see journal/output-gate.md.
+    /// Confirms every read with the relays, so that it depends on no clock. `false` uses the lease instead, which saves
+    /// a round trip, but allows a stale read after a pause that stops the machine's clocks, as a hypervisor's can.
     pub quorum_reads: bool,
     /// The timeout of a request that names none.
     pub default_timeout_ms: u64,
@@ -101,7 +101,7 @@ impl Default for HostConfig {
             worker_threads: 0,
             max_threads: 512,
             max_cached_instances: 128,
-            quorum_reads: false,
+            quorum_reads: true,
             default_timeout_ms: 30_000,
             max_timeout_ms: 3_600_000,
             max_turn_cpu_ms: 10_000,

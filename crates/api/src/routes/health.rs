@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Administrator, Caller};
 use crate::node::Node;
+use crate::owner_proxy::NODE_ID_HEADER;
 use crate::process_metrics::render_metrics;
 
 /// Shorter than the default timeout of a Kubernetes probe.
@@ -23,7 +24,7 @@ const SERVING_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     let routes = Router::new()
-        .route("/healthz", get("ok\n"))
+        .route("/healthz", get(([(NODE_ID_HEADER, node.context.instance.node_id.to_string())], "ok\n")))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(get_metrics))
         .route("/v1/nodes", get(list_nodes))

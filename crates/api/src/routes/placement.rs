@@ -82,6 +82,12 @@ async fn remove_node(
     _: Administrator,
     PathParameters(node_id): PathParameters<NodeId>,
 ) -> ApiResult<Json<Value>> {
+    // A node that is cut off from its peers counts as down, but may still answer on its client port.
+    if let Some(status) = node.cluster.list_nodes().into_iter().find(|status| status.id == node_id)
+        && node.owner_proxy.is_node_answering(&node_id, &status.url).await
+    {
+        return Err(AdministrationError::NodeRunning(node_id).into());
+    }
     node.cluster.remove_node(&node_id).await?;
     Ok(Json(json!({})))
 }

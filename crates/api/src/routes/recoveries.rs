@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use pindb_protocol::{LogId, RecoveryBlocked};
-use pindb_replication::{RecoveryError, list_blocked_recoveries, recover_log, recover_log_if_silent};
+use pindb_replication::{RecoveryError, recover_log, recover_log_if_silent};
 use pindb_runtime::{CallError, ErrorCode};
 use serde_json::{Value, json};
 
@@ -21,7 +21,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 }
 
 async fn list_recoveries(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
-    let reports = list_blocked_recoveries(&node.context, &node.archive).await;
+    let reports = node.cluster.list_blocked_recoveries().await;
     let reports = reports.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?;
     let recoveries = reports.iter().map(|report| {
         json!({

@@ -96,6 +96,9 @@ struct MemberState {
     read_request: Option<RequestId>,
     /// When the last request failed.
     failure_time: Option<Duration>,
+    /// Whether the member counts as unreachable while it has no `reply`. After a failed read it is first sealed
+    /// again, because the caller may end a blocked recovery, and the next one would repeat that read.
+    is_unreachable: bool,
     failed_read_count: u64,
     /// Whether the member has answered that it lacks a batch which the manifest does not show as archived.
     lacks_batch: bool,
@@ -192,6 +195,7 @@ impl Recovery {
                     Some(SealedMember { status: reply.status, last_index: reply.last_index, lease_end });
             } else {
                 member.failure_time = Some(now);
+                member.is_unreachable = true;
             }
         } else if let Some(member) = self.members.iter_mut().find(|member| member.read_request == Some(id)) {
             member.read_request = None;
@@ -207,6 +211,7 @@ impl Recovery {
                     member.reply = None;
                     member.failure_time = Some(now);
                     member.failed_read_count += 1;
+                    member.is_unreachable = member.failed_read_count >= MAX_READ_TIMEOUT_FACTOR;
                     member.lacks_batch = reply.is_some();
                     self.outcome = None;
                     self.read_manifest();
@@ -320,9 +325,9 @@ impl Recovery {
                     member.failure_time.is_some() && self.options.removed_nodes.contains(&instance.node_id);
                 let mut reply = member.reply.filter(|_| member.failed_read_count <= max_failed_read_count);
                 // A lost member's tail is copied if that is possible, but the recovery does not depend on it.
-                if let Some(lost) =
-                    reply.as_mut().filter(|reply| reply.status == MemberStatus::Lost && member.lacks_batch)
-                {
+                if let Some(lost) = reply.as_mut().filter(|reply| {
+                    matches!(reply.status, MemberStatus::Lost | MemberStatus::Copied) && member.lacks_batch
+                }) {
                     lost.last_index = BatchIndex(0);
                 }
                 reply.or(is_removed.then_some(removed_reply))
@@ -345,8 +350,7 @@ impl Recovery {
     }
 
     fn report_blocked(&mut self, now: Duration, blocked: RecoveryBlocked) {
-        let has_tried_all =
-            self.members.iter().all(|member| member.reply.is_some() || member.failure_time.is_some());
+        let has_tried_all = self.members.iter().all(|member| member.reply.is_some() || member.is_unreachable);
         if has_tried_all && self.poll_deadline(now, self.blocked_report_time) {
             self.blocked_report_time = now + BLOCKED_INTERVAL;
             self.actions.push_back(RecoveryAction::Blocked(blocked));

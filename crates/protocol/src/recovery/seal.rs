@@ -81,7 +81,12 @@ pub fn evaluate_seal(
     if !unreachable_nodes.is_empty() {
         return Err(RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
     }
-    let lost_nodes = find_nodes(Some(MemberStatus::Lost));
+    let mut lost_nodes = find_nodes(Some(MemberStatus::Lost));
+    // A copy may lack acknowledged batches. If every member is a copy, the whole cluster was moved or restored.
+    let copied_nodes = find_nodes(Some(MemberStatus::Copied));
+    if copied_nodes.len() < replies.len() {
+        lost_nodes.extend(copied_nodes);
+    }
     if lost_nodes.len() >= WRITE_QUORUM && !accepts_loss {
         return Err(RecoveryBlocked::PossibleLoss { log_id, lost_nodes });
     }

@@ -85,6 +85,7 @@ pub struct RelayCore {
     config: RelayCoreConfig,
     instance: NodeInstance,
     earlier_boot_ids: Vec<BootId>,
+    copied_boot_ids: Vec<BootId>,
     logs: BTreeMap<LogId, RelayLog>,
     seals: BTreeMap<LogId, Seal>,
     /// No lease on a log outside `logs` was granted after this time, by this process or an earlier one.
@@ -108,6 +109,7 @@ impl RelayCore {
             config,
             instance,
             earlier_boot_ids: disk.boot_ids,
+            copied_boot_ids: Vec::new(),
             logs: BTreeMap::new(),
             seals: BTreeMap::new(),
             forgotten_lease_time: now,
@@ -152,6 +154,11 @@ impl RelayCore {
     pub fn get_silence(&self, now: Duration, log_id: LogId) -> Duration {
         let log = self.logs.get(&log_id).filter(|log| !log.detector.is_sealed);
         log.map_or(Duration::MAX, |log| log.detector.get_silence(now))
+    }
+
+    /// Sets the earlier runs of whose files the disk has only a copy.
+    pub fn set_copied_boot_ids(&mut self, boot_ids: Vec<BootId>) {
+        self.copied_boot_ids = boot_ids;
     }
 
     /// Sets the room on the disk, from which batches that are not yet synced have not been subtracted.
@@ -360,6 +367,7 @@ impl RelayCore {
         let status = match member.boot_id {
             _ if self.has_disk_failed => MemberStatus::Lost,
             boot_id if boot_id == self.instance.boot_id => MemberStatus::Running,
+            boot_id if self.copied_boot_ids.contains(&boot_id) => MemberStatus::Copied,
             boot_id if self.earlier_boot_ids.contains(&boot_id) => MemberStatus::Restarted,
             _ => MemberStatus::Lost,
         };

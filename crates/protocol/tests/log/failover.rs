@@ -304,3 +304,25 @@ fn frequent_stalls_of_200_ms_do_not_delay_a_failover() {
     harness.run_for(ms(570));
     assert_eq!(harness.recoveries.len(), 1);
 }
+
+#[test]
+fn a_copied_disk_counts_as_lost_unless_all_disks_are_copies() {
+    use MemberStatus::*;
+    let manifest = Harness::start(5).manifest;
+    for (statuses, is_loss_expected) in [
+        ([Lost, Lost, Copied, Running, Running], true),
+        ([Copied, Copied, Copied, Restarted, Running], true),
+        ([Lost, Lost, Restarted, Running, Running], false),
+        ([Lost, Copied, Restarted, Running, Running], false),
+        ([Copied; 5], false),
+    ] {
+        let replies =
+            statuses.map(|status| Some(SealedMember { status, last_index: BatchIndex(1), lease_end: ms(0) }));
+        let result = evaluate_seal(manifest.log_id, &manifest.ensemble, &replies, false);
+        assert_eq!(
+            matches!(result, Err(RecoveryBlocked::PossibleLoss { .. })),
+            is_loss_expected,
+            "{statuses:?}"
+        );
+    }
+}

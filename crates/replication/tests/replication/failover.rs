@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_protocol::{CommitLog, LogManifest, RecoveryBlocked};
+use pindb_relay::Disk;
 use pindb_replication::{
     HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, RelayService, accept_loss,
-    list_blocked_recoveries, probe_floor, recover_log, recover_log_if_silent, remove_node,
+    list_blocked_recoveries, list_unrecovered_logs, probe_floor, recover_log, recover_log_if_silent,
+    remove_node,
 };
 use pindb_transport::Service;
 use tokio::time::sleep;
@@ -298,4 +300,35 @@ async fn the_first_relay_that_can_read_the_manifest_recovers_a_log_whose_port_is
         assert_eq!(manifest, predicted_manifest);
         entity.assert_restored(&cluster, manifest).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_needs_every_member_passes_over_an_unreadable_one() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.get_node(0).crash();
+    // Only the observer can recover the log, so no relay finds the damage earlier.
+    (1..=2).for_each(|index| cluster.get_node(index).set_store_latency(ONE_DAY));
+    sleep(10 * ONE_WAY_DELAY).await;
+    let disk = cluster.get_node(1).disk;
+    for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("data-")) {
+        disk.open_file(name).unwrap().write_at(0, &vec![0xA5; 1 << 20]).unwrap();
+    }
+    for index in 3..=5 {
+        cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
+        cluster.get_node(index).set_store_latency(ONE_DAY);
+    }
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
+    assert!(!cluster.get_node(1).relay.is_running());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_log_without_a_writer_is_listed_before_any_recovery() {
+    let (cluster, log, _) = start_writing().await;
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    let list_logs = async || list_unrecovered_logs(&context, &archive, vec![log.log_id()]).await.unwrap();
+    assert_eq!(list_logs().await, []);
+    (0..=5).for_each(|index| cluster.get_node(index).crash());
+    let reports = list_logs().await;
+    assert!(matches!(&reports[..], [report] if report.message.contains("node-1, node-2")), "{reports:?}");
 }

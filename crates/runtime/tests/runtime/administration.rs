@@ -68,7 +68,7 @@ async fn an_export_that_an_import_interrupts_fails_with_a_transient_error() {
 
 #[tokio::test]
 async fn an_export_can_be_a_quorum_read() {
-    let host = start_host();
+    let host = start_host_with(create_lease_config());
     call_counter(&host, "add", json!([1])).await.unwrap();
     host.log.set_paused(true);
     assert!(!export_file(&host, "a").await.is_empty());

@@ -149,6 +149,10 @@ pub fn create_application(counter: NativeClass<u32>) -> Arc<dyn Application> {
     )
 }
 
+pub fn create_lease_config() -> HostConfig {
+    HostConfig { quorum_reads: false, ..HostConfig::default() }
+}
+
 pub fn start_host() -> TestHost {
     start_host_with(HostConfig::default())
 }

@@ -30,7 +30,7 @@ async fn a_retry_returns_the_first_response_also_after_a_failover() {
 
 #[tokio::test(start_paused = true)]
 async fn a_retry_waits_for_the_first_commit_and_shares_its_loss() {
-    let mut host = start_simulated_host(HostConfig::default());
+    let mut host = start_simulated_host(create_lease_config());
     let request = with_key(create_call("add", json!([1])), "key");
     host.log.set_paused(true);
     let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request.clone())];

@@ -6,7 +6,7 @@ use crate::fixtures::*;
 
 #[tokio::test(start_paused = true)]
 async fn commits_are_pipelined_and_each_output_waits_for_what_it_observed() {
-    let host = start_simulated_host(HostConfig::default());
+    let host = start_simulated_host(create_lease_config());
     host.log.set_paused(true);
     let first = spawn_request(&host, create_call("add", json!([1])));
     let second = spawn_request(&host, create_call("add", json!([2])));
@@ -28,7 +28,7 @@ async fn commits_are_pipelined_and_each_output_waits_for_what_it_observed() {
 
 #[tokio::test]
 async fn a_sealed_log_gives_writes_unknown_and_reads_not_applied() {
-    let mut host = start_host();
+    let mut host = start_host_with(create_lease_config());
     call_counter(&host, "add", json!([1])).await.unwrap();
     host.log.set_paused(true);
     let write = spawn_request(&host, create_call("add", json!([10])));
@@ -43,8 +43,20 @@ async fn a_sealed_log_gives_writes_unknown_and_reads_not_applied() {
 }
 
 #[tokio::test]
-async fn reads_use_the_lease_and_otherwise_a_quorum_round() {
+async fn a_valid_lease_answers_no_read_by_default() {
     let host = start_host();
+    host.log.set_paused(true);
+    let mut request = create_call("get", json!([]));
+    request.sender_time_ms = Some(0);
+    let read = spawn_request(&host, request);
+    wait_for_unconfirmed(&host, 1).await;
+    host.log.seal();
+    assert_refused(read.await.unwrap(), ErrorCode::NotOwner);
+}
+
+#[tokio::test]
+async fn reads_use_the_lease_and_otherwise_a_quorum_round() {
+    let host = start_host_with(create_lease_config());
     host.log.set_paused(true);
     assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 0);
     for is_quorum_read in [true, false] {
