@@ -221,6 +221,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
+        - { name: checkpointed, in: query, schema: { type: boolean }, description: "States that a file in WAL mode has all its commits. Otherwise it is refused." }
         - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred, and an ambiguous file is refused." }
       requestBody:
         required: true

@@ -148,7 +148,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let database_path = converted.as_ref().map_or(file.as_path(), |converted| converted.path());
             let build_request = || {
                 let body = open_upload(database_path).with_context(describe_failure)?;
-                let request = client.build_request(Method::PUT, &path);
+                // `open_upload` includes the -wal file. Nodes before 0.4.0 refuse the parameter, so other files omit it.
+                let checkpointed = is_in_wal_mode(database_path)?.then_some(true);
+                let request =
+                    client.build_request(Method::PUT, &path).query(&[("checkpointed", checkpointed)]);
                 anyhow::Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
             };
             report_replacement(client.send_until_accepted(build_request).await?).await
@@ -244,6 +247,12 @@ async fn export_database(client: &Client, entity: &EntityArguments, path: &Path)
         response.headers().get("pindb-sequence").context("the response has no sequence")?.to_str()?;
     println!("Exported sequence {sequence} ({}).", HumanBytes(progress.position()));
     Ok(())
+}
+
+fn is_in_wal_mode(path: &Path) -> std::io::Result<bool> {
+    let mut write_version = [0];
+    std::os::unix::fs::FileExt::read_at(&std::fs::File::open(path)?, &mut write_version, 18)?;
+    Ok(write_version == [2])
 }
 
 fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {

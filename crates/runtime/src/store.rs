@@ -125,7 +125,7 @@ pub(crate) struct DetachedStore {
 impl DetachedStore {
     pub fn open(slot: &Arc<Slot>, stored: &StoredEntity, class: &Class) -> Result<Self, CallError> {
         let initial_database =
-            (!stored.exists()).then(|| InitialDatabase::create(slot, class)).transpose()?;
+            (!stored.read_existence(slot)?).then(|| InitialDatabase::create(slot, class)).transpose()?;
         let database = initial_database.as_ref().map_or(&stored.database, |initial| &initial.database);
         Ok(Self {
             session: slot.get_host().storage.open(database)?,

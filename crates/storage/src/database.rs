@@ -126,6 +126,11 @@ impl Database {
         !self.list_snapshots().is_empty()
     }
 
+    /// Fails every `Snapshot`, because the entity has been deleted or replaced.
+    pub fn fail_snapshots(&self) {
+        self.list_snapshots().iter().for_each(|snapshot| snapshot.fail(StorageError::DatabaseReplaced));
+    }
+
     /// Fetches the pages that are only in the object store, while sessions go on. It blocks until it is done,
     /// the spill files are nearly full or `should_continue` returns false. `get_max_concurrency` limits its concurrent reads.
     pub fn page_in(

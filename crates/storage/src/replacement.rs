@@ -145,10 +145,7 @@ impl Replacement {
             self.prepared;
         let copied_end = self.new_file_start + copied_page_count;
         if is_complete {
-            database
-                .list_snapshots()
-                .iter()
-                .for_each(|snapshot| snapshot.fail(StorageError::DatabaseReplaced));
+            database.fail_snapshots();
         }
 
         let (page_count, checksum) = if is_complete && self.new_file_start == 0 {

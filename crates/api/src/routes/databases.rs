@@ -58,6 +58,20 @@ struct ImportParameters {
     applied_migrations: Option<u32>,
     #[serde(default)]
     if_absent: bool,
+    /// States that a file in WAL mode has no commits in a `-wal` file.
+    #[serde(default)]
+    checkpointed: bool,
+}
+
+/// Fails if `chunk`, at `offset` of an upload, has the header field of a SQLite file in WAL mode.
+fn check_journal_mode(chunk: &[u8], offset: usize) -> Result<(), CallError> {
+    const WRITE_VERSION_OFFSET: usize = 18;
+    if WRITE_VERSION_OFFSET.checked_sub(offset).and_then(|index| chunk.get(index)) == Some(&2) {
+        let message = "the file is in WAL mode, so commits may be in a -wal file beside it; use `pindb entity import`, \
+            or run PRAGMA wal_checkpoint(TRUNCATE) and add the query parameter checkpointed=true";
+        return Err(CallError::not_applied(ErrorCode::BadRequest, message));
+    }
+    Ok(())
 }
 
 async fn import_database(
@@ -75,6 +89,12 @@ async fn import_database(
             Err(_) => format!("no data arrived for {read_timeout:?}"),
         };
         Err(CallError::not_applied(ErrorCode::BadRequest, format!("cannot read the uploaded file: {reason}")))
+    });
+    let mut offset = 0;
+    let chunks = chunks.and_then(move |chunk| {
+        let result = if parameters.checkpointed { Ok(()) } else { check_journal_mode(&chunk, offset) };
+        offset += chunk.len();
+        std::future::ready(result.map(|()| chunk))
     });
     let options = ImportOptions {
         applied_migration_count: parameters.applied_migrations,

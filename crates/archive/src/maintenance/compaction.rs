@@ -73,8 +73,12 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     // Any newer layer may have erased rows that the oldest one still holds.
     let is_rewrite_due =
         age_seconds >= config.checkpoint_age_seconds.saturating_mul(MIN_CHECKPOINTS_PER_REWRITE);
+    // A layer from before a split also holds the entities of other partitions, which may have erased them since.
+    let manifest = &state.view.manifest.body;
+    let is_inherited =
+        manifest.checkpoint.layers.iter().any(|layer| layer.id.partition != manifest.partition);
     let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
-        && newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due);
+        && (is_inherited || newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due));
     let has_garbage = sizes.iter().any(|&size| size > live_bytes / 2 * 3)
         || sizes.iter().sum::<u64>() > (3 * live_bytes).max(MAX_SMALL_MERGE_BYTES);
     if has_garbage || has_old_deletions || suspect_index.is_some() {

@@ -71,7 +71,9 @@ impl EntityState {
                 return slot.send_output(metadata.sequence, false, Output::Response(responder, Err(error)));
             }
         }
-        self.stored = Some(deleted);
+        if let Some(previous) = self.stored.replace(deleted) {
+            previous.database.fail_snapshots();
+        }
         if exists {
             self.disconnect_from_old_database(slot);
         }

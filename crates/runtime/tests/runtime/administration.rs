@@ -412,3 +412,12 @@ async fn a_commit_time_in_the_future_does_not_pass_on_to_later_commits() {
     }
     assert!(times_ms[1] < times_ms[0] - (1 << 35), "{times_ms:?}");
 }
+
+#[tokio::test]
+async fn a_deletion_fails_a_running_export() {
+    let host = start_host();
+    host.run_sql("Counter", "a", CREATE_LARGE_TABLE).await.unwrap();
+    let mut export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
+    host.execute_json(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    assert_refused(export.chunks.try_next().await.map(drop), ErrorCode::Unavailable);
+}

@@ -1,0 +1,7 @@
+# A deleted entity stayed in the bucket after a split
+
+- **Found by:** a model that tested the data tools and had not written it.
+- **Symptom:** Its pages outlasted 15 retention windows.
+- **Cause:** An idle sibling partition kept the parent's layers.
+- **Fix:** Inherited layers are compacted once they are a retention window old. Cost: one compaction for each child.
+- **Test:** none in the suites yet; the case `deleted_entity_stays_in_bucket_after_split`.

@@ -1,0 +1,7 @@
+# An upload lacked the commits of its -wal file
+
+- **Found by:** a model that tested the data tools and had not written it.
+- **Symptom:** The import got 200, without the latest rows.
+- **Cause:** The main file does not show whether it is complete.
+- **Fix:** A file in WAL mode needs `checkpointed=true`, which the command sends. Cost: other uploaders must add it.
+- **Test:** none in the suites yet; the case `known_http_import_drops_wal_commits`.
