@@ -10,6 +10,7 @@ const DEFAULT_HOLD_TTL_MS = 60_000;
 /** The delays add up to about 50 s, after which the booking is cancelled. */
 const PURCHASE_RETRIES = { maxAttempts: 10 };
 const CANCELLATION_RETRIES = { maxAttempts: Infinity };
+const CANCELLATION_ALARM_DELAY_MS = 10_000;
 
 export type BookingStatus = "booking" | "confirmed" | "cancelling" | "cancelled";
 
@@ -73,6 +74,19 @@ export class Itinerary extends Entity<Env> {
     return this.#requireBooking();
   }
 
+  /** Repeats an unfinished cancellation without a limit, since a durable call is abandoned after some hours. */
+  async alarm(): Promise<void> {
+    if (this.getBooking()?.status !== "cancelling") return;
+    try {
+      await this.#refundPassenger(crypto.randomUUID());
+      await this.#releaseLegs(this.#requireBooking());
+      this.#finishCancellation();
+    } catch (error) {
+      console.warn(`the cancellation is not complete: ${String(error)}`);
+      this.#scheduleCancellation();
+    }
+  }
+
   getBooking(): Booking | null {
     const booking = this.#sql
       .exec<Omit<Booking, "legs">>("SELECT status, reason, passenger, hold_ttl_ms AS holdTtlMs FROM booking")
@@ -114,9 +128,26 @@ export class Itinerary extends Entity<Env> {
   /** The status updates need no step, because repeating them changes nothing. */
   async #cancelBooking(reason: string): Promise<void> {
     this.#sql.exec("UPDATE booking SET status = 'cancelling', reason = ? WHERE reason IS NULL", reason);
-    await this.ctx.step("refund", (key) => this.#postPayment("refunds", key), CANCELLATION_RETRIES);
+    this.#scheduleCancellation();
+    await this.ctx.step("refund", (key) => this.#refundPassenger(key), CANCELLATION_RETRIES);
     await this.ctx.step("release", () => this.#releaseLegs(this.#requireBooking()), CANCELLATION_RETRIES);
+    this.#finishCancellation();
+  }
+
+  #scheduleCancellation(): void {
+    void this.ctx.storage.setAlarm(Date.now() + CANCELLATION_ALARM_DELAY_MS);
+  }
+
+  #finishCancellation(): void {
     this.#sql.exec("UPDATE booking SET status = 'cancelled'");
+    void this.ctx.storage.deleteAlarm();
+  }
+
+  /** Throws if the service declines, so that the booking stays `cancelling` while it is charged. */
+  async #refundPassenger(key: string): Promise<void> {
+    if (this.#requireBooking().status === "cancelled") return;
+    if (!(await this.#postPayment("refunds", key)))
+      throw new Error("the payment service declined the refund");
   }
 
   async #chargePassenger(key: string): Promise<string | null> {
@@ -126,7 +157,7 @@ export class Itinerary extends Entity<Env> {
 
   /**
    * Returns false if the service declines with 402. It applies each `key` once. A refund returns whatever the booking
-   * was charged, and makes the service decline a charge that arrives later.
+   * is still charged, and makes the service decline a charge that arrives later.
    */
   async #postPayment(path: "charges" | "refunds", key: string, amountCents?: number): Promise<boolean> {
     if (this.env.PAYMENT_URL === undefined) return true;

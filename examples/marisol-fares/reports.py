@@ -1,38 +1,106 @@
 #!/usr/bin/env python3
-"""Keeps a passenger index and the daily revenue of all flights in a SQLite file, from the change feed."""
+"""Keeps a passenger index and the daily revenue of all flights in a SQLite file, from the change feed.
+
+Events do not describe a restore, an import, SQL from a client or anything before the retention window. In those cases
+the program loads the entity's current rows, and notes their sequence.
+"""
 
 import argparse
 import json
 import sqlite3
+import urllib.request
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from urllib.parse import urlencode
 
-from pindb import Change, ChangeQuery, Client
+from pindb import Change, ChangeQuery, Client, RequestOptions
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS holds (
   flight TEXT, hold_id TEXT, seat INTEGER, passenger TEXT, status TEXT, PRIMARY KEY (flight, hold_id));
 CREATE INDEX IF NOT EXISTS holds_by_passenger ON holds (passenger);
-CREATE TABLE IF NOT EXISTS daily_revenue (day TEXT PRIMARY KEY, revenue_cents INTEGER);
-CREATE TABLE IF NOT EXISTS sequences (class TEXT, name TEXT, sequence INTEGER, PRIMARY KEY (class, name));
+CREATE TABLE IF NOT EXISTS revenue (bucket TEXT, day TEXT, revenue_cents INTEGER, PRIMARY KEY (bucket, day));
+CREATE VIEW IF NOT EXISTS daily_revenue AS
+  SELECT day, sum(revenue_cents) AS revenue_cents FROM revenue GROUP BY day
+  HAVING day <> 'unknown' OR sum(revenue_cents) <> 0;
+CREATE TABLE IF NOT EXISTS sequences (
+  class TEXT, name TEXT, sequence INTEGER DEFAULT 0, loaded_sequence INTEGER DEFAULT 0,
+  PRIMARY KEY (class, name));
 CREATE TABLE IF NOT EXISTS progress AS SELECT NULL AS cursor;
 """
+STATE_QUERIES = {
+    "Flight": "SELECT hold_id, seat, passenger, iif(expires_at IS NULL, 'sold', 'held') FROM holds",
+    "FareBucket": "SELECT ifnull(sum(price_cents), 0) FROM reservations",
+}
 
 
-def apply_change(database: sqlite3.Connection, change: Change) -> None:
-    # The feed can repeat a change, which must not count twice.
-    update = database.execute(
-        "INSERT INTO sequences VALUES (?, ?, ?)"
-        " ON CONFLICT DO UPDATE SET sequence = excluded.sequence WHERE sequence < excluded.sequence",
-        (change.class_name, change.name, change.sequence),
+def list_entity_names(url: str, token: str, class_name: str) -> Iterator[str]:
+    opener, parameters = urllib.request.build_opener(urllib.request.ProxyHandler({})), {"class": class_name}
+    opener.addheaders = [("Authorization", f"Bearer {token}")]
+    while True:
+        with opener.open(f"{url}/v1/entities?{urlencode(parameters)}", timeout=60) as response:
+            page = json.load(response)
+        yield from (entity["name"] for entity in page["entities"])
+        if page.get("next_cursor") is None:
+            return
+        parameters["cursor"] = page["next_cursor"]
+
+
+def add_revenue(database: sqlite3.Connection, bucket: str, time_ms: int | None, revenue_cents: int) -> None:
+    database.execute(
+        "INSERT INTO revenue VALUES (?, ifnull(date(? / 1000, 'unixepoch'), 'unknown'), ?)"
+        " ON CONFLICT DO UPDATE SET revenue_cents = revenue_cents + excluded.revenue_cents",
+        (bucket, time_ms, revenue_cents),
     )
-    if update.rowcount == 0:
+
+
+def load_entity(client: Client, database: sqlite3.Connection, class_name: str, name: str) -> int:
+    """Make the reports agree with the entity's current state, and return the sequence of that state."""
+    response = client.get_entity(class_name, name).execute_sql_with_options(
+        [STATE_QUERIES[class_name]], RequestOptions(is_read_only=True)
+    )
+    rows = response.results[0].rows
+    if class_name == "Flight":
+        database.execute("DELETE FROM holds WHERE flight = ?", (name,))
+        database.executemany("INSERT INTO holds VALUES (?, ?, ?, ?, ?)", ([name, *row] for row in rows))
+    else:
+        sql = "SELECT ? - ifnull(sum(revenue_cents), 0) FROM revenue WHERE bucket = ?"
+        add_revenue(database, name, None, database.execute(sql, (rows[0][0], name)).fetchone()[0])
+    database.execute(
+        "INSERT INTO sequences (class, name, loaded_sequence) VALUES (?, ?, ?)"
+        " ON CONFLICT DO UPDATE SET loaded_sequence = excluded.loaded_sequence",
+        (class_name, name, response.sequence),
+    )
+    return response.sequence
+
+
+def apply_change(client: Client, database: sqlite3.Connection, change: Change) -> None:
+    if change.class_name not in STATE_QUERIES:
         return
-    if (change.class_name, change.type) == ("Flight", "deletion"):
-        database.execute("DELETE FROM holds WHERE flight = ?", (change.name,))
+    key = (change.class_name, change.name)
+    database.execute("INSERT OR IGNORE INTO sequences (class, name) VALUES (?, ?)", key)
+    sql = "SELECT sequence, loaded_sequence FROM sequences WHERE class = ? AND name = ?"
+    sequence, loaded_sequence = database.execute(sql, key).fetchone()
+    # The feed can repeat a change, which must not count twice.
+    if change.sequence <= sequence:
+        return
+    sql = "UPDATE sequences SET sequence = ? WHERE class = ? AND name = ?"
+    database.execute(sql, (change.sequence, *key))
+    follows_gap = change.sequence > max(sequence, loaded_sequence) + 1
+    if change.sequence > loaded_sequence and (follows_gap or not change.events):
+        loaded_sequence = load_entity(client, database, *key)
+    is_loaded = change.sequence <= loaded_sequence
     for event in change.events:
         match change.class_name, event:
+            case "FareBucket", {"revenueCents": revenue_cents}:
+                add_revenue(database, change.name, change.commit_time_ms, revenue_cents)
+                if is_loaded:
+                    # The loaded total has this amount already, without its day.
+                    add_revenue(database, change.name, None, -revenue_cents)
+            case "Flight", _ if is_loaded:
+                pass
             case "Flight", ["held", hold_id, seat, passenger]:
                 sql = "INSERT OR REPLACE INTO holds VALUES (?, ?, ?, ?, 'held')"
                 database.execute(sql, (change.name, hold_id, seat, passenger))
@@ -41,25 +109,31 @@ def apply_change(database: sqlite3.Connection, change: Change) -> None:
                 database.execute(sql, (change.name, hold_id))
             case "Flight", ["freed", hold_id]:
                 database.execute("DELETE FROM holds WHERE flight = ? AND hold_id = ?", (change.name, hold_id))
-            case "FareBucket", {"revenueCents": revenue_cents}:
-                database.execute(
-                    "INSERT INTO daily_revenue VALUES (date(? / 1000, 'unixepoch'), ?)"
-                    " ON CONFLICT DO UPDATE SET revenue_cents = revenue_cents + excluded.revenue_cents",
-                    (change.commit_time_ms, revenue_cents),
-                )
 
 
-def update_reports(client: Client, database: sqlite3.Connection, is_following: bool) -> None:
+def load_all_entities(client: Client, database: sqlite3.Connection, url: str, token: str) -> None:
+    for class_name in STATE_QUERIES:
+        known_rows = database.execute("SELECT name FROM sequences WHERE class = ?", (class_name,)).fetchall()
+        for name in {*list_entity_names(url, token, class_name), *(name for [name] in known_rows)}:
+            load_entity(client, database, class_name, name)
+
+
+def update_reports(urls: list[str], token: str, database: sqlite3.Connection, is_following: bool) -> None:
     database.executescript(SCHEMA)
     [cursor] = database.execute("SELECT cursor FROM progress").fetchone()
-    for page in client.follow_changes(ChangeQuery(cursor=cursor)):
-        # One transaction stores the page's effects and its cursor, so the program can stop at any time.
-        with database:
-            for change in page.changes:
-                apply_change(database, change)
-            database.execute("UPDATE progress SET cursor = ?", (page.cursor,))
-        if not (page.has_more or is_following):
-            return
+    with Client(urls, token) as client:
+        for page in client.follow_changes(ChangeQuery(cursor=cursor)):
+            # One transaction stores the page's effects and its cursor, so the program can stop at any time.
+            with database:
+                # The first page has fixed the start of the feed, so no change falls before it unread.
+                if cursor is None:
+                    load_all_entities(client, database, urls[0], token)
+                for change in page.changes:
+                    apply_change(client, database, change)
+                cursor = page.cursor
+                database.execute("UPDATE progress SET cursor = ?", (cursor,))
+            if not (page.has_more or is_following):
+                return
 
 
 def main() -> None:
@@ -70,8 +144,8 @@ def main() -> None:
     arguments = parser.parse_args()
     cluster = json.loads(arguments.cluster_file.read_text())
     urls = [node["url"] for node in cluster["nodes"]]
-    with Client(urls, cluster["token"]) as client, closing(sqlite3.connect(arguments.database)) as database:
-        update_reports(client, database, arguments.follow)
+    with closing(sqlite3.connect(arguments.database)) as database:
+        update_reports(urls, cluster["token"], database, arguments.follow)
 
 
 if __name__ == "__main__":

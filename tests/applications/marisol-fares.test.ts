@@ -1,9 +1,14 @@
 // The example application's features.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, test } from "node:test";
 
-import { Cluster, waitUntil } from "./cluster.ts";
+import { BINARY_PATH, Cluster, waitUntil } from "./cluster.ts";
+import { startHttpServer } from "./http-server.ts";
 
 // Every idle instance is dropped at once, so nothing here can depend on an instance's memory.
 const cluster = await Cluster.start("examples/marisol-fares", "--set=host.max_cached_instances=0");
@@ -117,4 +122,37 @@ test("the live seat map follows changes, and a client can reconnect after a fail
   const second = await cluster.openWebSocket("Flight/live");
   assert.equal(await second.receiveMessage(), '{"type":"map","seats":["free","held"]}');
   second.socket.close();
+});
+
+test("a cancellation outlasts declined refunds and the end of its durable call", async (context) => {
+  let [isCharged, isDeclining, declineCount] = [false, true, 0];
+  const paymentUrl = await startHttpServer((request, response) => {
+    if (request.url === "/refunds" && isDeclining) {
+      response.statusCode = 402;
+      declineCount++;
+    } else isCharged = request.url === "/charges";
+    response.end();
+  });
+  const env = { PINDB_URL: cluster.listLiveNodes()[0].url, PINDB_TOKEN: cluster.getToken() };
+  execFileSync(BINARY_PATH, ["secret", "put", "PAYMENT_URL"], { input: paymentUrl, env });
+  const directory = mkdtempSync(join(tmpdir(), "pindb-itinerary-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  await cluster.callMethod("Flight/refund", "addSeats", 1);
+  await cluster.callMethod("FareBucket/refund:Y", "setFare", 8_900, 1);
+  const call = bindEntity("Itinerary/refund");
+  await call("book", "Ada", [{ flight: "refund", fareClass: "Y" }]);
+  assert.ok(isCharged);
+
+  const cancellation = call("cancel").catch(() => undefined);
+  await Promise.race([cancellation, waitUntil("the refund is repeated", () => declineCount >= 2)]);
+  assert.equal((await call("getBooking")).status, "cancelling");
+  // An import ends the durable call, as its abandonment after a long outage does.
+  const entity = ["Itinerary", "refund", join(directory, "itinerary.sqlite")];
+  execFileSync(BINARY_PATH, ["entity", "export", ...entity], { env });
+  execFileSync(BINARY_PATH, ["entity", "import", ...entity, "--replace"], { env });
+  await cancellation;
+  isDeclining = false;
+  await waitUntil("the booking is cancelled", async () => (await call("getBooking")).status === "cancelled");
+  assert.equal(isCharged, false);
+  assert.deepEqual(await cluster.callMethod("Flight/refund", "getSeatMap"), ["free"]);
 });

@@ -22,6 +22,7 @@ import pytest
 from pindb import AsyncClient, ChangeQuery, Client, PindbError, SqlValue
 
 BINARY = os.environ.get("PINDB_BINARY", str(Path(__file__).parents[3] / "target/debug/pindb"))
+REPORTS_SCRIPT = Path(__file__).parents[3] / "examples/marisol-fares/reports.py"
 SEAT_COUNT = 200
 
 
@@ -103,15 +104,43 @@ def test_the_examples_reports_follow_the_change_feed(cluster: Cluster, tmp_path:
                     return
 
     asyncio.run(asyncio.wait_for(wait_for_events(9), 180))
-    script = Path(__file__).parents[3] / "examples/marisol-fares/reports.py"
     for _ in range(2):
-        subprocess.run([sys.executable, script, database_path, "--cluster-file", cluster_path], check=True)
+        command = [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path]
+        subprocess.run(command, check=True)
         with closing(sqlite3.connect(database_path)) as database, database:
             holds = database.execute("SELECT seat, status FROM holds WHERE passenger = 'Grace' ORDER BY seat")
             assert holds.fetchall() == [(1, "sold"), (3, "held")]
             assert database.execute("SELECT sum(revenue_cents) FROM daily_revenue").fetchall() == [(17_800,)]
             # The second run gets every change again.
             database.execute("UPDATE progress SET cursor = NULL")
+
+
+def test_the_examples_reports_cover_changes_without_events(cluster: Cluster, tmp_path: Path) -> None:
+    cluster_path, database_path = tmp_path / "cluster.json", tmp_path / "reports.sqlite"
+    cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": [{"url": cluster.urls[0]}]}))
+
+    def read_reports() -> list[tuple[str, int]]:
+        command = [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path]
+        subprocess.run(command, check=True)
+        with closing(sqlite3.connect(database_path)) as database:
+            return database.execute(
+                "SELECT passenger, (SELECT sum(revenue_cents) FROM revenue WHERE bucket = 'load:Y')"
+                " FROM holds WHERE flight = 'load'"
+            ).fetchall()
+
+    with Client(cluster.urls, cluster.token) as client:
+        flight, fares = client.get_entity("Flight", "load"), client.get_entity("FareBucket", "load:Y")
+        # The feed has no event of these rows, as if they preceded the retention window.
+        flight.execute_sql("INSERT INTO holds VALUES ('a', 1, 'Ada', NULL)")
+        fares.execute_sql("INSERT INTO reservations VALUES ('a', 100)")
+        assert read_reports() == [("Ada", 100)]
+        # Like a restore, these are commits without events.
+        flight.execute_sql("UPDATE holds SET passenger = 'Edsger'")
+        fares.execute_sql("UPDATE reservations SET price_cents = 70")
+    deadline = time.monotonic() + 120
+    while (reports := read_reports()) != [("Edsger", 70)]:
+        assert time.monotonic() < deadline, reports
+        time.sleep(1)
 
 
 def test_a_blocking_client_works_in_both_processes_after_a_fork(cluster: Cluster) -> None:
