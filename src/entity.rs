@@ -1,5 +1,7 @@
 //! `pindb entity list`, `inspect`, `export`, `import`, `restore`, `fork` and `delete`.
 
+mod database_copy;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -144,11 +146,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Import { entity, file, replace, applied_migrations } => {
             let path = entity.format_path(&format!("/database?if_absent={}", !replace))?;
             let describe_failure = || format!("cannot import {}", file.display());
-            let converted = crate::sql::dump::convert_dump(&file).with_context(describe_failure)?;
-            let database_path = converted.as_ref().map_or(file.as_path(), |converted| converted.path());
+            let upload_file = crate::sql::dump::convert_dump(&file)
+                .and_then(|converted| converted.map_or_else(|| database_copy::copy_database(&file), Ok))
+                .with_context(describe_failure)?;
+            let database_path = upload_file.path();
             let build_request = || {
                 let body = open_upload(database_path).with_context(describe_failure)?;
-                // `open_upload` includes the -wal file. Nodes before 0.4.0 refuse the parameter, so other files omit it.
+                // The copy includes the -wal file. Nodes before 0.4.0 refuse the parameter, so other files omit it.
                 let checkpointed = is_in_wal_mode(database_path)?.then_some(true);
                 let request =
                     client.build_request(Method::PUT, &path).query(&[("checkpointed", checkpointed)]);
@@ -256,17 +260,7 @@ fn is_in_wal_mode(path: &Path) -> std::io::Result<bool> {
 }
 
 fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {
-    let path = path.canonicalize()?;
-    let has_content =
-        |suffix| std::fs::metadata(format!("{}{suffix}", path.display())).is_ok_and(|file| file.len() > 0);
-    let file = if has_content("-wal") || has_content("-journal") {
-        // The file alone lacks commits or holds uncommitted pages, so SQLite makes a consistent copy.
-        let copy = tempfile::NamedTempFile::new()?;
-        rusqlite::Connection::open(&path)?.backup(rusqlite::MAIN_DB, copy.path(), None::<fn(_)>)?;
-        copy.into_file()
-    } else {
-        std::fs::File::open(&path)?
-    };
+    let file = std::fs::File::open(path)?;
     let progress = create_progress_bar(file.metadata()?.len());
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), UPLOAD_CHUNK_BYTES);
     Ok(reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| progress.inc(chunk.len() as u64))))

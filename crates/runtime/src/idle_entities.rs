@@ -126,7 +126,9 @@ impl EntityState {
     /// Returns what remains of the entity's part of `EvictionClock::small_database_bytes`.
     fn drop_database_if_unused(&mut self, slot: &Arc<Slot>, reason: VisitReason) -> u64 {
         let Some(stored) = &self.stored else { return 0 };
-        if !stored.exists() && stored.metadata.page_count > 0 && self.is_idle() {
+        let has_staged_pages =
+            (!stored.exists() && stored.metadata.page_count > 0) || stored.database.has_staged_pages();
+        if has_staged_pages && self.is_idle() {
             spawn_page_cleanup(slot);
         }
         let size_bytes = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64;

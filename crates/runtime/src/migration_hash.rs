@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) const UNKNOWN_HASH: u64 = 0;
 
 /// Removes comments, and all white space that does not separate two words or quoted strings.
-pub(crate) fn normalize_sql(mut sql: &str) -> String {
+fn normalize_sql(mut sql: &str) -> String {
     let needs_separator = |character: char| !character.is_ascii_punctuation() || "_$'\"`".contains(character);
     let (mut normalized, mut follows_space) = (String::new(), false);
     while let Some(first) = sql.chars().next() {

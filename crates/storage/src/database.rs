@@ -111,6 +111,11 @@ impl Database {
         convert_to_bytes(state.layout.map_or(state.page_count, |layout| layout.file_page_count))
     }
 
+    /// Whether an unfinished replacement is known to have left pages. The first session after a restore determines that.
+    pub fn has_staged_pages(&self) -> bool {
+        self.lock_state().layout.is_some_and(|layout| layout.has_staged_pages())
+    }
+
     /// The memory and spill space that dropping the database would free.
     pub fn get_cached_bytes(&self) -> u64 {
         self.0.pages.get_cached_bytes()

@@ -8,11 +8,15 @@
 //!
 //! A marker holds the checksum of the other pages of its region, so that nothing needs to read them.
 
+use std::sync::Arc;
+
 use pindb_protocol::MARKER_MAGIC;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
 use crate::Database;
+use crate::cache::Cache;
 use crate::error::{Result, StorageError};
+use crate::pending_pages::PendingPages;
 
 pub(crate) const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 
@@ -28,6 +32,14 @@ pub(crate) struct Marker {
     /// Unused in the marker of a tail.
     pub file_start: u32,
     pub region_checksum: u64,
+}
+
+/// Adds a head without staged pages to `pages`, and returns its checksum.
+pub(crate) fn write_empty_head(pages: &mut PendingPages, cache: &Arc<Cache>, file_start: u32) -> Result<u64> {
+    for page_index in 1..file_start {
+        pages.write_page(cache, page_index, &ZERO_PAGE)?;
+    }
+    pages.write_page(cache, 0, &Marker { file_start, region_checksum: 0 }.encode())
 }
 
 impl Marker {
@@ -58,11 +70,17 @@ pub(crate) struct Layout {
     pub head_checksum: u64,
     /// The XOR of the checksums of the pages after the file, the marker included.
     pub tail_checksum: u64,
+    /// Whether the head has pages of an unfinished replacement. Otherwise it is all zero after its marker.
+    pub has_staged_head: bool,
 }
 
 impl Layout {
     pub fn get_file_end(&self) -> u32 {
         self.file_start + self.file_page_count
+    }
+
+    pub fn has_staged_pages(&self) -> bool {
+        self.has_staged_head || self.tail_checksum != 0
     }
 
     pub fn read(database: &Database, page_count: u32) -> Result<Self> {
@@ -73,6 +91,7 @@ impl Layout {
         let create_error = |problem: &str| StorageError::Corrupt(format!("{problem} ({page_count} pages)"));
         if let Some((marker, head_checksum)) = Marker::read(database, 0)? {
             (layout.file_start, layout.head_checksum) = (marker.file_start, head_checksum);
+            layout.has_staged_head = marker.region_checksum != 0;
         }
         if layout.file_start >= page_count {
             return Err(create_error("the file starts after the last page"));

@@ -7,7 +7,7 @@
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_page_checksum};
 
 use crate::error::{Result, StorageError};
-use crate::layout::{Layout, Marker};
+use crate::layout::{Layout, Marker, write_empty_head};
 use crate::pending_pages::PendingPages;
 use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 use crate::{Database, Snapshot};
@@ -153,11 +153,9 @@ impl Replacement {
                 if copied_end == 0 { 0 } else { writer.write_page(0, &self.header_page)? };
             (copied_end, new_file_checksum ^ header_checksum)
         } else if is_complete {
-            for page_index in 1..self.new_file_start {
-                writer.write_page(page_index, &ZERO_PAGE)?;
-            }
-            let marker = Marker { file_start: self.new_file_start, region_checksum: 0 };
-            (copied_end, new_file_checksum ^ writer.write_page(0, &marker.encode())?)
+            let head_checksum =
+                write_empty_head(&mut writer.pages, database.get_cache(), self.new_file_start)?;
+            (copied_end, new_file_checksum ^ head_checksum)
         } else if self.is_staged_in_head() {
             let marker =
                 Marker { file_start: self.old_layout.file_start, region_checksum: head_region_checksum };

@@ -343,6 +343,19 @@ impl Session {
         Ok(self.hold_commit(replacement.stage_commit(&self.database)?))
     }
 
+    /// Prepares a commit that erases the pages which an unfinished replacement has left beside the file, if there are any.
+    pub fn prepare_staged_page_removal(&self) -> Result<Option<PreparedCommit>> {
+        self.check_idle()?;
+        self.replacement.take();
+        let layout = self.database.load_layout()?;
+        if layout.file_page_count == 0 || !layout.has_staged_pages() {
+            return Ok(None);
+        }
+        let checksum = self.database.lock_state().checksum;
+        self.initial_checksum.set(checksum);
+        Ok(self.hold_commit(Some(Transaction::new(self.database.clone(), layout, checksum).stage_cleanup()?)))
+    }
+
     /// Whether the latest commit from `prepare_replacement` is the one that switches to the new content.
     pub fn is_last_replacement_commit(&self) -> bool {
         self.replacement.borrow().as_ref().is_some_and(|replacement| replacement.is_last_commit())

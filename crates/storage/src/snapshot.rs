@@ -111,7 +111,11 @@ impl Snapshot {
         }
         let mut page = ZERO_PAGE;
         let result = self.read_page(self.get_file_start() + file_page_index, &mut page);
-        self.preserved.failure.get().cloned().map_or(result, Err).map(|_| page)
+        self.check_failure().and(result).map(|_| page)
+    }
+
+    pub(crate) fn check_failure(&self) -> Result<()> {
+        self.preserved.failure.get().cloned().map_or(Ok(()), Err)
     }
 
     /// Returns the next 1 MiB of the file, or `None` at its end. It blocks on page faults. The last chunk is
@@ -127,7 +131,7 @@ impl Snapshot {
             (start..end).zip(&mut pages).try_fold(self.remaining_checksum, |sum, (index, page)| {
                 self.read_page(index, page).map(|checksum| sum ^ checksum)
             });
-        let remaining_checksum = self.preserved.failure.get().cloned().map_or(remaining_checksum, Err)?;
+        let remaining_checksum = self.check_failure().and(remaining_checksum)?;
         if end == self.preserved.end_index && remaining_checksum != 0 {
             return Err(StorageError::Corrupt("the snapshot does not match the rolling checksum".into()));
         }

@@ -13,7 +13,7 @@ use self::encoder::CommitEncoder;
 use crate::Database;
 use crate::cache::{PinnedTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
-use crate::layout::Layout;
+use crate::layout::{Layout, write_empty_head};
 use crate::pending_pages::{MAX_SMALL_PAGES, PendingPages};
 use crate::sqlite::{VirtualFile, split_at_pages};
 
@@ -67,7 +67,7 @@ impl Transaction {
     /// Called before SQLite writes the commit's pages.
     pub fn begin_commit(&mut self) {
         let is_unchanged = self.pending.is_empty() && self.file_page_count == self.layout.file_page_count;
-        if is_unchanged && !self.database.has_snapshots() {
+        if is_unchanged && !self.layout.has_staged_head && !self.database.has_snapshots() {
             let encoder =
                 CommitEncoder::new(self.layout, self.committed_checksum, INITIAL_DELTA_CAPACITY_BYTES);
             self.small_commit = Some((encoder, PinnedTable::new(self.database.get_page_table())));
@@ -133,15 +133,45 @@ impl Transaction {
 
     /// Computes the deltas, after SQLite has committed. Returns `None` if it wrote nothing.
     pub fn stage_commit(mut self) -> Result<Option<(PreparedCommit, StagedCommit)>> {
+        if !self.pending.is_empty() {
+            self.erase_staged_head()?;
+        }
         let (encoder, table) = match self.small_commit.take() {
             Some((encoder, table)) => (encoder, Some(table)),
             None => (self.encode_pending_pages()?, None),
         };
-        encoder.check_size(self.database.get_cache().config.max_commit_bytes)?;
-        let CommitEncoder { builder, checksum, changes_schema, header_page_count, .. } = encoder;
-        if builder.get_encoded_bytes() == 0 {
+        if encoder.builder.get_encoded_bytes() == 0 {
             return Ok(None);
         }
+        self.finish_commit(encoder, table).map(Some)
+    }
+
+    /// Creates a commit that only erases the pages of an unfinished replacement.
+    pub fn stage_cleanup(mut self) -> Result<(PreparedCommit, StagedCommit)> {
+        self.erase_staged_head()?;
+        let encoder = self.encode_pending_pages()?;
+        self.finish_commit(encoder, None)
+    }
+
+    /// The staged pages may hold rows that this commit, or a later one, deletes from the file.
+    fn erase_staged_head(&mut self) -> Result<()> {
+        if self.layout.has_staged_head {
+            let head_checksum =
+                write_empty_head(&mut self.pending, self.database.get_cache(), self.layout.file_start)?;
+            // The head's old pages are not read, so the encoder adds the new ones without a base.
+            self.committed_checksum ^= self.layout.head_checksum;
+            self.layout = Layout { head_checksum, has_staged_head: false, ..self.layout };
+        }
+        Ok(())
+    }
+
+    fn finish_commit(
+        self,
+        encoder: CommitEncoder,
+        table: Option<PinnedTable>,
+    ) -> Result<(PreparedCommit, StagedCommit)> {
+        encoder.check_size(self.database.get_cache().config.max_commit_bytes)?;
+        let CommitEncoder { builder, checksum, changes_schema, header_page_count, .. } = encoder;
         if header_page_count != self.file_page_count {
             return Err(StorageError::InvalidState(
                 "the size in the file header differs from the file's size",
@@ -152,7 +182,7 @@ impl Transaction {
         let pages = table
             .map_or(StagedPages::Whole(self.pending), |table| StagedPages::Deltas(table, deltas.clone()));
         let staged = StagedCommit { pages, page_count, checksum, layout: Some(layout), changes_schema };
-        Ok(Some((PreparedCommit { deltas, page_count, checksum }, staged)))
+        Ok((PreparedCommit { deltas, page_count, checksum }, staged))
     }
 
     #[inline(never)]
@@ -176,7 +206,7 @@ impl Transaction {
         let capacity_bytes = INITIAL_DELTA_CAPACITY_BYTES + page_bytes + page_bytes / 64;
         let mut encoder = CommitEncoder::new(self.layout, self.committed_checksum, capacity_bytes);
         self.pending.visit_pages(|page_index, checksum, page| {
-            if page_index >= old_end {
+            if !(self.layout.file_start..old_end).contains(&page_index) {
                 encoder.add_page(page_index, None, page, checksum);
             } else {
                 snapshots.iter().for_each(|snapshot| snapshot.preserve_page(&self.database, page_index));

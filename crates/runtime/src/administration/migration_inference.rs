@@ -4,59 +4,9 @@ use std::collections::BTreeSet;
 
 use pindb_storage::{Session, Storage, split_first_statement};
 
+use super::schema_elements::{SchemaElements, list_schema_elements};
 use crate::CallError;
-use crate::migration_hash::normalize_sql;
 use crate::migrations::run_migrations;
-
-/// One description for each table, column, constraint, index, view and trigger. Column types and defaults are left
-/// out, because tools spell them differently.
-type SchemaElements = BTreeSet<String>;
-
-/// Each row has a description, the SQL that defines the element, and the SQL that has its CHECK constraints.
-const LIST_ELEMENTS: &str = "
-    WITH objects AS (SELECT * FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*'),
-    tables AS MATERIALIZED (SELECT name FROM objects WHERE type = 'table' AND rootpage > 0),
-    columns AS (
-        SELECT tables.name || '.' || info.name AS name, \"notnull\" AND NOT pk AS is_required, pk
-        FROM tables, pragma_table_xinfo(tables.name) AS info)
-    SELECT type || ' ' || name, '', iif(type = 'table', sql, '') FROM objects
-    UNION ALL SELECT 'definition of ' || name || ': ', sql, '' FROM objects WHERE type <> 'table' OR rootpage = 0
-    UNION ALL SELECT 'column ' || name, '', '' FROM columns
-    UNION ALL SELECT 'not null constraint on ' || name, '', '' FROM columns WHERE is_required
-    UNION ALL SELECT 'primary key of ' || tables.name || ' (' || group_concat(info.name ORDER BY pk) || ')', '', ''
-        FROM tables, pragma_table_xinfo(tables.name) AS info WHERE pk GROUP BY tables.name
-    UNION ALL SELECT 'unique constraint on ' || tables.name || ' (' || group_concat(info.name ORDER BY seqno) || ')', '', ''
-        FROM tables, pragma_index_list(tables.name) AS list, pragma_index_info(list.name) AS info
-        WHERE origin = 'u' GROUP BY list.name
-    UNION ALL SELECT format('foreign key %s.%s to %s on delete %s', tables.name, \"from\", \"table\", on_delete), '', ''
-        FROM tables, pragma_foreign_key_list(tables.name)";
-
-fn simplify_sql(sql: &str) -> String {
-    normalize_sql(&sql.replace(['"', '`', '[', ']'], " ")).to_lowercase()
-}
-
-/// `sql` is simplified. A parenthesis in a string shifts a constraint's end, but equally in both compared schemas.
-fn list_check_constraints(sql: &str) -> impl Iterator<Item = &str> {
-    sql.match_indices("check(").map(|(start, _)| {
-        let mut depth = 0;
-        let length = sql[start..].find(|character| {
-            depth += i32::from(character == '(') - i32::from(character == ')');
-            depth == 0 && character == ')'
-        });
-        &sql[start..length.map_or(sql.len(), |length| start + length + 1)]
-    })
-}
-
-fn list_schema_elements(session: &Session) -> rusqlite::Result<SchemaElements> {
-    let (mut elements, mut statement) = (SchemaElements::new(), session.prepare_internal(LIST_ELEMENTS)?);
-    for row in statement.query_map([], |row| row.try_into())? {
-        let (description, definition, table_sql): (String, String, String) = row?;
-        let (description, table_sql) = (description.to_lowercase(), simplify_sql(&table_sql));
-        elements.extend(list_check_constraints(&table_sql).map(|check| format!("{check} of {description}")));
-        elements.insert(description + &simplify_sql(&definition));
-    }
-    Ok(elements)
-}
 
 fn list_nonempty_tables(session: &Session) -> rusqlite::Result<BTreeSet<String>> {
     const LIST_TABLES: &str = "SELECT lower(name), format('SELECT 1 FROM \"%w\"', name) FROM sqlite_schema \

@@ -6,6 +6,7 @@ mod inspect;
 mod listing;
 mod migration_inference;
 mod replacement;
+mod schema_elements;
 mod staged_pages;
 
 use std::sync::Arc;

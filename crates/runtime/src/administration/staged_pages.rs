@@ -1,11 +1,13 @@
-//! Deletes the pages that a failed import, restore or fork has left under a name that has no database. No listing
-//! shows such a name, so no user could delete it.
+//! Deletes the pages that a failed import, restore or fork has left. They may hold rows that were erased since, and no
+//! listing shows a name that has only such pages, so no user could delete it.
 
 use std::sync::Arc;
 
+use crate::CallError;
 use crate::gate::ReadPolicy;
 use crate::partition::Partition;
 use crate::slot::Slot;
+use crate::store::StoredEntity;
 
 /// Starts a cleanup for each name of `partition` whose last archived commit has only staged pages.
 pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
@@ -18,14 +20,26 @@ pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
     keys.iter().filter_map(|key| partition.get_slot(key).ok()).for_each(|slot| spawn_page_cleanup(&slot));
 }
 
-/// Deletes the pages of `slot` unless they hold a database. The job waits for a replacement that is still running.
-/// After a failure, the partition's next scan starts another cleanup.
+fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<(), CallError> {
+    let session = slot.get_host().storage.open(&stored.database)?;
+    if let Some(commit) = session.prepare_staged_page_removal()? {
+        stored.append_commit(slot, commit, stored.metadata.alarm_time_ms, Default::default())?;
+        session.publish();
+    }
+    Ok(())
+}
+
+/// Deletes the pages of `slot` that are no part of a database. The job waits for a replacement that is still running.
+/// After a failure, the partition's next scan starts another cleanup, and so does an entity's eviction. An existing
+/// entity's next commit also deletes the pages.
 pub(crate) fn spawn_page_cleanup(slot: &Arc<Slot>) {
     let cleaned_slot = slot.clone();
     slot.partition.tasks.spawn(async move {
         let cleanup = cleaned_slot.submit_action(None, ReadPolicy::default(), |state, slot, responder| {
-            if state.get_stored().read_existence(slot) == Ok(false) {
-                state.handle_delete(slot, responder);
+            match state.get_stored().read_existence(slot) {
+                Ok(false) => state.handle_delete(slot, responder),
+                Ok(true) => _ = remove_pages_beside_file(slot, state.get_stored()),
+                Err(_) => {}
             }
         });
         _ = cleanup.await;

@@ -102,3 +102,37 @@ async fn a_database_with_other_migrations_is_neither_imported_nor_restored() {
     let restore = target.runtime.restore_database(&key, archived, ImportOptions::default()).await;
     assert_refused(restore, ErrorCode::MigrationFailed);
 }
+
+#[tokio::test]
+async fn a_file_needs_every_clause_of_a_table_in_any_spelling() {
+    const TABLE: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT, seat TEXT COLLATE NOCASE, \
+        state TEXT CHECK (state <> 'VOID'), fare INT UNIQUE ON CONFLICT REPLACE, \
+        total INT AS (fare + 10), parent INT REFERENCES t ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED, \
+        UNIQUE (state COLLATE RTRIM)) STRICT";
+    const RESPELLED: &str = r#"create table "T" ([id] integer, `seat` text collate "nocase",
+        state text, fare integer, total integer generated always as ("fare"+10) stored,
+        parent integer, constraint a primary key (id autoincrement), constraint b check("STATE"<>'VOID'),
+        unique (fare) on conflict replace, unique (state collate rtrim) on conflict abort,
+        foreign key (parent) references t (id) on update cascade deferrable initially deferred) strict"#;
+    let host = start_with_migrations(&[TABLE]);
+    for (clause, replacement, expected_message) in [
+        ("AUTOINCREMENT", "", "autoincrement"),
+        ("COLLATE NOCASE", "", "collation nocase of t.seat"),
+        ("'VOID'", "'void'", "check(state<>'VOID')"),
+        ("ON CONFLICT REPLACE", "", "on conflict replace"),
+        ("AS (fare + 10)", "", "generated column t.total"),
+        ("ON UPDATE CASCADE", "", "on update cascade"),
+        ("REFERENCES t", "REFERENCES t (fare)", "to t (id)"),
+        ("DEFERRABLE", "NOT DEFERRABLE", "deferral"),
+        ("COLLATE RTRIM", "", "state collate rtrim"),
+        ("STRICT", "", "strict"),
+    ] {
+        let error = import_scripts(&host, &[FILE, &TABLE.replace(clause, replacement)], None).await;
+        let message = error.expect_err(clause).message;
+        assert!(message.contains(expected_message), "{clause}: {message}");
+    }
+    import_scripts(&host, &[FILE, RESPELLED], None).await.unwrap();
+    let host = start_with_migrations(&["CREATE TABLE t (id INTEGER PRIMARY KEY, a, b)"]);
+    let error = import_scripts(&host, &[FILE, "CREATE TABLE t (id INT PRIMARY KEY, a, b)"], None).await;
+    assert!(error.unwrap_err().message.contains("integer primary key t.id"));
+}

@@ -39,6 +39,50 @@ fn read_varint(page: &Page, offset: &mut usize) -> Option<usize> {
     None
 }
 
+fn encode_varint(value: u64) -> Vec<u8> {
+    // A ninth byte has eight bits of the value.
+    let (last_bits, byte_count) = match value >> 56 {
+        0 => (7, (u64::BITS - value.leading_zeros()).div_ceil(7).max(1)),
+        _ => (8, 9),
+    };
+    let leading_bytes =
+        (0..byte_count - 1).rev().map(|index| (value >> (last_bits + 7 * index)) as u8 | 0x80);
+    leading_bytes.chain([(value & ((1 << last_bits) - 1)) as u8]).collect()
+}
+
+/// A cell of a table's interior page. No rowid in the subtree of `child_page` exceeds `row_id`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Divider {
+    pub child_page: u32,
+    pub row_id: i64,
+}
+
+/// The last entry of a table's page.
+#[derive(Clone, Copy)]
+pub(super) enum LastEntry {
+    RowId(i64),
+    ChildPage(u32),
+}
+
+/// Replaces the cells of a table's interior page with as many `dividers`, and zeroes the remaining space.
+pub(super) fn write_dividers(page_index: u32, page: &mut Page, dividers: &[Divider]) -> Option<()> {
+    let btree = BtreePage::parse(page_index, page)?;
+    let (header_offset, pointers) = (btree.header_offset, btree.get_pointer_range()?);
+    page.get_mut(pointers.start..)?.fill(0);
+    let mut offset = PAGE_BYTES;
+    for (pointer, divider) in pointers.clone().step_by(2).zip(dividers) {
+        let cell = [&divider.child_page.to_be_bytes()[..], &encode_varint(divider.row_id as u64)].concat();
+        offset = offset.checked_sub(cell.len()).filter(|&offset| offset >= pointers.end)?;
+        page[offset..][..cell.len()].copy_from_slice(&cell);
+        page[pointer..][..2].copy_from_slice(&(offset as u16).to_be_bytes());
+    }
+    // The page has neither freeblocks nor fragments now.
+    page[header_offset + 1..][..2].fill(0);
+    page[header_offset + 5..][..2].copy_from_slice(&(offset as u16).to_be_bytes());
+    page[header_offset + 7] = 0;
+    Some(())
+}
+
 /// The record of one cell.
 pub(super) struct Payload {
     /// The part that is on the b-tree page.
@@ -88,6 +132,30 @@ impl<'a> BtreePage<'a> {
         let mut children = self.map_cells(|offset| read_u32(self.page, offset))?;
         children.push(read_u32(self.page, self.header_offset + 8)?);
         Some(children)
+    }
+
+    /// Empty unless this is a table's interior page.
+    pub fn list_dividers(&self) -> Option<Vec<Divider>> {
+        if self.kind != TABLE_INTERIOR {
+            return Some(Vec::new());
+        }
+        self.map_cells(|offset| {
+            let row_id = read_varint(self.page, &mut (offset + LINK_BYTES))? as i64;
+            Some(Divider { child_page: read_u32(self.page, offset)?, row_id })
+        })
+    }
+
+    /// Also returns `None` for an index page and for an empty leaf, which only a root can be.
+    pub fn read_last_entry(&self) -> Option<LastEntry> {
+        match self.kind {
+            TABLE_INTERIOR => read_u32(self.page, self.header_offset + 8).map(LastEntry::ChildPage),
+            TABLE_LEAF => {
+                let mut offset = read_u16(self.page, self.get_pointer_range()?.step_by(2).next_back()?)?;
+                let _total_bytes = read_varint(self.page, &mut offset)?;
+                Some(LastEntry::RowId(read_varint(self.page, &mut offset)? as i64))
+            }
+            _ => None,
+        }
     }
 
     pub fn list_payloads(&self) -> Option<Vec<Payload>> {

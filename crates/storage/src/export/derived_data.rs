@@ -7,11 +7,12 @@ use crate::Snapshot;
 use crate::error::Result;
 use crate::import::extract_database;
 use crate::sqlite::{
-    HeapLimit, TemporaryFile, VfsConnection, VirtualFile, install_math_functions, quote_identifier,
+    HeapLimit, TemporaryFile, VfsConnection, VirtualFile, VirtualTableDefinition, install_math_functions,
+    quote_identifier,
 };
 
 /// Purges a private copy of `snapshot` in the page cache. The entity's own database does not change.
-pub(super) fn create_purged_copy(mut snapshot: Snapshot) -> Result<Snapshot> {
+pub(super) fn create_purged_copy(snapshot: &mut Snapshot) -> Result<Snapshot> {
     let cache = snapshot.get_cache().clone();
     let mut file = TemporaryFile::new(&cache);
     while let Some(chunk) = snapshot.read_chunk()? {
@@ -40,16 +41,40 @@ fn purge_tables(connection: &Connection) -> rusqlite::Result<()> {
     for table_name in &table_names {
         match table_name.rsplit_once('_') {
             Some(("sqlite", _)) => connection.execute_batch(&format!("DELETE FROM {table_name}"))?,
-            // FTS5 and FTS4 keep the terms of a deleted row until they merge the segments that hold them.
-            Some((name, "idx" | "segdir")) => {
-                let name = quote_identifier(name);
-                connection.execute_batch(&format!("INSERT INTO {name} ({name}) VALUES ('optimize')"))?;
-            }
+            Some((name, "idx" | "segdir")) => purge_full_text_index(connection, name)?,
             Some((name, "node")) => purge_rtree(connection, name)?,
             _ => {}
         }
     }
     connection.execute_batch("COMMIT")
+}
+
+/// FTS3, FTS4 and FTS5 keep the terms of a deleted row until they merge the segments that hold them.
+fn purge_full_text_index(connection: &Connection, name: &str) -> rusqlite::Result<()> {
+    const SELECT_DEFINITION: &str =
+        "SELECT rowid, sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
+    let table = quote_identifier(name);
+    // See crates/sqlite/patches/11-full-text-purge.patch.
+    let merge_segments =
+        || connection.execute_batch(&format!("INSERT INTO {table} ({table}) VALUES ('pindb-purge')"));
+    let (row_id, sql): (i64, String) =
+        connection.query_row(SELECT_DEFINITION, [name], |row| row.try_into())?;
+    let definition = VirtualTableDefinition::parse(&sql);
+    if !definition.is_fts4_with_external_content() {
+        return merge_segments();
+    }
+    // SQLite cannot open the table if its content is unreadable, so the merge runs under a contentless definition.
+    let write_definition = |sql: &str| {
+        connection.execute_batch("PRAGMA writable_schema = ON")?;
+        connection.execute("UPDATE sqlite_schema SET sql = ? WHERE rowid = ?", (sql, row_id))?;
+        connection.execute_batch("PRAGMA writable_schema = RESET")
+    };
+    let mut arguments = vec!["pindb_placeholder".to_owned(), "content=''".to_owned()];
+    let index_options = definition.options.iter().filter(|(name, _)| name == "prefix" || name == "order");
+    arguments.extend(index_options.map(|(name, value)| format!("{name}={value}")));
+    write_definition(&format!("CREATE VIRTUAL TABLE {table} USING fts4({})", arguments.join(", ")))?;
+    merge_segments()?;
+    write_definition(&sql)
 }
 
 /// A node is a blob of a fixed size: a depth and a cell count of two bytes each, then the cells. A cell has an id of

@@ -5,6 +5,7 @@
 
 mod btree_page;
 mod derived_data;
+mod dividers;
 mod page_eraser;
 
 use bytes::Bytes;
@@ -23,6 +24,8 @@ pub struct PendingExport {
 pub struct Export {
     snapshot: Snapshot,
     eraser: PageEraser,
+    /// The entity's own snapshot, if `snapshot` is a purged copy. A deletion or a replacement fails only this one.
+    original: Option<Snapshot>,
 }
 
 impl Session {
@@ -43,13 +46,13 @@ impl Session {
 
 impl PendingExport {
     /// Blocks on page faults. A database with virtual tables or index samples is first copied whole.
-    pub fn prepare_file(self) -> Result<Export> {
-        let snapshot = if self.has_derived_data {
-            derived_data::create_purged_copy(self.snapshot)?
+    pub fn prepare_file(mut self) -> Result<Export> {
+        let (snapshot, original) = if self.has_derived_data {
+            (derived_data::create_purged_copy(&mut self.snapshot)?, Some(self.snapshot))
         } else {
-            self.snapshot
+            (self.snapshot, None)
         };
-        Ok(Export { eraser: PageEraser::new(&snapshot, self.results_root_page)?, snapshot })
+        Ok(Export { eraser: PageEraser::new(&snapshot, self.results_root_page)?, snapshot, original })
     }
 }
 
@@ -63,9 +66,10 @@ impl Export {
         let page_indexes = self.snapshot.get_next_chunk_range();
         self.eraser.analyze_pages(&self.snapshot, page_indexes.clone())?;
         let Some(chunk) = self.snapshot.read_chunk()? else { return Ok(None) };
+        self.original.as_ref().map_or(Ok(()), Snapshot::check_failure)?;
         let mut chunk = Vec::from(chunk);
         for (page_index, page) in page_indexes.zip(chunk.as_chunks_mut().0) {
-            self.eraser.erase_page(page_index, page)?;
+            self.eraser.erase_page(&self.snapshot, page_index, page)?;
         }
         Ok(Some(chunk.into()))
     }

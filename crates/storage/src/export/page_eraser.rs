@@ -8,7 +8,8 @@ use std::ops::Range;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
-use super::btree_page::{BtreePage, LINK_BYTES, OVERFLOW_PAYLOAD_BYTES, Payload, read_u32};
+use super::btree_page::{BtreePage, LINK_BYTES, LastEntry, OVERFLOW_PAYLOAD_BYTES, Payload, read_u32};
+use super::dividers::DividerEraser;
 use crate::Snapshot;
 use crate::error::{Result, StorageError};
 use crate::layout::read_header_field;
@@ -35,16 +36,20 @@ enum PageUse {
 pub(super) struct PageEraser {
     page_uses: Vec<PageUse>,
     scanned_count: u32,
+    divider_eraser: DividerEraser,
 }
 
-fn create_corruption_error(page_number: u32) -> StorageError {
+pub(super) fn create_corruption_error(page_number: u32) -> StorageError {
     StorageError::Corrupt(format!("page {page_number} of the SQLite file is malformed, or is used twice"))
 }
 
 impl PageEraser {
     pub fn new(snapshot: &Snapshot, results_root_page: Option<u32>) -> Result<Self> {
-        let mut eraser =
-            Self { page_uses: vec![PageUse::Unscanned; snapshot.page_count as usize], scanned_count: 0 };
+        let mut eraser = Self {
+            page_uses: vec![PageUse::Unscanned; snapshot.page_count as usize],
+            scanned_count: 0,
+            divider_eraser: DividerEraser::default(),
+        };
         if snapshot.page_count > 0 {
             eraser.mark_freelist(snapshot)?;
         }
@@ -110,30 +115,32 @@ impl PageEraser {
                 || (self.scanned_count < snapshot.page_count
                     && matches!(self.page_uses[page_index as usize], PageUse::Overflow { .. }))
             {
-                self.scan_page(snapshot, self.scanned_count)?;
+                let last_entry = self.scan_page(snapshot, self.scanned_count)?;
+                self.divider_eraser.add_scanned_page(last_entry);
                 self.scanned_count += 1;
             }
         }
         Ok(())
     }
 
-    fn scan_page(&mut self, snapshot: &Snapshot, page_index: u32) -> Result<()> {
+    fn scan_page(&mut self, snapshot: &Snapshot, page_index: u32) -> Result<Option<LastEntry>> {
         let page_use = &mut self.page_uses[page_index as usize];
         if matches!(page_use, PageUse::Prefix { .. }) {
-            return Ok(());
+            return Ok(None);
         }
         let page = snapshot.peek_page(page_index)?;
         let Some(btree) = BtreePage::parse(page_index, &page) else {
             let next_page = read_header_field(&page, 0);
             *page_use = if page == ZERO_PAGE { PageUse::Empty } else { PageUse::Overflow { next_page } };
-            return Ok(());
+            return Ok(None);
         };
         let is_result = *page_use == PageUse::ResultsLeaf;
         if !is_result {
             *page_use = PageUse::Btree;
         }
         let payloads = btree.list_payloads().ok_or_else(|| create_corruption_error(page_index + 1))?;
-        payloads.iter().try_for_each(|payload| self.mark_overflow_chain(snapshot, payload, is_result))
+        payloads.iter().try_for_each(|payload| self.mark_overflow_chain(snapshot, payload, is_result))?;
+        Ok(btree.read_last_entry())
     }
 
     fn mark_overflow_chain(&mut self, snapshot: &Snapshot, payload: &Payload, is_result: bool) -> Result<()> {
@@ -151,7 +158,10 @@ impl PageEraser {
     }
 
     /// `analyze_pages` must have covered `page_index`.
-    pub fn erase_page(&self, page_index: u32, page: &mut Page) -> Result<()> {
+    pub fn erase_page(&self, snapshot: &Snapshot, page_index: u32, page: &mut Page) -> Result<()> {
+        if self.page_uses[page_index as usize] == PageUse::Btree {
+            self.divider_eraser.erase_dividers(snapshot, page_index, page)?;
+        }
         let mut erase_ranges = || {
             for range in self.list_erased_ranges(page_index, page)? {
                 page.get_mut(range)?.fill(0);

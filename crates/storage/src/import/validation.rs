@@ -1,11 +1,14 @@
 //! Checks that an uploaded database is intact, that its schema obeys the SQL guard, and that none of its data
 //! would be ignored.
 
-use rusqlite::Connection;
+use std::collections::BTreeSet;
+use std::ffi::CStr;
+
+use rusqlite::{Connection, ffi};
 
 use super::{SchemaObject, list_schema_objects, quote_identifier};
 use crate::error::{Result, StorageError};
-use crate::sqlite::{find_internal_name, is_internal_name};
+use crate::sqlite::{VirtualTableDefinition, find_internal_name, is_internal_name};
 
 pub(super) fn validate_database(connection: &Connection) -> Result<()> {
     // The schema key recognizes virtual tables by their root page, and SQLite does not verify that column.
@@ -21,14 +24,45 @@ pub(super) fn validate_database(connection: &Connection) -> Result<()> {
     if has_malformed_row {
         return Err(StorageError::InvalidImport("its sqlite_schema table has a malformed row".into()));
     }
-    for object in list_schema_objects(connection)? {
-        validate_object(connection, &object)?;
-    }
+    let objects = list_schema_objects(connection)?;
+    objects.iter().try_for_each(|object| validate_object(connection, object))?;
+    exclude_content_checks(connection, &objects)?;
     let report: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     if report != "ok" {
         return Err(StorageError::InvalidImport(format!("its integrity check failed: {report}")));
     }
     check_workerd_tables(connection)
+}
+
+/// Keeps `integrity_check` from refusing what ordinary SQL can write: a full-text index that differs from its external
+/// content, and, in an export, rows that violate a CHECK constraint. Pages and b-tree indexes are still checked.
+fn exclude_content_checks(connection: &Connection, objects: &[SchemaObject]) -> Result<()> {
+    let is_export = objects.iter().any(|object| object.name == "_pindb_schema");
+    connection.pragma_update(None, "ignore_check_constraints", is_export)?;
+    let mut unchecked_modules = BTreeSet::<&CStr>::new();
+    for object in objects.iter().filter(|object| object.kind == "table" && !object.has_pages) {
+        let definition = VirtualTableDefinition::parse(&object.sql);
+        if definition.is_fts4_with_external_content() {
+            unchecked_modules.insert(c"fts4");
+        } else if is_export && definition.module == "fts5" {
+            unchecked_modules.insert(c"fts5");
+        }
+    }
+    for module in unchecked_modules {
+        // SAFETY: The handle belongs to an open connection. A null module unregisters the name.
+        let code = unsafe {
+            ffi::sqlite3_create_module_v2(
+                connection.handle(),
+                module.as_ptr(),
+                std::ptr::null(),
+                std::ptr::null_mut(),
+                None,
+            )
+        };
+        assert_eq!(code, ffi::SQLITE_OK);
+    }
+    // SQLite skips a table without a module only if it has not connected to that table.
+    Ok(connection.execute_batch("PRAGMA writable_schema = RESET")?)
 }
 
 /// workerd stores key-value pairs, in V8's serialization format, and alarms in tables that pindb does not read.
@@ -64,9 +98,15 @@ fn validate_object(connection: &Connection, object: &SchemaObject) -> Result<()>
     }
     if kind == "table" && !object.has_pages {
         // Without its module, a virtual table could be neither read nor dropped.
-        connection.prepare(&format!("PRAGMA table_info({})", quote_identifier(name))).map_err(|error| {
-            StorageError::InvalidImport(format!("the virtual table {name} is unusable: {error}"))
-        })?;
+        // An FTS4 table is usable again once its external content exists.
+        if let Err(error) = connection.prepare(&format!("PRAGMA table_info({})", quote_identifier(name)))
+            && !(VirtualTableDefinition::parse(&object.sql).is_fts4_with_external_content()
+                && error.to_string().starts_with("no such "))
+        {
+            return Err(StorageError::InvalidImport(format!(
+                "the virtual table {name} is unusable: {error}"
+            )));
+        }
     }
     Ok(())
 }

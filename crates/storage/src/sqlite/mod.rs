@@ -17,6 +17,7 @@ mod statement;
 mod temporary_file;
 mod vfs;
 mod virtual_file;
+mod virtual_table;
 
 pub use blob::BlobLocation;
 pub(crate) use catalog::is_bare_pragma;
@@ -29,7 +30,7 @@ pub use heap::set_statement_memory_budget;
 pub(crate) use heap::{HeapLimit, configure_library};
 pub use math::install_math_functions;
 pub(crate) use pool::ConnectionPool;
-pub use script::{quote_identifier, split_first_statement, tokenize_sql, unquote_name};
+pub use script::{quote_identifier, split_first_statement, split_token_list, tokenize_sql, unquote_name};
 pub use settings::is_setting_pragma;
 pub(crate) use settings::{Setting, Settings};
 pub use statement::Statement;
@@ -37,6 +38,7 @@ pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;
 pub use vfs::get_clock_read_count;
 pub(crate) use virtual_file::{MainFile, VirtualFile, split_at_pages};
+pub(crate) use virtual_table::VirtualTableDefinition;
 
 pub(crate) fn create_sql_error(code: std::ffi::c_int, message: impl Into<String>) -> rusqlite::Error {
     rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), Some(message.into()))

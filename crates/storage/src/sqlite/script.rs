@@ -70,6 +70,26 @@ pub fn unquote_name(token: &str) -> Cow<'_, str> {
     }
 }
 
+/// Splits the first parenthesized list in `tokens` at its commas. Also returns the tokens that follow the list.
+pub fn split_token_list<'list, 'sql>(
+    tokens: &'list [&'sql str],
+) -> (Vec<&'list [&'sql str]>, &'list [&'sql str]) {
+    let (mut items, mut item_start, mut depth) = (Vec::new(), 0, 0);
+    for (index, &token) in tokens.iter().enumerate() {
+        if depth == 1 && matches!(token, "," | ")") {
+            items.push(&tokens[item_start..index]);
+            if token == ")" {
+                return (items, &tokens[index + 1..]);
+            }
+        }
+        depth += i32::from(token == "(") - i32::from(token == ")");
+        if depth == 1 && matches!(token, "(" | ",") {
+            item_start = index + 1;
+        }
+    }
+    (items, &[])
+}
+
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }

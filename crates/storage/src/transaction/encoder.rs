@@ -36,7 +36,7 @@ impl CommitEncoder {
         Ok(())
     }
 
-    /// `base` is the committed page with its checksum, or `None` for a page that extends the file.
+    /// `base` is the committed page with its checksum, or `None` for a page outside the committed file.
     pub fn add_page(&mut self, page_index: u32, base: Option<(&Page, u64)>, page: &Page, checksum: u64) {
         self.checksum ^= checksum ^ base.map_or(0, |(_, old_checksum)| old_checksum);
         self.added_page_count += 1;

@@ -130,3 +130,118 @@ fn a_deletion_zeroes_its_pages_with_a_small_commit() {
         );
     }
 }
+
+#[test]
+fn an_export_has_no_deleted_terms_after_a_large_deletion_or_an_earlier_merge() {
+    let format_term = |row_id: u64| {
+        format!(
+            "{:016x}",
+            (row_id | 1 << 40)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .rotate_left(29)
+                .wrapping_mul(2 * row_id + 1)
+        )
+    };
+    for has_merge in [false, true] {
+        let entity =
+            TestEntity::with_sql(&create_storage(8 << 20), "CREATE VIRTUAL TABLE notes USING fts5(body)");
+        for row_id in 1..=1000 {
+            entity.execute(&format!("INSERT INTO notes VALUES ('{}')", format_term(row_id))).unwrap();
+        }
+        entity.execute("DELETE FROM notes WHERE rowid <= 500").unwrap();
+        let mut image = read_export(&entity, "");
+        if has_merge {
+            entity.execute("INSERT INTO notes (notes) VALUES ('optimize')").unwrap();
+            image = entity.export();
+        }
+        let is_in_image = |row_id| count_matches(&image, &format_term(row_id)[6..]) > 0;
+        assert_eq!((1..=500).step_by(7).filter(|&row_id| is_in_image(row_id)).count(), 0, "{has_merge}");
+        let select = format!("SELECT group_concat(rowid) FROM notes ('\"{}\"')", format_term(777));
+        assert_eq!(query_text(&image, &select), "777");
+    }
+}
+
+#[test]
+fn an_export_has_no_delete_marker_of_an_index_with_one_segment() {
+    for (module, deletion) in [
+        ("fts5", format!("INSERT INTO search (search, rowid, body) VALUES ('delete', 2, '{MARKER}')")),
+        ("fts4", "DELETE FROM search WHERE rowid = 2".to_owned()),
+    ] {
+        // The row was never indexed, so its markers form the only segment.
+        let entity = import_sql(&format!(
+            "CREATE TABLE notes (body); INSERT INTO notes VALUES ('live'), ('{MARKER}');
+             CREATE VIRTUAL TABLE search USING {module}(body, content=notes, prefix='2,3');
+             INSERT INTO search (rowid, body) VALUES (7, ''), (8, '');"
+        ));
+        let prepare_counts = "INSERT INTO search (rowid, body) VALUES (1, 'live')";
+        entity.execute(&format!("{prepare_counts}; {deletion}; DELETE FROM notes WHERE rowid = 2")).unwrap();
+        assert_ne!(count_matches(&entity.export(), MARKER), 0, "{module}");
+        let mut export = entity.open().create_export().unwrap().prepare_file().unwrap();
+        let image = export.read_chunk().unwrap().unwrap();
+        assert_eq!(count_matches(&image, MARKER), 0, "{module}");
+        assert_eq!(
+            query_text(&image, "SELECT group_concat(body) FROM search WHERE search MATCH 'li*'"),
+            "live"
+        );
+    }
+}
+
+#[test]
+fn an_export_has_no_deleted_row_id() {
+    // The factors give rowids of nine and eight bytes, and rowids of which only the negative ones are long.
+    for (factor, row_count) in [(1_i64 << 50, 2000), (1 << 43, 2000), (1, 40)] {
+        let row_ids = (-row_count..row_count).map(|index| (index * 7919 % row_count) * factor + factor / 3);
+        let row_ids = Vec::from_iter(std::collections::BTreeSet::from_iter(row_ids));
+        let values = Vec::from_iter(row_ids.iter().rev().map(|row_id| format!("({row_id}, zeroblob(900))")));
+        let entity = TestEntity::with_sql(
+            &create_storage(64 << 20),
+            &format!(
+                "CREATE TABLE cards (id INTEGER PRIMARY KEY, data); INSERT INTO cards VALUES {}",
+                values.join(",")
+            ),
+        );
+        let deleted_row_ids = Vec::from_iter(row_ids.iter().step_by(3).map(i64::to_string));
+        entity.execute(&format!("DELETE FROM cards WHERE id IN ({})", deleted_row_ids.join(","))).unwrap();
+        let (original, image) = (entity.export(), read_export(&entity, "UPDATE cards SET data = random()"));
+        let count_deleted_dividers = |image: &[u8]| {
+            let dividers = list_dividers(image).into_iter().filter(|&row_id| row_id != 0);
+            dividers.filter(|row_id| deleted_row_ids.contains(&row_id.to_string())).count()
+        };
+        assert_ne!(count_deleted_dividers(&original), 0, "{factor}");
+        assert_eq!(count_deleted_dividers(&image), 0, "{factor}");
+        let select = "SELECT group_concat(id) FROM cards AS outer WHERE EXISTS (SELECT 1 FROM cards WHERE id = outer.id)";
+        assert!(query_text(&image, select) == query_text(&original, select));
+    }
+}
+
+/// The rowids in the interior pages of all tables but `sqlite_schema`.
+fn list_dividers(image: &[u8]) -> Vec<i64> {
+    let mut row_ids = Vec::new();
+    for page in image.chunks(PAGE_BYTES).filter(|page| page[0] == 5) {
+        let read_u16 = |offset: usize| usize::from(u16::from_be_bytes([page[offset], page[offset + 1]]));
+        for cell_index in 0..read_u16(3) {
+            let mut row_id = 0;
+            for (index, &byte) in page[read_u16(12 + 2 * cell_index) + 4..].iter().take(9).enumerate() {
+                row_id = if index == 8 {
+                    row_id << 8 | i64::from(byte)
+                } else {
+                    row_id << 7 | i64::from(byte & 127)
+                };
+                if byte < 128 {
+                    break;
+                }
+            }
+            row_ids.push(row_id);
+        }
+    }
+    row_ids
+}
+
+#[test]
+fn a_deletion_fails_an_export_that_reads_a_purged_copy() {
+    let entity =
+        TestEntity::with_sql(&create_storage(8 << 20), "CREATE VIRTUAL TABLE notes USING fts5(body)");
+    let mut export = entity.open().create_export().unwrap().prepare_file().unwrap();
+    entity.database.fail_snapshots();
+    assert_eq!(export.read_chunk(), Err(pindb_storage::StorageError::DatabaseReplaced));
+}

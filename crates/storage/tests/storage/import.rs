@@ -158,3 +158,47 @@ fn schema_may_use_math_functions() {
     let entity = import_file(&storage, &TestEntity::with_sql(&storage, sql).export()).unwrap();
     assert_eq!(entity.query_integer("SELECT area FROM t WHERE sqrt(area) = 3"), 9);
 }
+
+#[test]
+fn every_export_can_be_imported() {
+    const SETUP: &str = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body CHECK (body <> 'void'));
+        CREATE VIEW bodies AS SELECT id AS rowid, body FROM notes;
+        CREATE VIRTUAL TABLE search USING fts4(content=notes, order=desc, prefix='2');
+        CREATE VIRTUAL TABLE view_search USING fts4(content=bodies, notindexed=rowid);
+        CREATE VIRTUAL TABLE ranked USING fts5(body, content=notes);
+        INSERT INTO notes VALUES (1, 'public'), (2, 'public note');
+        INSERT INTO search (search) VALUES ('rebuild'); INSERT INTO ranked (ranked) VALUES ('rebuild');";
+    let storage = create_storage(8 << 20);
+    for (sql, repair) in [
+        ("INSERT INTO notes VALUES (3, 'unindexed')", ""),
+        ("INSERT INTO ranked (ranked, rowid, body) VALUES ('delete', 1, 'other')", ""),
+        ("PRAGMA ignore_check_constraints = ON; INSERT INTO notes VALUES (3, 'void')", ""),
+        ("ALTER TABLE notes RENAME TO remarks", "CREATE VIEW notes AS SELECT id AS rowid, * FROM remarks"),
+        ("DROP TABLE notes", "CREATE TABLE notes (id INTEGER PRIMARY KEY, body)"),
+    ] {
+        for page_bytes in [1024, 4096] {
+            let mut source = Connection::open_in_memory().unwrap();
+            let script =
+                format!("PRAGMA page_size = {page_bytes}; CREATE TABLE _pindb_schema (a); {SETUP} {sql}");
+            source.execute_batch(&script).unwrap();
+            let entity = import_file(&storage, &source.serialize(rusqlite::MAIN_DB).unwrap()).expect(sql);
+            let mut export = entity.open().create_export().unwrap().prepare_file().expect(sql);
+            let copy = import_file(&storage, &export.read_chunk().unwrap().unwrap()).expect(sql);
+            let select_schema = "SELECT sql FROM sqlite_schema";
+            assert_eq!(copy.query(select_schema), entity.query(select_schema));
+            copy.execute(repair).unwrap();
+            assert_eq!(
+                copy.query_integer("SELECT sum(docid) FROM search WHERE search MATCH 'pu*'"),
+                3,
+                "{sql}"
+            );
+        }
+    }
+    let mut source = Connection::open_in_memory().unwrap();
+    source
+        .execute_batch(&format!(
+            "{SETUP} PRAGMA ignore_check_constraints = ON; UPDATE notes SET body = 'void'"
+        ))
+        .unwrap();
+    assert_rejected(&source.serialize(rusqlite::MAIN_DB).unwrap(), "CHECK constraint failed");
+}

@@ -72,3 +72,33 @@ fn a_replacement_frees_the_old_pages() {
         assert!(entity.database.get_cached_bytes() < 1_700_000);
     }
 }
+
+#[test]
+fn the_next_commit_or_a_cleanup_erases_the_pages_of_an_interrupted_replacement() {
+    let storage = create_storage(64 << 20);
+    let source = TestEntity::with_items(&storage, 2100);
+    source.execute("UPDATE items SET data = 'qzerasedqz' || data").unwrap();
+    for (is_staged_in_head, has_write) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut entity = TestEntity::with_items(&storage, 3300);
+        if is_staged_in_head {
+            assert!(replace_database(&entity, &TestEntity::with_items(&storage, 1100), 2));
+        }
+        assert!(!replace_database(&entity, &source, 2));
+        let has_staged_rows =
+            |entity: &TestEntity| entity.replica.image.lock().windows(10).any(|bytes| bytes == b"qzerasedqz");
+        assert!(has_staged_rows(&entity));
+        entity.restore(true);
+        if has_write {
+            entity.execute("DELETE FROM items WHERE id = 1").unwrap();
+        } else {
+            let session = entity.open();
+            entity.publish(&session, &session.prepare_staged_page_removal().unwrap().unwrap());
+        }
+        assert!(!has_staged_rows(&entity), "{is_staged_in_head} {has_write}");
+        assert_eq!(entity.open().prepare_staged_page_removal(), Ok(None));
+        let file = entity.export();
+        entity.restore(false);
+        assert!(entity.export() == file);
+        entity.assert_integrity();
+    }
+}
