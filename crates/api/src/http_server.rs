@@ -27,8 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-pub(crate) use self::connection::wait_for_stall_timeout;
-use self::connection::{Connection, MeteredStream};
+pub(crate) use self::connection::{Connection, MeteredStream};
 use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;

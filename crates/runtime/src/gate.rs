@@ -75,6 +75,11 @@ impl OutputGate {
 impl Slot {
     /// Queues the output of a transaction that has ended at `sequence`.
     pub fn send_output(self: &Arc<Self>, sequence: Sequence, has_committed: bool, mut output: Output) {
+        // The log's quorum and lease outlive a move, so they prove ownership only for an output that precedes the
+        // close. No commit follows the close, so no output follows one that is dropped here.
+        if !has_committed && self.partition.is_closed() {
+            return;
+        }
         if let Output::Response(responder, _) = &output {
             responder.get_clock().enter_gate();
         }
@@ -146,9 +151,6 @@ impl Slot {
     }
 
     fn release_entry(&self, entry: Entry) {
-        if entry.proof != OwnershipProof::Commit && self.partition.is_closed() {
-            return;
-        }
         match entry.output {
             Output::Response(responder, result) => responder.send(result),
             Output::Task(task) => drop(self.get_host().tasks.spawn(task)),

@@ -230,6 +230,11 @@ impl Drop for WebSocketInput {
 }
 
 impl WebSocketOutput {
+    /// Refuses later frames. [`Self::receive_frame`] still returns the queued ones, and then a close frame.
+    pub fn close(&mut self) {
+        self.frames.close();
+    }
+
     /// Returns the next frame. It is cancel safe.
     pub async fn receive_frame(&mut self) -> WebSocketFrame {
         self.charge = None;

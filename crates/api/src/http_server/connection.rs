@@ -19,7 +19,7 @@ const SHORT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
 /// Returns after `timeout`, or sooner if memory is low.
-pub(crate) async fn wait_for_stall_timeout(memory: &MemoryBudget, timeout: Duration) {
+async fn wait_for_stall_timeout(memory: &MemoryBudget, timeout: Duration) {
     let deadline = Instant::now() + timeout;
     loop {
         tokio::time::sleep(SHORT_STALL_TIMEOUT).await;
@@ -29,7 +29,7 @@ pub(crate) async fn wait_for_stall_timeout(memory: &MemoryBudget, timeout: Durat
     }
 }
 
-pub(super) struct Connection {
+pub(crate) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
@@ -95,7 +95,8 @@ impl Connection {
         .await
     }
 
-    async fn wait_until_stalled(&self, timeout: Duration) {
+    /// Returns once the client has read almost nothing for `timeout`.
+    pub async fn wait_until_stalled(&self, timeout: Duration) {
         loop {
             let written_bytes = self.written_bytes.load(Relaxed);
             wait_for_stall_timeout(&self.memory, timeout).await;
@@ -107,7 +108,7 @@ impl Connection {
 }
 
 /// A connection's stream, above TLS.
-pub(super) struct MeteredStream<S> {
+pub(crate) struct MeteredStream<S> {
     pub inner: S,
     /// What was read from `inner` to detect the protocol.
     pub prefix: Bytes,

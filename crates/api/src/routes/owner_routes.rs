@@ -18,6 +18,8 @@ use crate::node::Node;
 /// Names the process that a proxied request is for. Another process at the same URL may have the cluster's secret and
 /// tokens, and yet run on a copy of its bucket (C1).
 const BOOT_ID_HEADER: &str = "pindb-owner-boot-id";
+/// Marks a response whose status the application has chosen. It passes from the owner to a forwarding node only.
+pub(super) const APPLICATION_RESPONSE_HEADER: &str = "pindb-application-response";
 
 pub(super) async fn forward_to_owner(
     State(node): State<Arc<Node>>,
@@ -29,12 +31,13 @@ pub(super) async fn forward_to_owner(
         || ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key));
     let expected_boot_id = request.headers_mut().remove(BOOT_ID_HEADER);
     let own_boot_id = HeaderValue::from(node.context.instance.boot_id.0);
+    let is_proxied = expected_boot_id.is_some();
     if expected_boot_id.is_some_and(|expected| expected != own_boot_id) {
         return Err(create_moving_error());
     }
     let route =
         node.router.wait_for_route(&target.key, node.router.compute_deadline(target.timeout_ms)).await?;
-    let response = match (&route, target.forwarding) {
+    let mut response = match (&route, target.forwarding) {
         (Route::Remote { .. }, Forwarding::Disabled) => {
             return Err(attach_owner(&node, &target.key, create_not_owner_error(&target.key)));
         }
@@ -53,8 +56,13 @@ pub(super) async fn forward_to_owner(
         }
         _ => next.run(request).await,
     };
-    if response.status() == StatusCode::MISDIRECTED_REQUEST {
+    if response.status() == StatusCode::MISDIRECTED_REQUEST
+        && !response.headers().contains_key(APPLICATION_RESPONSE_HEADER)
+    {
         return Err(create_moving_error());
+    }
+    if !is_proxied {
+        response.headers_mut().remove(APPLICATION_RESPONSE_HEADER);
     }
     Ok(response)
 }

@@ -73,7 +73,7 @@ impl HandshakeResponse {
             for (name, value) in fields.headers {
                 let name = HeaderName::try_from(name)?;
                 if !CONNECTION_HEADERS.contains(&name) {
-                    headers.try_append(name, HeaderValue::try_from(value)?)?;
+                    headers.try_append(name, HeaderValue::from_bytes(value.as_bytes())?)?;
                 }
             }
             let body = BASE64_STANDARD.decode(fields.base64_body)?;

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use futures::stream::{SplitSink, SplitStream};
-use futures::{SinkExt, StreamExt};
+use futures::{Sink, SinkExt, StreamExt};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use pindb_runtime::{
@@ -26,9 +26,9 @@ use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 
 use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
-use super::owner_routes::get_runtime;
+use super::owner_routes::{APPLICATION_RESPONSE_HEADER, get_runtime};
 use super::web_socket_handshake::{HandshakeResponse, describe_request};
-use crate::http_server::wait_for_stall_timeout;
+use crate::http_server::{Connection, MeteredStream};
 use crate::node::Node;
 
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -43,7 +43,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the reply to a client's close frame waits for the entity's close handler.
 const CLOSE_HANDLER_TIMEOUT: Duration = Duration::from_secs(5);
 
-type WebSocket = tokio_tungstenite::WebSocketStream<TokioIo<Upgraded>>;
+type WebSocket = tokio_tungstenite::WebSocketStream<MeteredStream<TokioIo<Upgraded>>>;
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/entities/{class}/{name}/websocket", get(open_web_socket))
@@ -66,7 +66,8 @@ async fn open_web_socket(
     let (input, mut output) = get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers).await?;
     let handshake = HandshakeResponse::parse(&std::mem::take(&mut output.open_result))?;
     if handshake.status != StatusCode::SWITCHING_PROTOCOLS {
-        return Ok((handshake.status, handshake.headers, Body::from(handshake.body)).into_response());
+        let marker = [(APPLICATION_RESPONSE_HEADER, "true")];
+        return Ok((handshake.status, handshake.headers, marker, Body::from(handshake.body)).into_response());
     }
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
@@ -74,14 +75,21 @@ async fn open_web_socket(
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     tokio::spawn(async move {
         let Ok(stream) = connection.await else { return };
-        let socket = WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
-        exchange_messages(socket, input, output, token_end).await;
+        let connection = Connection::new(0, output.memory.clone());
+        let stream = meter_stream(TokioIo::new(stream), &connection);
+        let socket = WebSocket::from_raw_socket(stream, Role::Server, Some(config)).await;
+        exchange_messages(socket, &connection, input, output, token_end).await;
     });
     Ok(handshake.accept_upgrade(upgrade, &key))
 }
 
+fn meter_stream<S>(inner: S, connection: &Arc<Connection>) -> MeteredStream<S> {
+    MeteredStream { inner, prefix: Default::default(), connection: connection.clone() }
+}
+
 async fn exchange_messages(
     socket: WebSocket,
+    connection: &Connection,
     input: WebSocketInput,
     mut output: WebSocketOutput,
     token_end: impl Future<Output = &'static str>,
@@ -89,11 +97,15 @@ async fn exchange_messages(
     let (mut sink, mut stream) = socket.split();
     let (mut is_sending, mut has_received_close) = (false, false);
     let ((code, reason), is_from_entity) = tokio::select! {
-        closure = send_frames(&mut sink, &mut output, &mut is_sending) => (closure, true),
+        closure = send_frames(&mut sink, connection, &mut output, &mut is_sending) => (closure, true),
         closure = receive_messages(&mut stream, &input, &mut has_received_close) => (closure, false),
         reason = token_end => ((close_code::POLICY, reason.into()), false),
     };
     let frame = create_close_frame(code, &reason);
+    let must_send_backlog = !is_from_entity && !has_received_close && code != close_code::ABNORMAL;
+    if must_send_backlog {
+        output.close();
+    }
     // An entity that closes a socket receives the client's reply. Dropping the input reports that there was none.
     let mut input = Some(input);
     if let Some(input) = input.take_if(|_| !is_from_entity || code == close_code::ABNORMAL) {
@@ -109,6 +121,13 @@ async fn exchange_messages(
         let connection = socket.get_mut();
         let send_reply = async { connection.write_all(&reply).await.and(connection.shutdown().await) };
         let _ = tokio::time::timeout(SEND_TIMEOUT, send_reply).await;
+        return;
+    }
+    // The messages of committed turns precede the close frame.
+    if must_send_backlog
+        && let (close_code::ABNORMAL, _) =
+            send_frames(&mut sink, connection, &mut output, &mut is_sending).await
+    {
         return;
     }
     drop(output);
@@ -173,13 +192,18 @@ fn describe_read_error(error: tungstenite::Error) -> (u16, String) {
     (code, error.to_string())
 }
 
-/// Returns the close code and reason.
+/// Returns the close code and reason. It is cancel safe: a message is either in `output` or in `sink`.
 async fn send_frames(
     sink: &mut SplitSink<WebSocket, Message>,
+    connection: &Connection,
     output: &mut WebSocketOutput,
     is_sending: &mut bool,
 ) -> (u16, String) {
     loop {
+        if *is_sending && !flush_sink(sink, connection).await {
+            return (close_code::ABNORMAL, String::new());
+        }
+        *is_sending = false;
         let message = match tokio::time::timeout(PING_INTERVAL, output.receive_frame()).await {
             Ok(WebSocketFrame::Message(WebSocketMessage::Text(text))) => Message::text(text),
             Ok(WebSocketFrame::Message(WebSocketMessage::Binary(bytes))) => Message::Binary(bytes),
@@ -187,15 +211,18 @@ async fn send_frames(
             Err(_) => Message::Ping(Default::default()),
         };
         *is_sending = true;
-        let is_sent = tokio::select! {
-            biased;
-            result = sink.send(message) => result.is_ok(),
-            () = wait_for_stall_timeout(&output.memory, SEND_TIMEOUT) => false,
-        };
-        *is_sending = false;
-        if !is_sent {
+        if sink.start_send_unpin(message).is_err() {
             return (close_code::ABNORMAL, String::new());
         }
+    }
+}
+
+/// Returns false if the connection has failed, or if the client has stopped reading.
+async fn flush_sink(sink: &mut (impl Sink<Message> + Unpin), connection: &Connection) -> bool {
+    tokio::select! {
+        biased;
+        result = sink.flush() => result.is_ok(),
+        () = connection.wait_until_stalled(SEND_TIMEOUT) => false,
     }
 }
 
@@ -225,6 +252,33 @@ async fn receive_messages(
                 _ => close_code::ERROR,
             };
             return (code, error.to_string());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_flow_control::MemoryBudget;
+    use tokio::io::AsyncReadExt;
+    use tokio_tungstenite::WebSocketStream;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn send_timeout_applies_only_to_a_client_that_makes_no_progress() {
+        const CHUNK_BYTES: usize = 32 << 10;
+        for (read_interval, is_sent) in [(SEND_TIMEOUT / 10, true), (SEND_TIMEOUT * 3, false)] {
+            let (server, mut client) = tokio::io::duplex(CHUNK_BYTES);
+            tokio::spawn(async move {
+                while client.read_exact(&mut [0; CHUNK_BYTES]).await.is_ok() {
+                    tokio::time::sleep(read_interval).await;
+                }
+            });
+            let connection = Connection::new(0, MemoryBudget::new(256 << 20));
+            let mut socket =
+                WebSocketStream::from_raw_socket(meter_stream(server, &connection), Role::Server, None).await;
+            socket.feed(Message::binary(vec![0; 50 * CHUNK_BYTES])).await.unwrap();
+            assert_eq!(flush_sink(&mut socket, &connection).await, is_sent);
         }
     }
 }

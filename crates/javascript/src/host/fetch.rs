@@ -105,7 +105,7 @@ impl FetchClient {
                 && CONTENT_LENGTH != name.as_str()
                 && TRANSFER_ENCODING != name.as_str()
             {
-                builder = builder.header(name, value);
+                builder = builder.header(name, value.as_bytes());
             }
         }
         let expects_body = matches!(request.method.as_str(), "POST" | "PUT" | "PATCH");

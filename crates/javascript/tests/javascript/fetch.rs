@@ -45,6 +45,11 @@ async fn content_length_is_that_of_the_body() {
 }
 
 #[tokio::test]
+async fn header_value_is_sent_as_utf8() {
+    assert_contains(&echo_request("/", json!({"headers": {"X-User": "José"}})).await, "x-user: José");
+}
+
+#[tokio::test]
 async fn redirect_does_not_disclose_the_first_url() {
     let request = echo_request("/redirect?key=secret", json!({})).await;
     assert!(request.starts_with("GET / ") && !request.contains("secret"), "{request}");

@@ -1,5 +1,5 @@
 use futures::FutureExt;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, PartitionHost};
 
 use crate::fixtures::*;
 
@@ -43,4 +43,28 @@ async fn a_client_that_does_not_read_is_disconnected() {
     }
     assert!(matches!(output.receive_frame().await, WebSocketFrame::Message(_)));
     assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: 1013, .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_a_partition_leaves_no_gap_in_the_messages_of_a_socket() {
+    let host = start_simulated_host(HostConfig { partition_drain_timeout_ms: 1, ..Default::default() });
+    let (_input, mut output) = open_socket(&host).await;
+    host.log.set_paused(true);
+    for (text, amount) in [("1", Some(1)), ("2", None), ("3", Some(1))] {
+        let steps =
+            [json!(["broadcast", text])].into_iter().chain(amount.map(|amount| json!(["add", amount])));
+        drop(spawn_request(&host, create_script(steps.collect())));
+        run_until_idle().await;
+    }
+    let closing = tokio::spawn(host.runtime.close_partition(TEST_PARTITION));
+    run_until_idle().await;
+    host.log.set_paused(false);
+    closing.await.unwrap().unwrap();
+    for text in ["1", "2", "3"] {
+        assert_eq!(
+            output.receive_frame().await,
+            WebSocketFrame::Message(WebSocketMessage::Text(text.into()))
+        );
+    }
+    assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, .. }));
 }
