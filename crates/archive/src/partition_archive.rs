@@ -12,10 +12,9 @@ use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{
     EntityFilter, EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError,
-    RestoredEntity,
+    RestoredEntity, Sequence,
 };
 
-use crate::Archive;
 use crate::error::Result;
 use crate::maintenance::maintain_partition;
 use crate::restore::reader::{PartitionReader, ReaderState};
@@ -23,6 +22,7 @@ use crate::restore::view::LogSource;
 use crate::standby::{PartitionStandby, PreparedRestore};
 use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
+use crate::{Archive, RestoreTarget};
 
 /// For this long after a partition is opened, most of its entities are expected to be restored.
 const BULK_RESTORE_PERIOD: Duration = Duration::from_secs(10);
@@ -201,6 +201,16 @@ impl PartitionSource for PartitionArchive {
             reader.restore_entities(&keys, mode).await?.remove(0)
         }));
         Box::pin(restore.err_into())
+    }
+
+    fn restore_entity_at(
+        &self,
+        key: &EntityKey,
+        sequence: Sequence,
+    ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
+        let (reader, key, target) = (self.reader.clone(), key.clone(), RestoreTarget::Sequence(sequence));
+        let restore = async move { reader.archive.restore_entity_at(reader.partition, &key, target).await };
+        Box::pin(self.reader.archive.spawn_operation(limit_restore_time(restore)).err_into())
     }
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {

@@ -30,6 +30,12 @@ export interface Handler {
   turnId: number;
   /** The index of the handler's first write among the writes of that turn. */
   firstWriteIndex: number | undefined;
+  /** The functions that its turns have created and left alive. */
+  createdFunctions?: WeakRef<object>[];
+  /** The length past which `createdFunctions` drops the functions that have been freed. */
+  functionSweepCount?: number;
+  /** Whether one of its turns had more live functions than `host.getNewFunctions` lists. */
+  hasUntrackedFunctions?: boolean;
 }
 
 export interface Context {

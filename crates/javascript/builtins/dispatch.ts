@@ -48,12 +48,19 @@ function runEvent(
   parameters?: unknown,
 ): boolean {
   const session = beginTurn();
-  if (session.instance === undefined) setContext(createContext(session));
-  const instance = session.instance ?? createInstance(session);
+  if (session.instance === undefined) {
+    setContext(createContext(session));
+    createInstance(session);
+  }
   const hasRunConstructor = turnHandlers.length > 0;
   setContext(createContext(session, callId));
-  if (session.gate === undefined) runHandler(invoke, respond, instance, method, parameters);
-  else void session.gate.opened.promise.then(() => runHandler(invoke, respond, instance, method, parameters));
+  // Only the session may refer to the instance when `isAnyReachable` runs.
+  const startHandler = (): void => {
+    if (hasRunConstructor) host.endConstructor();
+    runHandler(invoke, respond, session.instance, method, parameters);
+  };
+  if (session.gate === undefined) startHandler();
+  else void session.gate.opened.promise.then(startHandler);
   return finishTurn(session, hasRunConstructor);
 }
 

@@ -27,6 +27,10 @@ interface TurnFailures {
 /** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
 const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
 
+/** The same for the search that follows the end of an instance, which is rarer. */
+const MAX_SEARCHED_HEAP_BYTES = 64 << 20;
+const MIN_FUNCTION_SWEEP_COUNT = 256;
+
 export let turnFailures: TurnFailures | undefined;
 
 /** The handler that began in the current turn. */
@@ -197,12 +201,47 @@ export function needsInstanceEnd(failures: TurnFailures): boolean {
   return failures.hasCaller && failures.responses.keys().some((handler) => mayHaveQueuedWork(handler, 0));
 }
 
+/** Assigns the turn's live functions to each of its calls that has failed in it or can still fail. */
+export function recordCreatedFunctions(): void {
+  for (const handler of turnHandlers) {
+    const canFail = handler.responseTurnId === undefined || turnFailures?.responses.has(handler);
+    if (handler.respond === undefined || !canFail) continue;
+    const functions = host.getNewFunctions();
+    if (host.hasUntrackedFunctions()) handler.hasUntrackedFunctions = true;
+    if (functions.length === 0) continue;
+    const references = (handler.createdFunctions ??= []);
+    for (const created of functions) references.push(new WeakRef(created));
+    if (references.length > (handler.functionSweepCount ?? MIN_FUNCTION_SWEEP_COUNT)) {
+      handler.createdFunctions = references.filter((reference) => reference.deref());
+      handler.functionSweepCount = MIN_FUNCTION_SWEEP_COUNT + 2 * handler.createdFunctions.length;
+    }
+  }
+}
+
+/** Whether a function of `handler` may outlive its instance, as one in a module-level queue does (X4). */
+function hasFunctionOutsideInstance({
+  createdFunctions,
+  hasUntrackedFunctions = false,
+  session,
+}: Handler): boolean {
+  const functions = createdFunctions?.flatMap((reference) => reference.deref() ?? []) ?? [];
+  if (functions.length === 0 && !hasUntrackedFunctions) return false;
+  return host.isAnyReachable(
+    functions,
+    hasUntrackedFunctions,
+    [session, ...(session.timers ?? [])],
+    MAX_SEARCHED_HEAP_BYTES,
+  );
+}
+
 export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean): void {
   for (const [handler, { description, exceptionJson }] of failures.responses)
     host.queueFailure(
       handler.callId as number,
       description,
-      !hasInstanceEnded && mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES),
+      hasInstanceEnded
+        ? hasFunctionOutsideInstance(handler)
+        : mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES),
       exceptionJson,
     );
 }

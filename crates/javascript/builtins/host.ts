@@ -37,6 +37,16 @@ export interface Host {
   resetUnresolvedPromiseCount(): void;
   getUnresolvedPromiseCount(): number;
   hasNewFunctions(maxCollectedHeapBytes: number): boolean;
+  /** For a cache of the built-ins, whose functions are not code of the call that fills it. */
+  runWithoutFunctionTracking<T>(callback: () => T): T;
+  getNewFunctions(): object[];
+  hasUntrackedFunctions(): boolean;
+  isAnyReachable(
+    targets: object[],
+    includesUntracked: boolean,
+    excluded: object[],
+    maxHeapBytes: number,
+  ): boolean;
   hasUnhandledRejections(): boolean;
   takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
 
@@ -55,6 +65,7 @@ export interface Host {
   getStoredAlarm(): number | undefined;
   restartEventBlock(timeoutMs: number): void;
   reportDiscardedCode(): void;
+  endConstructor(): void;
   endInstance(): void;
   abort(message: string, exceptionJson?: string): void;
 

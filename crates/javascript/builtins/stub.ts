@@ -90,5 +90,11 @@ function createStubPrototype(className: string): object {
 const stubPrototypes = Object.create(null) as Record<string, object | undefined>;
 
 export function createStub(className: string, id: EntityId): object {
-  return { name: id.name, id, __proto__: (stubPrototypes[className] ??= createStubPrototype(className)) };
+  return {
+    name: id.name,
+    id,
+    __proto__: (stubPrototypes[className] ??= host.runWithoutFunctionTracking(() =>
+      createStubPrototype(className),
+    )),
+  };
 }

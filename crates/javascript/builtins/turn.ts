@@ -15,6 +15,7 @@ import {
   endFailureTracking,
   needsInstanceEnd,
   queueFailures,
+  recordCreatedFunctions,
   recordDiscardedCode,
   recordUncaughtError,
   rollBackIfFailedHandlerWrote,
@@ -115,9 +116,13 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
     if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);
+    recordCreatedFunctions();
     const shouldEnd = session.isStale ?? (isEntity && needsInstanceEnd(turnFailures));
     queueFailures(turnFailures, shouldEnd && endInstanceIfIdle(session));
-  } else if (session.isStale) endInstanceIfIdle(session);
+  } else {
+    if (session.unansweredCallCount > 0) recordCreatedFunctions();
+    if (session.isStale) endInstanceIfIdle(session);
+  }
   clearTurn();
 
   if (session.gate !== undefined) deferBlockedOperations(session);

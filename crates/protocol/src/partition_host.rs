@@ -76,6 +76,13 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Restores the latest archived sequence. An entity that was never written has no pages.
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
 
+    /// Restores an archived `sequence` from the entity's history.
+    fn restore_entity_at(
+        &self,
+        key: &EntityKey,
+        sequence: crate::Sequence,
+    ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
+
     /// Like `restore_entity`, on the calling thread. Returns `None` if that needs I/O or much CPU time.
     fn restore_cached_entity(&self, _key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
         None

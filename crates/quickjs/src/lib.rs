@@ -48,6 +48,24 @@ unsafe extern "C" {
     /// is smaller than `max_collected_heap_bytes`, it collects reference cycles before it returns true.
     pub fn JS_HasNewFunctions(context: *mut JSContext, max_collected_heap_bytes: usize) -> bool;
 
+    /// Returns an array of the live functions and generators that were created since the last reset. One that was
+    /// created while 64 others were alive is *untracked*, and is left out.
+    pub fn JS_GetNewFunctions(context: *mut JSContext) -> JSValue;
+
+    /// Returns whether an untracked function was created since the last reset.
+    pub fn JS_HasUntrackedFunctions(context: *mut JSContext) -> bool;
+
+    /// Returns whether an element of the array `targets`, or with `includes_untracked` any untracked function, is
+    /// reachable other than through `targets` or an element of the array `excluded`. It runs a garbage collection,
+    /// unless the heap has at least `max_heap_bytes`: it then returns true.
+    pub fn JS_IsAnyReachable(
+        context: *mut JSContext,
+        targets: JSValue,
+        includes_untracked: bool,
+        excluded: JSValue,
+        max_heap_bytes: usize,
+    ) -> bool;
+
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use pindb_executor::Group;
 use pindb_flow_control::MemoryBudget;
-use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
+use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages, Sequence};
 use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -38,6 +38,8 @@ const PAGE_IN_READS_PER_IDLE_CORE: f64 = 32.0;
 const PREFAULTED_BYTES_PER_ENTITY: u64 = 64 << 10;
 /// First calls take a few seconds to fill this much.
 const MAX_PREFAULTED_BYTES: u64 = 384 << 20;
+/// After this time, a deleted entity serves its requests without its earlier idempotency keys.
+const DELETED_KEYS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Host-wide bounds on activation that no request waits for.
 pub(crate) struct BackgroundActivation {
@@ -76,6 +78,8 @@ impl CachedCopy {
 pub(crate) enum Restore {
     Requested(Result<RestoredEntity, RestoreError>),
     Prefetched(CachedCopy, OwnedSemaphorePermit),
+    /// The state before the entity's deletion, for its idempotency keys.
+    BeforeDeletion(Result<RestoredEntity, RestoreError>),
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
@@ -155,6 +159,16 @@ async fn run_queued_restore(slot: Arc<Slot>) {
     }
 }
 
+async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
+    let restore = async {
+        let _permit = slot.partition.restore_permits.acquire().await;
+        slot.partition.owned.source.restore_entity_at(&slot.key, sequence).await
+    };
+    let result = tokio::time::timeout(DELETED_KEYS_TIMEOUT, restore).await;
+    let result = result.unwrap_or_else(|elapsed| Err(RestoreError::Unavailable(elapsed.to_string())));
+    slot.enqueue(Job::Restored(Box::new(Restore::BeforeDeletion(result))));
+}
+
 /// The concurrent reads with which the database of `key` may be paged in. A busy entity has no limit, because its backlog
 /// grows with each page fault.
 fn compute_page_in_concurrency(partition: &Arc<Partition>, key: &EntityKey) -> usize {
@@ -200,12 +214,13 @@ impl EntityState {
             slot.partition.tasks.spawn(run_queued_restore(slot.clone()));
         }
         if self.stored.is_some() || self.is_restoring {
-            return;
+            return self.restore_deleted_keys(slot);
         }
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
-            return;
+            let stored = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
+            self.stored = Some(StoredEntity { lacks_deleted_keys: true, ..stored });
+            return self.restore_deleted_keys(slot);
         }
         // After a failure here, the restore below reports the error.
         let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
@@ -216,8 +231,50 @@ impl EntityState {
         }
     }
 
+    /// Starts to read the idempotency keys of a recently deleted entity from its history, unless they are in memory.
+    fn restore_deleted_keys(&mut self, slot: &Arc<Slot>) {
+        let (Some(stored), host) = (&mut self.stored, slot.get_host()) else { return };
+        if std::mem::take(&mut stored.lacks_deleted_keys)
+            && stored.metadata.sequence.0 > 1
+            && host.is_within_min_key_lifetime(stored.metadata.commit_time_ms)
+        {
+            self.is_restoring = true;
+            let sequence = Sequence(stored.metadata.sequence.0 - 1);
+            slot.partition.tasks.spawn(restore_state_before_deletion(slot.clone(), sequence));
+        }
+    }
+
+    fn install_deleted_keys(
+        &mut self,
+        host: &Host,
+        result: Result<RestoredEntity, RestoreError>,
+    ) -> Result<(), CallError> {
+        self.end_restore();
+        let stored = self.get_stored();
+        // This keeps the entity in the cache, so that its history is read once even if it has no keys.
+        stored.unstored_results.get_or_insert_default().update_time_ms = stored.metadata.commit_time_ms;
+        match result? {
+            restored if restored.metadata.exists() => {
+                stored.keep_deleted_keys(host, &host.storage.install(&restored)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn end_restore(&mut self) {
+        self.is_restoring = false;
+        for responder in self.deferred_jobs.iter().filter_map(Job::get_responder) {
+            responder.get_clock().end_restore();
+        }
+    }
+
     pub fn finish_restore(&mut self, slot: &Slot, restore: Restore) {
         match restore {
+            Restore::BeforeDeletion(result) if self.is_restoring => {
+                if let Err(error) = self.install_deleted_keys(slot.get_host(), result) {
+                    tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys of a deleted entity");
+                }
+            }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
             Restore::Requested(result) if self.is_restoring => {
                 if let Err(error) = self.install_restored(slot, result) {
@@ -254,10 +311,7 @@ impl EntityState {
             ));
         }
         self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
-        self.is_restoring = false;
-        for responder in self.deferred_jobs.iter().filter_map(Job::get_responder) {
-            responder.get_clock().end_restore();
-        }
+        self.end_restore();
         slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())
     }

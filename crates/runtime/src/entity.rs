@@ -156,6 +156,10 @@ pub trait Turn {
     /// Needed only where a turn also runs other code, such as a constructor or another call's continuation.
     fn set_read_only_call(&mut self, call_id: Option<CallId>);
 
+    /// Marks the code that has run in this turn as a constructor. A statement of it that changed nothing then does not
+    /// make the call that follows a write.
+    fn end_constructor(&mut self);
+
     /// Whether the running code belongs to an unanswered read-only call that has attempted an effect.
     fn has_refused_effect(&mut self) -> bool;
 

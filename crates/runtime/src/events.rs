@@ -9,7 +9,7 @@ use crate::application::Class;
 use crate::arguments::parse_arguments;
 use crate::durable::{DurableRun, RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
-use crate::idempotency::Fingerprint;
+use crate::idempotency::{Fingerprint, Progress};
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
 use crate::job::WebSocketJob;
 use crate::quarantine::QuarantineLevel::ApplicationCode;
@@ -19,8 +19,7 @@ use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
-    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Response, Turn, WebSocketEvent,
-    migrations,
+    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Turn, WebSocketEvent, migrations,
 };
 
 /// The time for a handler that no caller waits for, such as an alarm's.
@@ -64,7 +63,8 @@ impl EntityState {
             Ok(arguments) => arguments,
             Err(error) => return self.send_response(slot, responder, Err(error)),
         };
-        let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, method, arguments.as_bytes()));
+        let fingerprint =
+            idempotency_key.map(|key| Fingerprint::from_call(slot.get_host(), key, method, arguments));
         if let Some(fingerprint) = &fingerprint
             && let Some(instance) = &mut self.instance
             && let Some(first_call) = instance.activity.find_call_by_key(fingerprint.key_hash)
@@ -74,13 +74,6 @@ impl EntityState {
                 Ok(()) => first_call.retries.push(responder),
                 Err(error) => self.send_response(slot, responder, Err(error)),
             };
-        }
-        if let (Some(fingerprint), Some(instance)) = (&fingerprint, &self.instance)
-            && let Some(result) = instance.activity.unstored_results.find_body(fingerprint)
-        {
-            let sequence = self.get_stored().metadata.sequence;
-            let result = result.and_then(|body| responder.claim().map(|()| Response { body, sequence }));
-            return self.send_response(slot, responder, result);
         }
         let Instance { activity, class, .. } =
             self.instance.as_deref().expect("an event follows the reservation of its instance");
@@ -303,6 +296,14 @@ impl EntityState {
             // A deletion or a replacement of the database ends a durable call too.
             let is_suspended =
                 had_effect && call.durable_run.is_some() && error.code != ErrorCode::CallInterrupted;
+            if let Some(fingerprint) = call.fingerprint
+                && had_effect
+                && call.durable_run.is_none()
+                && error.code == ErrorCode::ApplicationError
+            {
+                // After a failure the key stays recorded as started, so a retry gets `call_interrupted`.
+                _ = self.store_failure(slot, &instance.class, fingerprint, error);
+            }
             if is_suspended {
                 slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
             }
@@ -321,6 +322,20 @@ impl EntityState {
                 self.send_response(slot, responder, Err(error));
             }
         }
+    }
+
+    /// Commits `error` as the result for the retries of a call whose instance has ended.
+    fn store_failure(
+        &mut self,
+        slot: &Arc<Slot>,
+        class: &Class,
+        fingerprint: Fingerprint,
+        error: &CallError,
+    ) -> Result<(), CallError> {
+        let mut store = Store::open(slot, self.get_stored(), class, Duration::MAX, None)?;
+        fingerprint.delete_row(&mut store)?;
+        fingerprint.insert_row(&mut store, Progress::Failed(error.message.clone()))?;
+        store.commit(|| Ok(()))
     }
 
     pub fn check_instance_timeouts(&mut self, slot: &Arc<Slot>) {

@@ -63,6 +63,12 @@ impl Host {
         }
     }
 
+    /// Whether an idempotency key of `time_ms` is younger than `idempotency_min_lifetime_seconds`.
+    pub fn is_within_min_key_lifetime(&self, time_ms: u64) -> bool {
+        self.environment.get_wall_time_ms().saturating_sub(time_ms) / 1000
+            < self.config.idempotency_min_lifetime_seconds
+    }
+
     pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
         match &*self.deployment.load() {
             Some(deployment) => deployment.find_class(name),

@@ -133,7 +133,11 @@ impl EntityState {
         }
         let size_bytes = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64;
         let mut counted_bytes = if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 };
+        let results = (stored.unstored_results.as_ref())
+            .filter(|results| slot.get_host().is_within_min_key_lifetime(results.update_time_ms));
+        counted_bytes += results.map_or(0, |results| (PAGE_BYTES + results.get_byte_count()) as u64);
         let is_victim = match reason {
+            _ if results.is_some() => reason == VisitReason::MemoryPressure && !self.is_recently_used,
             _ if self.instance.is_none() && !stored.exists() => true,
             // An entity that fills the cache by itself can write again only after it has been dropped.
             VisitReason::SpillPressure => {

@@ -15,7 +15,6 @@ use crate::job::Job;
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::unstored_results::UnstoredResults;
 use crate::{CallError, CallId, Entity, EntityError, OperationId, WebSocketId};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -97,7 +96,8 @@ pub(crate) struct Activity {
     /// The calls with idempotency keys that outlived their first turn. One that was then the only call is left out,
     /// which saves most instances this map: it stays the first of `calls`.
     pub calls_by_key_hash: BTreeMap<u128, CallId>,
-    pub unstored_results: UnstoredResults,
+    /// Whether a call whose result is not stored may have left work for a later turn, such as an entry in a batch.
+    pub has_unstored_work: bool,
     pub operations: BTreeMap<OperationId, Box<PendingOperation>>,
     /// The number of transactions that committed or sent something. Any turn can continue any unanswered call,
     /// so a call is known to have had no effect only if this did not change while it ran.

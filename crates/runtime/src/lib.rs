@@ -50,7 +50,6 @@ mod store;
 mod submission;
 pub mod testing;
 mod turn;
-mod unstored_results;
 mod web_socket;
 
 pub use administration::{

@@ -151,7 +151,13 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
         return Err(store.abort(error));
     }
     apply_pending_migrations(&store.session, class).map_err(|error| store.abort(error))?;
-    store.commit(|| Ok(()))?;
+    store.commit(|| Ok(())).map_err(|error| match error.code {
+        ErrorCode::SqlError => CallError::not_applied(
+            ErrorCode::MigrationFailed,
+            format!("the pending migrations cannot commit: {error}"),
+        ),
+        _ => error,
+    })?;
     store.stored.migration_digest = Some(class.migration_digest);
     Ok(())
 }

@@ -24,7 +24,7 @@ pub enum Operation {
     Inspect,
     /// Applies the pending migrations of an entity that exists. The response is `{"migrated": bool}`.
     Migrate,
-    /// Deletes the database, the alarm and the idempotency keys. The response is `{"deleted": bool}`.
+    /// Deletes the database, the alarm and the stored results. The response is `{"deleted": bool}`.
     Delete,
     /// A `Call` from another entity.
     OrderedCall { method: String, arguments: Bytes, order: Box<CallOrder> },

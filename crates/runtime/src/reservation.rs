@@ -7,11 +7,13 @@ use std::task::{Poll, Wake, Waker, ready};
 
 use futures::future::AbortHandle;
 
+use crate::arguments::parse_arguments;
 use crate::instance::{Instance, OperationKind, PendingOperation};
-use crate::job::Job;
+use crate::job::{Job, RequestJob};
+use crate::responder::CallResult;
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::{CallError, OperationId, OperationOutput, migrations};
+use crate::{CallError, Fingerprint, Operation, OperationId, OperationOutput, migrations};
 
 impl Wake for Slot {
     fn wake(self: Arc<Self>) {
@@ -60,10 +62,29 @@ impl EntityState {
         }
     }
 
+    /// A retry needs no instance, so it gets its result even if a migration fails or the method no longer exists.
+    fn find_stored_result(&mut self, slot: &Arc<Slot>, request: &RequestJob) -> Option<CallResult> {
+        let (Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. }) =
+            &request.operation
+        else {
+            return None;
+        };
+        let (key, arguments) = (request.idempotency_key.as_ref()?, parse_arguments(arguments).ok()?);
+        Fingerprint::from_call(slot.get_host(), key, method, arguments)
+            .read_result(slot, self.get_stored())
+            .ok()?
+    }
+
     /// Fails a job for which `poll_reserve_instance` has returned `error`. An alarm is retried later.
     pub fn refuse_event(&mut self, slot: &Arc<Slot>, job: Job, error: CallError) {
         let responder = match job {
-            Job::Request(request) => Some(request.responder),
+            Job::Request(request) => {
+                let result = match self.find_stored_result(slot, &request) {
+                    Some(result) => request.responder.claim().and(result),
+                    None => Err(error),
+                };
+                return self.send_response(slot, request.responder, result);
+            }
             Job::WebSocket(job) => job.responder.or_else(|| {
                 self.web_sockets.remove(job.socket_id);
                 None

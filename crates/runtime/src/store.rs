@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::application::Class;
 use crate::gate::Output;
-use crate::idempotency::Bucket;
+use crate::idempotency::{Bucket, ResultRow, UnstoredResults, insert_unstored_results};
 use crate::initial_database::InitialDatabase;
 use crate::large_buffer::defer_large_release;
 use crate::panic_guard::abort_on_panic;
@@ -32,11 +32,24 @@ pub(crate) struct StoredEntity {
     pub metadata: EntityMetadata,
     /// The `Class::migration_digest` of the migrations that the database is known to have.
     pub migration_digest: Option<u64>,
+    /// Present only while the entity does not exist.
+    pub unstored_results: Option<Box<UnstoredResults>>,
+    /// Whether the latest commit may be a deletion whose idempotency keys only the archive has.
+    pub lacks_deleted_keys: bool,
+    /// False once the database is known to have no results that `deleteAll()` has yet to erase.
+    pub may_have_pending_erasure: bool,
 }
 
 impl StoredEntity {
     pub fn new(database: Database, metadata: EntityMetadata) -> Self {
-        Self { database, metadata, migration_digest: None }
+        Self {
+            database,
+            metadata,
+            migration_digest: None,
+            unstored_results: None,
+            lacks_deleted_keys: false,
+            may_have_pending_erasure: metadata.exists(),
+        }
     }
 
     /// An unfinished import leaves pages in an entity that does not exist. That is known only once a transaction
@@ -113,6 +126,10 @@ pub(crate) struct Transaction {
     pub events: String,
     /// The bucket of the latest idempotency key lookup, until the next insert.
     pub key_bucket: Option<Bucket>,
+    /// Results that are stored only if the transaction creates the entity for another reason.
+    pub unstored_rows: Vec<ResultRow>,
+    /// Whether the transaction creates the entity in order to store its unstored results.
+    pub must_store_results: bool,
 }
 
 /// The part of a [`Store`] that can outlast a job.
@@ -210,10 +227,15 @@ impl<'a> Store<'a> {
     /// Whether a commit might append a record. In an entity that does not exist, a write that matched no row counts
     /// too: its idempotency key must be stored, or a late copy of the request would change rows that were added since.
     pub fn has_changes(&self) -> bool {
+        self.has_new_state() || (self.initial_database.is_some() && self.session.has_run_write_statement())
+    }
+
+    fn has_new_state(&self) -> bool {
         self.has_alarm_change()
             || !self.transaction.events.is_empty()
-            || self.session.has_writes()
-            || (self.initial_database.is_some() && self.session.has_run_write_statement())
+            || (self.session.has_writes()
+                && (self.initial_database.is_none() || self.session.may_have_changed_data()))
+            || self.transaction.must_store_results
     }
 
     fn has_alarm_change(&self) -> bool {
@@ -248,7 +270,25 @@ impl<'a> Store<'a> {
     /// Ends the transaction. `claim` runs before a record is appended, and its error rolls back.
     pub fn commit(&mut self, claim: impl FnOnce() -> Result<(), CallError>) -> Result<(), CallError> {
         self.has_committed = false;
-        abort_on_panic(|| self.try_commit(claim)).map_err(|error| self.abort(error))
+        let unstored_rows = std::mem::take(&mut self.transaction.unstored_rows);
+        let has_results = self.stored.unstored_results.is_some() || !unstored_rows.is_empty();
+        if has_results && self.initial_database.is_some() && self.has_new_state() {
+            self.begin()?;
+            insert_unstored_results(self, &unstored_rows).map_err(|error| self.abort(error))?;
+        }
+        abort_on_panic(|| self.try_commit(claim)).map_err(|error| self.abort(error))?;
+        if self.initial_database.is_some() {
+            self.stored.keep_results(self.slot.get_host(), unstored_rows);
+        }
+        Ok(())
+    }
+
+    /// Ends the transaction on a database that is not the entity's, such as the source of a replacement.
+    pub fn commit_without_log(&mut self) -> Result<(), CallError> {
+        if std::mem::take(&mut self.transaction).is_open && self.session.prepare_commit()?.is_some() {
+            self.session.publish();
+        }
+        Ok(())
     }
 
     fn try_commit(&mut self, claim: impl FnOnce() -> Result<(), CallError>) -> Result<(), CallError> {
@@ -286,6 +326,7 @@ impl<'a> Store<'a> {
         self.has_committed = result.is_ok();
         if let Some(initial) = self.initial_database.take_if(|_| result.is_ok()) {
             self.stored.database = initial.database;
+            self.stored.unstored_results = None;
             self.stored.migration_digest = Some(self.class.migration_digest);
         }
         result

@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture};
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, Sequence};
 use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
 use crate::durable::{RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
-use crate::idempotency::{Progress, erase_older_results, erase_results};
+use crate::idempotency::{Progress, UnstoredResults, begin_erasure, finish_erasure};
 use crate::instance::{Activity, CallKind, OperationKind, PendingCall, PendingOperation};
 use crate::job::Job;
 use crate::panic_guard::catch_entity_panic;
@@ -50,8 +50,6 @@ pub(crate) struct ActiveTurn<'a> {
     new_call_id: Option<CallId>,
     effects: Vec<Effect>,
     savepoints: Vec<Savepoint>,
-    /// Set if `delete_all` has left the stored results before this id to later commits.
-    erased_result_id: Option<i64>,
     /// Once set, nothing more commits, and the instance is dropped after the turn.
     failure: Option<CallError>,
 }
@@ -75,7 +73,6 @@ impl<'a> ActiveTurn<'a> {
             new_call_id,
             effects,
             savepoints,
-            erased_result_id: None,
             failure: None,
         }
     }
@@ -103,12 +100,6 @@ impl<'a> ActiveTurn<'a> {
                 self.activity.calls_by_key_hash.insert(fingerprint.key_hash, call_id);
             }
         }
-        if let Some(result_id) = self.erased_result_id
-            && let Err(error) = erase_older_results(&mut self.store, result_id)
-        {
-            let (entity, error) = (&self.store.slot.key, self.store.abort(error));
-            tracing::warn!(%entity, %error, "deleteAll() has not erased the oldest stored results; call it again");
-        }
         Ok(())
     }
 
@@ -123,15 +114,14 @@ impl<'a> ActiveTurn<'a> {
         self.effects.iter().any(|effect| !matches!(effect, Effect::Sync(..)))
     }
 
-    /// Commits, and sends the transaction's effects to the output gate.
-    fn end_transaction(&mut self) -> Result<(), CallError> {
+    /// Commits, and sends the transaction's effects to the output gate. Returns the sequence for its responses.
+    fn end_transaction(&mut self) -> Result<Sequence, CallError> {
         if !self.savepoints.is_empty() {
             return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
         }
         self.new_call_id.map_or(Ok(()), |call_id| self.store_durable_call(call_id))?;
-        if !self.activity.unstored_results.is_empty() && (self.has_outputs() || self.store.has_changes()) {
-            self.activity.unstored_results.insert_rows(&mut self.store)?;
-        }
+        self.store.transaction.must_store_results =
+            self.activity.has_unstored_work && !self.store.stored.exists() && self.has_outputs();
         let has_started_calls =
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
@@ -150,6 +140,8 @@ impl<'a> ActiveTurn<'a> {
             alarm.is_superseded = true;
         }
         self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
+        let sequence = self.store.get_sequence();
+        self.erase_older_results();
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Operation(_, task) | Effect::Sync(_, task) => {
@@ -162,7 +154,19 @@ impl<'a> ActiveTurn<'a> {
                 }
             }
         }
-        Ok(())
+        Ok(sequence)
+    }
+
+    /// Precedes the transaction's outputs, so that the response to `deleteAll()` waits for these commits too.
+    fn erase_older_results(&mut self) {
+        if !self.store.has_committed || !self.store.stored.may_have_pending_erasure {
+            return;
+        }
+        if let Err(error) = finish_erasure(&mut self.store) {
+            let (entity, error) = (&self.store.slot.key, self.store.abort(error));
+            tracing::warn!(%entity, %error, "the erasure of stored results continues after the next commit");
+        }
+        self.store.has_committed = true;
     }
 
     /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
@@ -186,9 +190,9 @@ impl<'a> ActiveTurn<'a> {
         let has_changes = self.has_outputs() || self.store.has_changes();
         let initial_effect_count = self.activity.effect_count;
         answers.iter().try_for_each(|answer| self.record_result(answer, has_changes))?;
-        self.end_transaction()?;
+        let sequence = self.end_transaction()?;
         let has_committed_changes = has_changes && self.activity.effect_count != initial_effect_count;
-        answers.iter().for_each(|answer| self.send_answer(answer, has_committed_changes));
+        answers.iter().for_each(|answer| self.send_answer(answer, sequence, has_committed_changes));
         Ok(())
     }
 
@@ -218,15 +222,23 @@ impl<'a> ActiveTurn<'a> {
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
             }
+            // Unfinished work may be another call's. If it has an effect, that commit stores the unstored results, of
+            // which none may therefore be forgotten.
+            let may_have_work = has_effect_in_memory || has_unfinished_work;
+            let is_full =
+                self.store.stored.unstored_results.as_ref().is_some_and(|results| results.is_full());
+            let may_forget_work = (is_full && self.activity.has_unstored_work)
+                || (may_have_work && answer.get_byte_count() > UnstoredResults::MAX_BODY_BYTES);
             match &answer.result {
-                Ok(body) if has_effect || self.store.stored.exists() => {
-                    fingerprint.insert_row(&mut self.store, Progress::Succeeded(body))?;
+                Ok(body) if had_effect || has_changes || may_forget_work || self.store.stored.exists() => {
+                    fingerprint.insert_row(&mut self.store, Progress::Succeeded(body.clone()))?;
                 }
-                Ok(body) if has_effect_in_memory => {
-                    self.activity.unstored_results.insert(fingerprint, body.clone());
+                Ok(body) => {
+                    self.activity.has_unstored_work |= may_have_work;
+                    fingerprint.keep_unstored_result(&mut self.store, body);
                 }
                 Err(error) if has_effect => {
-                    fingerprint.insert_row(&mut self.store, Progress::Failed(&error.message))?
+                    fingerprint.insert_row(&mut self.store, Progress::Failed(error.message.clone()))?
                 }
                 _ => {}
             }
@@ -237,7 +249,7 @@ impl<'a> ActiveTurn<'a> {
         Ok(())
     }
 
-    fn send_answer(&mut self, answer: &Answer, has_committed_changes: bool) {
+    fn send_answer(&mut self, answer: &Answer, sequence: Sequence, has_committed_changes: bool) {
         let Some(call) = self.activity.calls.remove(&answer.call_id) else { return };
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
@@ -249,7 +261,7 @@ impl<'a> ActiveTurn<'a> {
                 responder.release_claim();
             }
             let result = match answer.result.clone() {
-                Ok(body) => Ok(Response { body, sequence: self.store.get_sequence() }),
+                Ok(body) => Ok(Response { body, sequence }),
                 Err(error) if is_suspended => Err(create_suspension_error(&error)),
                 Err(error) if has_effect => Err(CallError::from(error).into_unknown()),
                 Err(error) => Err(error.into()),
@@ -364,6 +376,10 @@ impl Turn for ActiveTurn<'_> {
             .set_permissions(SqlPermissions { can_write: call_id.is_none(), ..Default::default() });
     }
 
+    fn end_constructor(&mut self) {
+        self.store.session.forget_write_statements();
+    }
+
     fn has_refused_effect(&mut self) -> bool {
         self.check_refused_statement();
         let call = self.read_only_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
@@ -386,7 +402,7 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn commit(&mut self) {
-        self.run_unless_failed(|turn| turn.end_transaction());
+        self.run_unless_failed(|turn| turn.end_transaction().map(drop));
     }
 
     fn respond_to_all(&mut self, answers: &mut [Answer]) {
@@ -448,11 +464,8 @@ impl Turn for ActiveTurn<'_> {
         self.begin_savepoint()?;
         let session = &self.store.session;
         let result = migrations::reset_schema(session, &self.store.class.definition.migrations);
-        match result.and_then(|()| Ok(erase_results(session, i64::MAX)?)) {
-            Ok(result_id) => {
-                self.erased_result_id = self.erased_result_id.max(result_id);
-                self.release_savepoint()
-            }
+        match result.and_then(|()| begin_erasure(&mut self.store)) {
+            Ok(()) => self.release_savepoint(),
             Err(error) => self.roll_back_savepoint().and(Err(error.into())),
         }
     }

@@ -136,10 +136,21 @@ impl Session {
         self.get_active_connection().is_ok_and(|connection| connection.has_writes())
     }
 
+    /// Like [`Self::has_writes`], but false if only statements that changed no row have written, as a `DELETE` of an
+    /// empty table does.
+    pub fn may_have_changed_data(&self) -> bool {
+        self.get_active_connection().is_ok_and(|connection| connection.may_have_changed_data())
+    }
+
     /// Whether an `INSERT`, `UPDATE`, `DELETE` or `DROP` of the application has succeeded in the transaction, even if
     /// it changed nothing.
     pub fn has_run_write_statement(&self) -> bool {
         self.get_active_connection().is_ok_and(|connection| connection.has_run_write_statement())
+    }
+
+    /// Makes [`Self::has_run_write_statement`] ignore the statements that have run.
+    pub fn forget_write_statements(&self) {
+        _ = self.get_active_connection().map(|connection| connection.forget_write_statements());
     }
 
     /// Whether a statement of the transaction has read or written the database.

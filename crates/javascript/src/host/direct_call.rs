@@ -97,6 +97,9 @@ impl<'a> DirectCall<'a> {
             }
         }
 
+        if runs_constructor {
+            with_scope(|scope| scope.get_turn().map(|turn| turn.end_constructor()));
+        }
         with_scope(|scope| replace_phase(scope, Some(DirectPhase::Method(self.call_id))));
         // SAFETY: the context is alive.
         unsafe { patched::JS_ResetUnresolvedPromiseCount(context.as_ptr()) };
@@ -111,6 +114,8 @@ impl<'a> DirectCall<'a> {
                 Err(thrown) if with_scope(|scope| scope.has_failed()) == Some(true) => return Err(thrown),
                 Err(thrown) => (context.take_exception(thrown), true, false),
             };
+        // Only the session may refer to the instance when `isAnyReachable` runs.
+        drop(instance);
         let [has_thrown, is_queued, runs_constructor] =
             [has_thrown, is_queued, runs_constructor].map(|flag| context.create_boolean(flag));
         let arguments = [&value, &has_thrown, &is_queued, &runs_constructor].map(OwnedValue::borrow);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pindb_quickjs as patched;
-use rquickjs::{Ctx, Persistent, Result, Value, qjs};
+use rquickjs::{Array, Ctx, Function, Persistent, Result, Value, qjs};
 
 use super::HostObject;
 use super::scope::with_scope;
@@ -54,6 +54,15 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("hasNewFunctions", |ctx: Ctx<'js>, max_collected_heap_bytes: usize| unsafe {
         patched::JS_HasNewFunctions(ctx.as_raw().as_ptr(), max_collected_heap_bytes)
     })?;
+    host.define_native(c"getNewFunctions", get_new_functions)?;
+    // SAFETY: the context is alive.
+    host.define("hasUntrackedFunctions", |ctx: Ctx<'js>| unsafe {
+        patched::JS_HasUntrackedFunctions(ctx.as_raw().as_ptr())
+    })?;
+    host.define("runWithoutFunctionTracking", |callback: Function<'js>| {
+        run_without_function_tracking(callback.ctx(), || callback.call::<_, Value<'js>>(()))
+    })?;
+    host.define("isAnyReachable", is_any_reachable)?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
 }
@@ -78,6 +87,40 @@ fn get_next_async_context<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     throw_if_failed(call.context)?;
     // SAFETY: the function returns an owned reference.
     unsafe { call.context.take_result(patched::JS_GetNextAsyncContext(call.context.as_ptr())) }
+}
+
+fn get_new_functions<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    // SAFETY: the function returns an owned reference.
+    unsafe { call.context.take_result(patched::JS_GetNewFunctions(call.context.as_ptr())) }
+}
+
+pub(super) fn run_without_function_tracking<T>(ctx: &Ctx<'_>, action: impl FnOnce() -> T) -> T {
+    // SAFETY: the context is alive.
+    let pause_tracking =
+        |is_paused| unsafe { patched::JS_PauseFunctionTracking(ctx.as_raw().as_ptr(), is_paused) };
+    let was_paused = pause_tracking(true);
+    let result = action();
+    pause_tracking(was_paused);
+    result
+}
+
+fn is_any_reachable(
+    targets: Array<'_>,
+    includes_untracked: bool,
+    excluded: Array<'_>,
+    max_heap_bytes: usize,
+) -> bool {
+    let context = targets.ctx().as_raw().as_ptr();
+    // SAFETY: the context and the arrays are alive.
+    unsafe {
+        patched::JS_IsAnyReachable(
+            context,
+            targets.as_raw(),
+            includes_untracked,
+            excluded.as_raw(),
+            max_heap_bytes,
+        )
+    }
 }
 
 fn get_enqueued_job_count<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

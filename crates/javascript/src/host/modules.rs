@@ -11,12 +11,7 @@ use crate::module_table::{EXACT_NAME_PREFIX, ModuleTable};
 pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTable) -> Result<()> {
     host.define("importModule", |ctx: Ctx<'js>, name: String| {
         // A module's functions are not code of the call that loads it first.
-        // SAFETY: the context is alive.
-        let pause_tracking =
-            |is_paused| unsafe { pindb_quickjs::JS_PauseFunctionTracking(ctx.as_raw().as_ptr(), is_paused) };
-        let was_paused = pause_tracking(true);
-        let namespace = import_module(&ctx, &name);
-        pause_tracking(was_paused);
+        let namespace = super::jobs::run_without_function_tracking(&ctx, || import_module(&ctx, &name));
         // QuickJS remembers a failed evaluation, which would break the API for the isolate's later entities.
         if namespace.is_err() && name.starts_with(BUILTIN_PREFIX) {
             fail_scope(format!("RangeError: the call stack is too deep to load {name}"));

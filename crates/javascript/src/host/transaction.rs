@@ -46,6 +46,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         with_scope(|scope| scope.output.has_discarded_code = true);
         use_turn(&ctx, |turn| turn.report_discarded_code())
     })?;
+    host.define("endConstructor", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_constructor()))?;
     host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
     host.define("abort", abort_instance)
 }

@@ -12,6 +12,7 @@ mod language;
 mod limits;
 mod modules;
 mod nesting;
+mod outcomes;
 mod random_programs;
 mod read_only;
 mod shared_isolates;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pindb_protocol::{EntityKey, RestoredEntity};
 use pindb_storage::{Database, Session, Storage};
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -16,7 +15,7 @@ use crate::application::Class;
 use crate::migration_hash::UNKNOWN_HASH;
 use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, migrations};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ImportOptions {
     /// The number of the class's migrations that an uploaded file already has. By default an exported file says so
     /// itself, and for any other file it is inferred from the schema.

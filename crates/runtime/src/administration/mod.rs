@@ -72,9 +72,15 @@ impl EntityState {
                 return slot.send_output(metadata.sequence, false, Output::Response(responder, Err(error)));
             }
         }
-        if let Some(previous) = self.stored.replace(deleted) {
+        deleted.lacks_deleted_keys = self.stored.as_ref().is_none_or(|previous| previous.lacks_deleted_keys);
+        if let Some(previous) = self.stored.take() {
             previous.database.fail_snapshots();
+            deleted.unstored_results = previous.unstored_results;
+            if exists && let Err(error) = deleted.keep_deleted_keys(slot.get_host(), &previous.database) {
+                tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
+            }
         }
+        self.stored = Some(deleted);
         if exists {
             self.disconnect_from_old_database(slot);
         }

@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use super::ImportOptions;
 use crate::gate::Output;
-use crate::idempotency::Progress;
+use crate::idempotency::{Progress, copy_keys};
 use crate::job::Job;
 use crate::panic_guard::abort_on_panic;
-use crate::responder::{CallResult, Responder};
+use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
 use crate::store::{Store, StoredEntity};
@@ -57,18 +57,24 @@ fn create_summary(previous_sequence: Sequence, size_bytes: u64) -> Value {
     json!({ "previous_sequence": previous_sequence, "size_bytes": size_bytes })
 }
 
-fn find_earlier_result(
+/// Adds the idempotency keys of `stored` to `source`.
+fn transfer_keys(
     slot: &Arc<Slot>,
-    stored: &mut StoredEntity,
-    fingerprint: Fingerprint,
-) -> Result<Option<CallResult>, CallError> {
-    if !stored.exists() {
-        return Ok(None);
-    }
+    stored: &StoredEntity,
+    source: &mut StoredEntity,
+) -> Result<(), CallError> {
     let class = slot.get_host().find_class(slot.key.class())?;
-    let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
-    store.begin()?;
-    fingerprint.find_result(&mut store).map_err(|error| store.abort(error))
+    match copy_keys(stored, &mut Store::open(slot, source, &class, Duration::MAX, None)?) {
+        // A replacement must also repair a damaged database.
+        Err(error)
+            if stored.database.is_damaged()
+                || matches!(error.code, ErrorCode::Internal | ErrorCode::SqlError) =>
+        {
+            tracing::warn!(entity = %slot.key, %error, "cannot keep the idempotency keys of the replaced database");
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Captures `source`, with the replacement's own result in it if the request has an idempotency key.
@@ -89,10 +95,8 @@ fn create_source_snapshot(
         source.metadata.sequence = Sequence(previous_sequence.0 + snapshot.count_replacement_commits() - 1);
         let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
         fingerprint.delete_row(&mut store)?;
-        fingerprint.insert_row(&mut store, Progress::Succeeded(summary.as_bytes()))?;
-        if store.session.prepare_commit()?.is_some() {
-            store.session.publish();
-        }
+        fingerprint.insert_row(&mut store, Progress::Succeeded(summary.into()))?;
+        store.commit_without_log()?;
         snapshot = store.session.create_snapshot()?;
         if snapshot.get_size_bytes() == size_bytes {
             return Ok(snapshot);
@@ -107,7 +111,10 @@ fn open_replacement(
     source: Database,
     options: ImportOptions,
 ) -> Result<(Session, u64), CallError> {
-    let snapshot = create_source_snapshot(slot, source, stored.metadata.sequence, options.fingerprint)?;
+    let mut source = StoredEntity::new(source, Default::default());
+    transfer_keys(slot, stored, &mut source)?;
+    let snapshot =
+        create_source_snapshot(slot, source.database, stored.metadata.sequence, options.fingerprint)?;
     let size_bytes = snapshot.get_size_bytes();
     let session = slot.get_host().storage.open(&stored.database)?;
     session.begin_replacement(snapshot)?;
@@ -129,7 +136,7 @@ impl EntityState {
         responder: Responder,
     ) {
         if let Some(fingerprint) = options.fingerprint
-            && let Some(found) = find_earlier_result(slot, self.get_stored(), fingerprint).transpose()
+            && let Some(found) = fingerprint.read_result(slot, self.get_stored()).transpose()
         {
             // The first request has had its effect, so a failure of this one must not say `not_applied`.
             let result = found.and_then(|result| responder.claim().and(result));
@@ -167,6 +174,8 @@ impl EntityState {
         let sequence = self.get_stored().metadata.sequence;
         match result {
             Ok(true) => {
+                let stored = self.get_stored();
+                (stored.unstored_results, stored.may_have_pending_erasure) = (None, true);
                 self.disconnect_from_old_database(slot);
                 let summary = create_summary(replacement.previous_sequence, replacement.size_bytes);
                 let response = self.create_json_response(&summary);

@@ -42,7 +42,7 @@ fn record_attempt(turn: &mut ActiveTurn<'_>, call: SuspendedCall) -> Result<Stor
     tables::delete_call(&turn.store.session, call.id)?;
     if let Some(fingerprint) = call.fingerprint {
         let message = format_abandonment_message(&stored_call.method);
-        fingerprint.insert_row(&mut turn.store, Progress::Failed(&message))?;
+        fingerprint.insert_row(&mut turn.store, Progress::Failed(message.clone()))?;
     }
     Ok(stored_call)
 }

@@ -50,7 +50,7 @@ pub(super) fn read_state(session: &Session) -> Result<Option<DurableState>> {
             continue;
         }
         let fingerprint = (key_hash.map(u128::from_le_bytes).zip(request_hash))
-            .map(|(key_hash, request_hash)| Fingerprint { key_hash, request_hash });
+            .map(|(key_hash, request_hash)| Fingerprint::from_hashes(key_hash, request_hash));
         state.suspended_calls.push(SuspendedCall {
             id,
             fingerprint,

@@ -1,20 +1,23 @@
 //! Erases the stored results and error messages, which can quote deleted rows, after `deleteAll()`.
 //!
 //! The keys stay, so that no retry is applied twice. The result `null` holds no data, and stays too. A busy entity has
-//! more results than one commit can rewrite, so the older ones get commits of their own.
+//! more results than one commit can rewrite, so the older ones get commits of their own. Until the last of those, a
+//! row with the key `PENDING_ERASURE` marks all rows before it as erased.
 
 use pindb_storage::Session;
 use rusqlite::OptionalExtension;
 
-use super::ERASED;
+use super::{ERASED, Fingerprint, Progress};
 use crate::CallError;
 use crate::store::Store;
 
 /// A rewritten row takes about 75 bytes of page deltas.
 const MAX_ROWS_PER_COMMIT: i64 = if cfg!(test) { 10 } else { 200_000 };
 
+pub(super) const PENDING_ERASURE: Fingerprint = Fingerprint::from_hashes(1, 0);
+
 /// Erases the newest results before `end_id`. Returns the lowest erased id if older results may remain.
-pub(crate) fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<Option<i64>> {
+fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<Option<i64>> {
     const FIND_FIRST_ID: &str = "SELECT id FROM _pindb_results \
         WHERE id < ? AND body NOT IN (x'', CAST('null' AS BLOB)) ORDER BY id DESC LIMIT 1 OFFSET ?";
     const ERASE: &str = "UPDATE _pindb_results SET status = ?, body = x'' \
@@ -26,56 +29,107 @@ pub(crate) fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<
     Ok(first_id)
 }
 
-/// Continues after the transaction in which `erase_results` returned `erased_id`, unless that was rolled back.
-pub(crate) fn erase_older_results(store: &mut Store<'_>, erased_id: i64) -> Result<(), CallError> {
-    const IS_ERASED: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND status = ?";
-    let is_erased = store.begin()?.prepare_internal(IS_ERASED)?.exists((erased_id, ERASED))?;
-    let mut next_end_id = is_erased.then_some(erased_id);
+/// Erases the newest results in the open transaction, and leaves any others to [`finish_erasure`].
+pub(crate) fn begin_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
+    if erase_results(&store.session, i64::MAX)?.is_some() {
+        store.stored.may_have_pending_erasure = true;
+        PENDING_ERASURE.delete_row(store)?;
+        PENDING_ERASURE.insert_row(store, Progress::Started)?;
+    }
+    Ok(())
+}
+
+pub(super) fn is_erasure_pending(store: &mut Store<'_>, row_id: i64) -> Result<bool, CallError> {
+    Ok(store.stored.may_have_pending_erasure
+        && PENDING_ERASURE.find_row_id(store)?.is_some_and(|end_id| row_id < end_id))
+}
+
+/// Commits the rest of an erasure that this or an earlier owner has begun. No transaction may be open.
+pub(crate) fn finish_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
+    let mut next_end_id = PENDING_ERASURE.find_row_id(store)?;
     while let Some(end_id) = next_end_id {
         next_end_id = erase_results(store.begin()?, end_id)?;
+        if next_end_id.is_none() {
+            PENDING_ERASURE.delete_row(store)?;
+        }
         store.commit(|| Ok(()))?;
     }
     store.roll_back();
+    store.stored.may_have_pending_erasure = false;
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::Duration;
 
     use serde_json::json;
 
     use crate::testing::{TestHost, create_call_request};
     use crate::{EntityError, ErrorCode, NativeApplication, NativeClass};
 
-    #[tokio::test]
-    async fn many_results_are_erased_in_several_commits_unless_the_call_fails() {
+    const RESULT_COUNT: usize = 35;
+
+    async fn count_erased_results(host: &TestHost) -> usize {
+        let mut erased_count = 0;
+        for index in 0..RESULT_COUNT {
+            let mut request = create_call_request("Test", "a", "get", &json!([index]));
+            request.idempotency_key = Some(index.to_string());
+            let result = host.execute_json(request).await.map_err(|error| error.code);
+            assert!(result == Ok(json!(index)) || result == Err(ErrorCode::CallInterrupted));
+            erased_count += usize::from(result.is_err());
+        }
+        erased_count
+    }
+
+    async fn start_host_with_results() -> TestHost {
         let class = NativeClass::<()>::new("Test")
             .with_method("get", |_, _, (value,): (i64,)| Ok(value))
             .with_method("deleteAll", |_, turn, (should_fail,): (bool,)| {
                 turn.delete_all()?;
                 if should_fail { Err(EntityError::new("failure")) } else { Ok(()) }
             });
-        let mut host = TestHost::start(Arc::new(NativeApplication::default().with_class(class)));
+        let application = Arc::new(NativeApplication::default().with_class(class));
+        let host = TestHost::start_simulated(application, Default::default());
         host.run_sql("Test", "a", "CREATE TABLE log (value)").await.unwrap();
-        let count_erased_results = async |host: &TestHost| {
-            let mut erased_count = 0;
-            for index in 0..35 {
-                let mut request = create_call_request("Test", "a", "get", &json!([index]));
-                request.idempotency_key = Some(index.to_string());
-                let result = host.execute_json(request).await.map_err(|error| error.code);
-                assert!(result == Ok(json!(index)) || result == Err(ErrorCode::CallInterrupted));
-                erased_count += usize::from(result.is_err());
-            }
-            erased_count
-        };
         assert_eq!(count_erased_results(&host).await, 0);
+        host
+    }
+
+    async fn read_sequence(host: &TestHost, idempotency_key: Option<&str>) -> u64 {
+        let mut request = create_call_request("Test", "a", "get", &json!([0]));
+        request.idempotency_key = idempotency_key.map(String::from);
+        host.runtime.execute(request).await.unwrap().sequence.0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_results_are_erased_in_several_commits_unless_the_call_fails() {
+        let mut host = start_host_with_results().await;
         host.call_method("Test", "a", "deleteAll", json!([true])).await.unwrap_err();
         assert_eq!(count_erased_results(&host).await, 0);
         host.call_method("Test", "a", "deleteAll", json!([false])).await.unwrap();
-        let response = host.runtime.execute(create_call_request("Test", "a", "get", &json!([0]))).await;
-        assert_eq!(response.unwrap().sequence.0, 1 + 35 + 4);
+        assert_eq!(read_sequence(&host, None).await, 1 + 35 + 4);
         host.fail_over();
+        assert_eq!(count_erased_results(&host).await, 35);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_erasure_is_not_acknowledged_and_the_next_owner_finishes_it() {
+        let mut host = start_host_with_results().await;
+        host.log.set_paused(true);
+        let (runtime, request) =
+            (host.runtime.clone(), create_call_request("Test", "a", "deleteAll", &json!([false])));
+        let erasure = tokio::spawn(async move { runtime.execute(request).await });
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        host.log.confirm_next();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        host.fail_over();
+        assert!(erasure.await.unwrap().is_err());
+        assert_eq!(count_erased_results(&host).await, 35);
+        assert_eq!(read_sequence(&host, Some("new")).await, 1 + 35 + 1 + 1);
+        assert_eq!(read_sequence(&host, None).await, 1 + 35 + 1 + 1 + 3);
+        assert_eq!(read_sequence(&host, Some("new")).await, 1 + 35 + 1 + 1);
         assert_eq!(count_erased_results(&host).await, 35);
     }
 }

@@ -5,18 +5,30 @@
 mod erasure;
 mod expiry;
 mod key_index;
+mod request_hash;
+mod row;
+mod transfer;
+mod unstored_results;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-pub(crate) use erasure::{erase_older_results, erase_results};
+pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use key_index::Bucket;
-use pindb_protocol::Sequence;
+use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;
-use serde::{Deserialize, Serialize};
+pub(crate) use request_hash::{combine_hashes, hash_json_value};
+pub(crate) use row::ResultRow;
+pub(crate) use transfer::copy_keys;
+pub(crate) use unstored_results::UnstoredResults;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use crate::host::Host;
 use crate::responder::CallResult;
-use crate::store::Store;
-use crate::{CallError, ErrorCode, Response};
+use crate::slot::Slot;
+use crate::store::{Store, StoredEntity};
+use crate::{CallError, ErrorCode};
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 
@@ -50,35 +62,54 @@ pub(crate) fn drop_table(session: &Session) -> rusqlite::Result<()> {
 }
 
 /// What is recorded for a key.
-#[derive(Clone, Copy)]
-pub(crate) enum Progress<'a> {
+pub(crate) enum Progress {
     /// An asynchronous call may have had an effect and has not finished.
     Started,
-    Succeeded(&'a [u8]),
+    Succeeded(Bytes),
     /// The call failed after it may have had an effect.
-    Failed(&'a str),
+    Failed(String),
 }
 
 /// A 128-bit hash of an idempotency key, and a hash of the request that carried it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
     pub(crate) key_hash: u128,
     pub(crate) request_hash: i64,
+    /// The hash that a cluster of another version stores for the same request.
+    alternative_hash: i64,
+}
+
+fn hash_request(method: &str, body: &[u8]) -> i64 {
+    xxh3_64_with_seed(body, xxh3_64(method.as_bytes())) as i64
 }
 
 impl Fingerprint {
-    pub(crate) fn new(key: &str, method: &str, body: &[u8]) -> Self {
-        let request_hash = xxh3_64_with_seed(body, xxh3_64(method.as_bytes())) as i64;
-        Self { key_hash: xxh3_128(key.as_bytes()), request_hash }
+    /// `value_hash` is the same for all encodings of `body`. Nodes before [`ProtocolVersion::V3`] compare only the
+    /// hash of its bytes.
+    pub(crate) fn new(host: &Host, key: &str, method: &str, body: &[u8], value_hash: u64) -> Self {
+        let mut hashes = [hash_request(method, body), hash_request(method, &value_hash.to_le_bytes())];
+        if (host.get_cluster_version)() >= ProtocolVersion::V3 {
+            hashes.reverse();
+        }
+        Self { key_hash: xxh3_128(key.as_bytes()), request_hash: hashes[0], alternative_hash: hashes[1] }
+    }
+
+    pub(crate) fn from_call(host: &Host, key: &str, method: &str, arguments: &str) -> Self {
+        Self::new(host, key, method, arguments.as_bytes(), hash_json_value(arguments))
+    }
+
+    pub(crate) const fn from_hashes(key_hash: u128, request_hash: i64) -> Self {
+        Self { key_hash, request_hash, alternative_hash: request_hash }
     }
 
     /// Validates `key`. Two requests count as the same if they have the same `description`.
     pub fn from_description(key: &str, description: &str) -> Result<Self, CallError> {
-        check_key_length(key).map(|()| Self::new(key, description, &[]))
+        check_key_length(key)
+            .map(|()| Self::from_hashes(xxh3_128(key.as_bytes()), hash_request(description, &[])))
     }
 
     pub(crate) fn with_body_hash(self, body_hash: u64) -> Self {
-        Self { request_hash: self.request_hash ^ body_hash as i64, ..self }
+        Self::from_hashes(self.key_hash, self.request_hash ^ body_hash as i64)
     }
 
     fn split_key_hash(&self) -> [i64; 2] {
@@ -87,7 +118,7 @@ impl Fingerprint {
 
     /// Fails unless `first`, which has the same key, was the same request.
     pub(crate) fn check_same_request(&self, first: &Self) -> Result<(), CallError> {
-        if self.request_hash == first.request_hash {
+        if [self.request_hash, self.alternative_hash].contains(&first.request_hash) {
             return Ok(());
         }
         let message = "the idempotency key was already used with another method or other arguments";
@@ -106,57 +137,72 @@ impl Fingerprint {
         Ok(None)
     }
 
+    fn answer_retry(&self, host: &Host, row: ResultRow) -> Result<CallResult, CallError> {
+        host.metrics.replayed_requests.increment(1);
+        self.check_same_request(&row.fingerprint).map(|()| row.into_result())
+    }
+
+    fn find_unstored_result(
+        &self,
+        host: &Host,
+        stored: &StoredEntity,
+    ) -> Result<Option<CallResult>, CallError> {
+        let row = stored.unstored_results.as_ref().and_then(|results| results.find_row(self.key_hash));
+        row.map(|row| self.answer_retry(host, row.clone())).transpose()
+    }
+
     /// Returns the answer for a retry, or `None` if the key is new.
     pub(crate) fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
-        const SELECT: &str = "SELECT sequence, request_hash, status, body FROM _pindb_results WHERE id = ?";
+        const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body FROM _pindb_results WHERE id = ?";
         if !store.stored.exists() {
-            return Ok(None);
+            return self.find_unstored_result(store.slot.get_host(), store.stored);
         }
         let Some(row_id) = self.find_row_id(store)? else { return Ok(None) };
-        let (sequence, request_hash, status, body): (i64, i64, u8, Vec<u8>) =
-            store.session.prepare_internal(SELECT)?.query_row([row_id], |row| row.try_into())?;
-        store.slot.get_host().metrics.replayed_requests.increment(1);
-        self.check_same_request(&Self { request_hash, ..*self })?;
-        Ok(Some(match status {
-            SUCCEEDED => Ok(Response { body: Bytes::from(body), sequence: Sequence(sequence as u64) }),
-            FAILED => Err(CallError::unknown(ErrorCode::ApplicationError, String::from_utf8_lossy(&body))),
-            ERASED => Err(CallError::unknown(
-                ErrorCode::CallInterrupted,
-                "the first call with this idempotency key has run, and deleteAll() has since erased its result; \
-                 use a new key to call again",
-            )),
-            _ => Err(CallError::unknown(
-                ErrorCode::CallInterrupted,
-                "the first call with this idempotency key was interrupted after it had committed a part of its \
-                 work; check the entity's state, and use a new key to call again",
-            )),
-        }))
+        let mut row = store.session.prepare_internal(SELECT)?.query_row([row_id], ResultRow::decode)?;
+        if erasure::is_erasure_pending(store, row_id)? {
+            row.erase_result();
+        }
+        self.answer_retry(store.slot.get_host(), row).map(Some)
+    }
+
+    /// Like [`Self::find_result`], without running migrations or application code.
+    pub(crate) fn read_result(
+        &self,
+        slot: &Arc<Slot>,
+        stored: &mut StoredEntity,
+    ) -> Result<Option<CallResult>, CallError> {
+        if !stored.read_existence(slot)? {
+            return self.find_unstored_result(slot.get_host(), stored);
+        }
+        let class = slot.get_host().find_class(slot.key.class())?;
+        let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
+        self.find_result(&mut store).map_err(|error| store.abort(error))
     }
 
     /// Adds the key's row to the open transaction.
-    pub(crate) fn insert_row(&self, store: &mut Store<'_>, progress: Progress<'_>) -> Result<(), CallError> {
+    pub(crate) fn insert_row(&self, store: &mut Store<'_>, progress: Progress) -> Result<(), CallError> {
         let host = store.slot.get_host();
-        let sequence = store.get_sequence().next().0 as i64;
         let now_ms = host.environment.get_wall_time_ms();
-        let [key_hash, key_check] = self.split_key_hash();
-        let (status, body) = match progress {
-            Progress::Started => (STARTED, [].as_slice()),
-            Progress::Succeeded(body) => (SUCCEEDED, body),
-            Progress::Failed(message) => (FAILED, message.as_bytes()),
-        };
+        let row = ResultRow::new(*self, progress, store.get_sequence().next(), now_ms);
         let session = store.begin()?;
-        if key_check % INSERTS_PER_EXPIRY == 0 {
-            expiry::delete_expired_rows(session, &host.config, now_ms, sequence)?;
+        if self.split_key_hash()[1] % INSERTS_PER_EXPIRY == 0 {
+            expiry::delete_expired_rows(session, &host.config, now_ms, row.sequence)?;
         }
-        let row =
-            (sequence, key_hash, key_check, self.request_hash, expiry::encode_time(now_ms), status, body);
-        let row_id = session
-            .prepare_internal("INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)")?
-            .insert(row)?;
-        let bucket =
-            store.transaction.key_bucket.take().filter(|bucket| bucket.was_read_for(key_hash as u32));
-        let bucket = bucket.map_or_else(|| Bucket::read(&store.session, key_hash as u32), Ok)?;
-        Ok(bucket.insert_row_id(&store.session, row_id)?)
+        Ok(row.insert_into(&store.session, store.transaction.key_bucket.take())?)
+    }
+
+    /// Records the result of a request that has only read a name without a database, and does not create the entity.
+    pub(crate) fn keep_unstored_result(&self, store: &mut Store<'_>, body: &[u8]) {
+        if body.len() <= UnstoredResults::MAX_BODY_BYTES {
+            let now_ms = store.slot.get_host().environment.get_wall_time_ms();
+            let progress = Progress::Succeeded(Bytes::copy_from_slice(body));
+            store.transaction.unstored_rows.push(ResultRow::new(
+                *self,
+                progress,
+                store.get_sequence(),
+                now_ms,
+            ));
+        }
     }
 
     pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
@@ -164,4 +210,10 @@ impl Fingerprint {
         store.session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
         Ok(())
     }
+}
+
+/// Adds the entity's unstored results and `new_rows` to its first transaction.
+pub(crate) fn insert_unstored_results(store: &Store<'_>, new_rows: &[ResultRow]) -> Result<(), CallError> {
+    let rows = store.stored.unstored_results.iter().flat_map(|results| results.list_rows());
+    Ok(rows.chain(new_rows).try_for_each(|row| row.insert_into(&store.session, None))?)
 }

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use pindb_storage::{Session, SqlPermissions, split_first_statement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::json::{parse_value, write_json, write_value};
 use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
 use crate::host::Host;
-use crate::idempotency::{Fingerprint, Progress};
+use crate::idempotency::{Fingerprint, Progress, combine_hashes, hash_json_value};
 use crate::responder::{CallResult, Responder};
 use crate::store::Store;
 use crate::{CallError, Response};
@@ -48,18 +49,33 @@ fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
     Ok(statement)
 }
 
-fn parse_batch(body: &[u8]) -> Result<Vec<SqlStatement>, CallError> {
-    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let batch: JsonBatch = serde_json::from_slice(body).map_err(|error| {
-        CallError::bad_request(format!(
-            r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#
-        ))
-    })?;
-    let statements = batch.statements.into_iter().enumerate().map(|(index, json)| {
-        convert_statement(json)
-            .map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
-    });
-    statements.collect()
+impl<'a> JsonBatch<'a> {
+    fn parse(body: &'a [u8]) -> Result<Self, CallError> {
+        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+        serde_json::from_slice(body).map_err(|error| {
+            CallError::bad_request(format!(
+                r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#
+            ))
+        })
+    }
+
+    /// Returns a hash that is the same for every encoding of the batch. It is stored, so it must not change.
+    fn compute_hash(&self) -> u64 {
+        self.statements.iter().fold(0, |hash, JsonStatement { sql, params }| {
+            combine_hashes(
+                xxh3_64_with_seed(sql.as_bytes(), hash),
+                hash_json_value(params.map_or("[]", RawValue::get)),
+            )
+        })
+    }
+
+    fn into_statements(self) -> Result<Vec<SqlStatement>, CallError> {
+        let statements = self.statements.into_iter().enumerate().map(|(index, json)| {
+            convert_statement(json)
+                .map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
+        });
+        statements.collect()
+    }
 }
 
 /// Ends a JSON array whose elements were each written with a trailing comma.
@@ -125,8 +141,11 @@ pub(crate) fn run_batch(
     read_only: bool,
     idempotency_key: Option<&str>,
 ) -> CallResult {
-    let statements = parse_batch(body)?;
-    let fingerprint = idempotency_key.filter(|_| !read_only).map(|key| Fingerprint::new(key, "\0sql", body));
+    let batch = JsonBatch::parse(body)?;
+    let fingerprint = idempotency_key
+        .filter(|_| !read_only)
+        .map(|key| Fingerprint::new(store.slot.get_host(), key, "\0sql", body, batch.compute_hash()));
+    let statements = batch.into_statements()?;
     if let Some(fingerprint) = fingerprint
         && let Some(result) = fingerprint.find_result(store)?
     {
@@ -170,11 +189,14 @@ pub(crate) fn run_batch(
     close_array(&mut output);
     host.check_response_size(output.len())?;
 
-    if let Some(fingerprint) = fingerprint
-        && (store.stored.exists() || store.has_changes())
-    {
-        fingerprint.insert_row(store, Progress::Succeeded(&output))?;
+    let body = Bytes::from(output);
+    match fingerprint {
+        Some(fingerprint) if store.stored.exists() || store.has_changes() => {
+            fingerprint.insert_row(store, Progress::Succeeded(body.clone()))?;
+        }
+        Some(fingerprint) => fingerprint.keep_unstored_result(store, &body),
+        None => {}
     }
     store.commit(|| responder.claim())?;
-    Ok(Response { body: Bytes::from(output), sequence: store.get_sequence() })
+    Ok(Response { body, sequence: store.get_sequence() })
 }

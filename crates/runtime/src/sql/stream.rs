@@ -121,6 +121,7 @@ impl StreamRunner<'_> {
         if self.store.interrupt.should_stop() {
             return Err(self.store.abort(CallError::deadline_exceeded()));
         }
+        let initial_sequence = self.store.get_sequence();
         let is_enabled = step.condition.as_ref().is_none_or(|condition| self.evaluate_condition(condition));
         let result = match is_enabled.then(|| self.run_command(&step.command)) {
             Some(Ok(output)) => Some(Ok(StepOutput { is_autocommit: !self.transaction.is_open(), ..output })),
@@ -128,6 +129,10 @@ impl StreamRunner<'_> {
                 if !matches!(error.code, ErrorCode::SqlError | ErrorCode::Forbidden) =>
             {
                 return Err(error);
+            }
+            // A script commits its earlier statements, and `OR FAIL` a statement's earlier rows.
+            Some(Err(failure)) if self.store.get_sequence() != initial_sequence => {
+                Some(Err(StepError { error: failure.error.into_unknown(), ..failure }))
             }
             result => result,
         };
@@ -299,7 +304,11 @@ impl EntityState {
                 checkpoint,
                 self.get_stored().metadata.sequence,
             ) {
-                Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {}
+                Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {
+                    let message = "the stream has expired, and its transaction has ended; if an earlier request with \
+                                   this baton had a COMMIT, it may have committed";
+                    return Err(CallError::unknown(ErrorCode::StreamExpired, message));
+                }
                 result => result?,
             }
         }

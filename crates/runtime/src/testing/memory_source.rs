@@ -11,12 +11,14 @@ use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
 use pindb_protocol::{
     EntityFilter, EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity,
-    RestoredPages,
+    RestoredPages, Sequence,
 };
 
 #[derive(Default)]
 struct SourceState {
     entities: BTreeMap<EntityKey, (EntityMetadata, Vec<u8>)>,
+    /// Each entity's state before its latest deletion.
+    deleted_entities: BTreeMap<EntityKey, RestoredEntity>,
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
@@ -37,6 +39,11 @@ pub struct MemorySource(Mutex<SourceState>);
 impl MemorySource {
     pub fn apply_record(&self, record: &LogRecord) {
         let mut state = self.0.lock();
+        if record.metadata.page_count == 0
+            && let Ok(entity) = state.restore(&record.key)
+        {
+            state.deleted_entities.insert(record.key.clone(), entity);
+        }
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
         assert_eq!(
             record.metadata.sequence,
@@ -92,6 +99,16 @@ impl PartitionSource for MemorySource {
         let mut state = self.0.lock();
         state.restore_count += 1;
         ready(state.restore(key)).boxed()
+    }
+
+    fn restore_entity_at(
+        &self,
+        key: &EntityKey,
+        sequence: Sequence,
+    ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
+        let state = self.0.lock();
+        let entity = state.deleted_entities.get(key).filter(|entity| entity.metadata.sequence == sequence);
+        ready(entity.cloned().map_or_else(|| state.restore(key), Ok)).boxed()
     }
 
     fn prefetch_entities(

@@ -114,3 +114,118 @@ async fn a_result_that_the_instance_keeps_for_retries_makes_a_lost_response_unkn
     assert_eq!(host.execute_json(create_script(json!([["add", 1]]))).await.unwrap(), 1);
     assert_eq!(host.execute_json(request).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn another_encoding_of_the_same_values_is_the_same_request() {
+    let host = start_host();
+    let send_call = async |arguments: &'static str| {
+        let operation = Operation::Call { method: "ignoreError".into(), arguments: arguments.into() };
+        host.runtime.execute(with_key(Request::new(create_key("a"), operation), "key")).await
+    };
+    let expected = send_call(r#"[ "DELETE FROM \"counter\" " ]"#).await.unwrap();
+    assert_eq!(send_call(r#"["DELETE FROM \"counter\" "]"#).await.unwrap(), expected);
+    assert_refused(send_call(r#"["DELETE FROM \"counter\""]"#).await, ErrorCode::IdempotencyKeyReused);
+
+    let send_batch = async |body: &'static str| {
+        let operation = Operation::Sql { body: body.into(), read_only: false };
+        host.runtime.execute(with_key(Request::new(create_key("a"), operation), "batch")).await
+    };
+    let expected = send_batch(r#"{"statements": [{"sql": "SELECT 1", "params": []}]}"#).await.unwrap();
+    assert_eq!(send_batch(r#"{"statements":[{"sql":"SELECT 1"}]}"#).await.unwrap(), expected);
+    assert_refused(
+        send_batch(r#"{"statements":[{"sql":"SELECT 2"}]}"#).await,
+        ErrorCode::IdempotencyKeyReused,
+    );
+}
+
+#[tokio::test]
+async fn a_retry_gets_its_result_although_a_migration_fails() {
+    let host = start_host();
+    let request = with_key(create_call("add", json!([1])), "key");
+    let expected = host.runtime.execute(request.clone()).await.unwrap();
+    let migration =
+        "CREATE TABLE seats (id INTEGER PRIMARY KEY, next REFERENCES seats DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO seats VALUES (1, 2)";
+    host.runtime.set_application(create_application(create_counter_class().with_migration(migration)));
+    assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
+    assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_reads_of_a_new_name_store_nothing_and_keep_their_sequence() {
+    let host = start_simulated_host(HostConfig::default());
+    let request = with_key(create_script(json!([["sleep", 100]])), "key");
+    let first = spawn_request(&host, request.clone());
+    run_until_idle().await;
+    let _long_poll = spawn_request(&host, create_script(json!([["sleep", 20_000]])));
+    let expected = first.await.unwrap().unwrap();
+    assert_eq!(expected.sequence.0, 0);
+    host.run_sql("Script", "a", "UPDATE counter SET value = 5").await.unwrap();
+    assert_eq!(host.runtime.execute(request.clone()).await.unwrap(), expected);
+    host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
+    assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn a_replacement_keeps_the_keys_of_the_old_database() {
+    for keeps_idempotency_keys in [true, false] {
+        let (host, key) = (start_host(), create_key("a"));
+        let add = async |key| host.execute_json(with_key(create_call("add", json!([1])), key)).await;
+        add("earlier").await.unwrap();
+        host.archive_log();
+        let restored = pindb_protocol::PartitionSource::restore_entity(&*host.source, &key).await.unwrap();
+        add("later").await.unwrap();
+        let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
+        host.runtime.restore_database(&key, restored, options).await.unwrap();
+        assert_eq!(add("earlier").await.is_ok(), keeps_idempotency_keys);
+        assert_error(add("later").await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        assert_eq!(get_value(&host, "Counter", "a").await, 1);
+    }
+}
+
+#[tokio::test]
+async fn the_first_commit_stores_the_keys_of_earlier_reads() {
+    let mut host = start_host();
+    let call = with_key(create_call("get", json!([])), "call");
+    let statements = json!([{ "sql": "SELECT value FROM counter" }]);
+    let batch = with_key(pindb_runtime::testing::create_sql_request("Counter", "a", &statements), "batch");
+    let mut responses = Vec::new();
+    for request in [&call, &batch] {
+        responses.push(host.runtime.execute(request.clone()).await.unwrap());
+    }
+    host.run_sql("Counter", "a", "DELETE FROM counter WHERE false").await.unwrap();
+    let unkeyed = host.runtime.execute(create_call("get", json!([]))).await.unwrap();
+    assert_eq!(unkeyed.sequence.0, 0);
+    host.run_sql("Counter", "a", "UPDATE counter SET value = 5").await.unwrap();
+    host.fail_over();
+    for (request, expected) in [call, batch].into_iter().zip(responses) {
+        assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_keeps_the_keys_also_across_failovers() {
+    for failover_index in 0..4 {
+        let mut host = start_host();
+        let request = with_key(create_call("add", json!([1])), "key");
+        let steps = [
+            request.clone(),
+            Request::new(create_key("a"), Operation::Delete),
+            create_call("add", json!([10])),
+        ];
+        for (index, step) in steps.into_iter().enumerate() {
+            host.runtime.execute(step).await.unwrap();
+            if index == failover_index {
+                host.fail_over();
+            }
+            if index > 0 {
+                assert_error(
+                    host.runtime.execute(request.clone()).await,
+                    ErrorCode::CallInterrupted,
+                    Outcome::Unknown,
+                );
+            }
+        }
+        assert_eq!(get_value(&host, "Counter", "a").await, 10);
+    }
+}

@@ -6,11 +6,11 @@ const SECOND_MIGRATION: &str = "ALTER TABLE counter ADD note TEXT; UPDATE counte
 async fn reading_a_name_that_was_never_written_stores_nothing() {
     let host = start_host();
     let requests = [
-        with_key(create_call("get", json!([])), "key"),
-        with_key(create_script(json!([["sleep", 0]])), "key"),
+        with_key(create_call("get", json!([])), "call"),
+        with_key(create_script(json!([["sleep", 0]])), "script"),
         with_key(
             create_sql_request("Counter", "a", &json!([{"sql": "SELECT * FROM counter WHERE value = 5"}])),
-            "key",
+            "batch",
         ),
     ];
     for request in requests {

@@ -81,3 +81,32 @@ async fn conditions_select_between_commit_and_rollback() {
     );
     assert_eq!(host.run_sql("Counter", "a", "SELECT value FROM counter").await.unwrap(), json!([[0], [1]]));
 }
+
+#[tokio::test]
+async fn a_step_that_fails_after_a_commit_is_unknown() {
+    let script = "CREATE TABLE fares (cents NOT NULL); INSERT INTO fares VALUES (NULL)";
+    let steps = vec![
+        SqlStep { condition: None, command: SqlCommand::ExecuteScript(script.into()) },
+        create_step("INSERT OR FAIL INTO fares VALUES (1), (NULL)", None),
+        create_step("INSERT INTO fares VALUES (NULL)", None),
+    ];
+    let results = run_steps(&start_host(), false, steps).await.unwrap().results;
+    let outcomes: Vec<_> =
+        results.into_iter().map(|result| result.unwrap().unwrap_err().error.outcome).collect();
+    assert_eq!(outcomes, [Outcome::Unknown, Outcome::Unknown, Outcome::NotApplied]);
+}
+
+#[tokio::test]
+async fn a_committed_transaction_is_not_reported_as_rolled_back() {
+    let mut host = start_host();
+    let steps = vec![
+        SqlStep::resume_stream(String::new()),
+        create_step("BEGIN", None),
+        create_step("UPDATE counter SET value = 10", None),
+    ];
+    let checkpoint = run_steps(&host, false, steps).await.unwrap().take_checkpoint().unwrap();
+    let commit = vec![SqlStep::resume_stream(checkpoint), create_step("COMMIT", None)];
+    run_steps(&host, true, commit.clone()).await.unwrap();
+    host.fail_over();
+    assert_error(run_steps(&host, true, commit).await, ErrorCode::StreamExpired, Outcome::Unknown);
+}

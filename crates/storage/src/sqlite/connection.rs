@@ -91,6 +91,8 @@ pub(crate) struct EntityConnection {
     /// FTS5 keeps changed rows in memory until the commit, so the journal does not show every write.
     has_changed_rows: Cell<bool>,
     has_run_write_statement: Cell<bool>,
+    /// Whether a statement has run that can write without counting its changes.
+    has_run_uncounted_write: Cell<bool>,
     /// The settings that SQLite has now.
     settings: Cell<Settings>,
     /// If present, the commit scans for rows without a parent, and fails if it finds more than this.
@@ -136,6 +138,7 @@ impl EntityConnection {
             must_stay_unchanged: Cell::new(false),
             has_changed_rows: Cell::new(false),
             has_run_write_statement: Cell::new(false),
+            has_run_uncounted_write: Cell::new(false),
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
         }))
@@ -160,6 +163,7 @@ impl EntityConnection {
         self.must_stay_unchanged.set(false);
         self.has_changed_rows.set(false);
         self.has_run_write_statement.set(false);
+        self.has_run_uncounted_write.set(false);
         self.guard.has_analyzed.store(false, Relaxed);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
@@ -216,8 +220,20 @@ impl EntityConnection {
         self.has_changed_rows.get() || self.has_changed_pages()
     }
 
+    pub fn may_have_changed_data(&self) -> bool {
+        self.has_changed_rows.get()
+            || (self.has_changed_pages()
+                && (self.has_run_uncounted_write.get()
+                    || self.guard.has_analyzed.load(Relaxed)
+                    || self.open_statement_counts.get() != [0, 0]))
+    }
+
     pub fn has_run_write_statement(&self) -> bool {
         self.has_run_write_statement.get()
+    }
+
+    pub fn forget_write_statements(&self) {
+        self.has_run_write_statement.set(false);
     }
 
     fn has_changed_pages(&self) -> bool {
@@ -314,6 +330,7 @@ impl EntityConnection {
     }
 
     pub fn write_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
+        self.has_run_uncounted_write.set(true);
         write_blob(&self.inner.sqlite, location, bytes)
     }
 
@@ -478,6 +495,10 @@ impl EntityConnection {
         let is_write = !compiled.is_read_only && (traits.changes_rows || traits.is_drop);
         if !is_internal && is_write && !has_failed {
             self.has_run_write_statement.set(true);
+        }
+        let is_counted = !is_internal && traits.changes_rows && !traits.changes_schema && !traits.is_drop;
+        if (!compiled.is_read_only && !is_counted) || traits.calls_writing_function {
+            self.has_run_uncounted_write.set(true);
         }
         if !compiled.is_read_only {
             // A `DROP TABLE IF EXISTS` that was compiled to do nothing may have been recompiled as it ran.

@@ -1,0 +1,67 @@
+//! The outcomes of failed calls, and what their retries get.
+
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::testing::{TestHost, create_call_request};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Response};
+use serde_json::json;
+
+use crate::support::{call_method, format_main_module, load_files, start_class, start_durable_object};
+
+async fn call_with_key(host: &TestHost, method: &str) -> Result<Response, CallError> {
+    let mut request = create_call_request("Test", "a", method, &json!([]));
+    request.idempotency_key = Some("key".into());
+    host.runtime.execute(request).await
+}
+
+#[tokio::test]
+async fn a_function_that_outlives_the_instance_makes_a_failure_unknown() {
+    let members = "queue = [];
+        async fail(getQueue, awaitCount) {
+          getQueue().push(() => this.env.Test.getByName('b').append(1));
+          for (let index = 0; index < awaitCount; index++) await scheduler.wait(1);
+          throw new Error('failure');
+        }
+        queueInField() { return this.fail(() => this.queue, 2); }
+        queueInModule() { return this.fail(() => moduleQueue, 2); }
+        queueInFirstTurn() { return this.fail(() => moduleQueue, 0); }
+        async queueInLastTurn() { await scheduler.wait(1); await this.fail(() => moduleQueue, 0); }
+        queueAmongMany() { this.many = Array.from({ length: 100 }, () => () => {}); return this.queueInModule(); }
+        queueInLeakedInstance() { moduleQueue.push(this); return this.queueInField(); }";
+    let source = format_main_module("const moduleQueue = [];", members);
+    let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
+    for method in
+        ["queueInModule", "queueInFirstTurn", "queueInLastTurn", "queueAmongMany", "queueInLeakedInstance"]
+    {
+        assert_eq!(call_method(&host, "a", method).await.unwrap_err().outcome, Outcome::Unknown, "{method}");
+        assert_eq!(call_method(&host, "a", "queueInField").await.unwrap_err().outcome, Outcome::NotApplied);
+    }
+}
+
+#[tokio::test]
+async fn a_retry_gets_the_error_that_ended_the_instance() {
+    let host = start_class(
+        "async run() {
+           this.append(1);
+           await scheduler.wait(1);
+           await this.ctx.blockConcurrencyWhile(async () => { throw new Error('declined'); });
+         }",
+    );
+    let error = call_with_key(&host, "run").await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::ApplicationError, Outcome::Unknown));
+    assert_eq!(call_with_key(&host, "run").await.unwrap_err(), error);
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]));
+}
+
+#[tokio::test]
+async fn a_constructor_whose_delete_matches_nothing_creates_no_entity() {
+    for statement in ["cleanUp()", "this.ctx.blockConcurrencyWhile(async () => cleanUp())"] {
+        let members = format!(
+            "constructor(ctx, env) {{ super(ctx, env); const cleanUp = () => this.clear(); {statement}; }}
+             clear() {{ this.sql.exec('DELETE FROM log'); }}"
+        );
+        for start_host in [start_class, start_durable_object] {
+            assert_eq!(call_with_key(&start_host(&members), "readLog").await.unwrap().sequence.0, 0);
+            assert_eq!(call_with_key(&start_host(&members), "clear").await.unwrap().sequence.0, 1);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! A hash of JSON that is the same whichever client has encoded the value. It ignores white space, the order of an
+//! object's members, escapes in strings, and the notation of numbers. These hashes are stored, so they must not change.
+
+use std::borrow::Cow;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Deeper JSON is hashed by its bytes.
+const MAX_DEPTH: usize = 256;
+
+/// Returns a hash of `first` followed by `second`.
+pub(crate) fn combine_hashes(first: u64, second: u64) -> u64 {
+    xxh3_64_with_seed(&second.to_le_bytes(), first)
+}
+
+fn hash_token(kind: u8, content: &[u8]) -> u64 {
+    xxh3_64_with_seed(content, kind.into())
+}
+
+/// Returns the length and the hash of the string that `json` starts with.
+fn hash_string(json: &str) -> Option<(usize, u64)> {
+    let (mut length, mut has_escape) = (1, false);
+    loop {
+        length += memchr::memchr2(b'"', b'\\', json.as_bytes().get(length..)?)? + 1;
+        if json.as_bytes()[length - 1] == b'"' {
+            break;
+        }
+        (length, has_escape) = (length + 1, true);
+    }
+    // A lone surrogate cannot be decoded.
+    let decoded = has_escape.then(|| serde_json::from_str::<String>(&json[..length]).ok()).flatten();
+    Some((length, hash_token(b'"', decoded.as_deref().unwrap_or(&json[1..length - 1]).as_bytes())))
+}
+
+/// Hashes the significant digits and the exponent. A conversion to `f64` would make different numbers equal.
+fn hash_number(text: &str) -> Option<u64> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, mantissa) = mantissa.strip_prefix('-').map_or((b'+', mantissa), |rest| (b'-', rest));
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits: Cow<'_, str> =
+        if fraction.is_empty() { integer.into() } else { [integer, fraction].concat().into() };
+    let trailing_zero_count = digits.len() - digits.trim_end_matches('0').len();
+    let exponent =
+        exponent.parse::<i64>().ok()?.checked_add(trailing_zero_count as i64 - fraction.len() as i64)?;
+    Some(match digits.trim_matches('0') {
+        "" => hash_token(b'0', &[]),
+        digits => combine_hashes(hash_token(sign, digits.as_bytes()), exponent as u64),
+    })
+}
+
+/// Removes one value from the start of `json`, together with the separators before it.
+fn take_value_hash(json: &mut &str, depth: usize) -> Option<u64> {
+    const SEPARATORS: [char; 6] = [' ', '\t', '\r', '\n', ',', ':'];
+    *json = json.trim_start_matches(SEPARATORS);
+    let first_byte = *json.as_bytes().first().filter(|_| depth < MAX_DEPTH)?;
+    let (length, hash) = match first_byte {
+        b'[' | b'{' => {
+            let mut hash = 0_u64;
+            *json = json[1..].trim_start_matches(SEPARATORS);
+            while !json.starts_with([']', '}']) {
+                let item_hash = take_value_hash(json, depth + 1)?;
+                hash = match first_byte {
+                    b'[' => combine_hashes(hash, item_hash),
+                    _ => hash.wrapping_add(combine_hashes(item_hash, take_value_hash(json, depth + 1)?)),
+                };
+                *json = json.trim_start_matches(SEPARATORS);
+            }
+            (1, hash_token(first_byte, &hash.to_le_bytes()))
+        }
+        b'"' => hash_string(json)?,
+        _ => {
+            let length =
+                json.find(|character| SEPARATORS.contains(&character) || matches!(character, ']' | '}'));
+            let text = Some(&json[..length.unwrap_or(json.len())]).filter(|text| !text.is_empty())?;
+            let number_hash = (!first_byte.is_ascii_alphabetic()).then(|| hash_number(text)).flatten();
+            (text.len(), number_hash.unwrap_or_else(|| hash_token(b'l', text.as_bytes())))
+        }
+    };
+    *json = &json[length..];
+    Some(hash)
+}
+
+/// `json` must be valid.
+pub(crate) fn hash_json_value(json: &str) -> u64 {
+    take_value_hash(&mut { json }, 0).unwrap_or_else(|| hash_token(b'r', json.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::hash_json_value;
+
+    #[test]
+    fn only_encodings_of_the_same_value_have_the_same_hash() {
+        let values: &[&[&str]] = &[
+            &[r#"[12,"Ada"]"#, "[ 12,\r\n\t\"Ada\" ]"],
+            &[r#"["Ada",12]"#],
+            &[r#"{"a":1,"b":[]}"#, r#"{ "b": [ ], "a": 1 }"#],
+            &[r#"{"a":[],"b":1}"#],
+            &[r#"["a",1,"b",[]]"#],
+            &[r#""é\"/😀""#, r#""\u00e9\"\/\ud83d\ude00""#],
+            &[r#""a b""#],
+            &[r#""ab""#],
+            &[r#""\ud800""#],
+            &["50", "50.0", "5e1", "0.5E+2", "500e-1"],
+            &[r#""50""#],
+            &["-50"],
+            &["5"],
+            &["0", "0.0", "-0", "0e5"],
+            &["0.00001", "1e-05"],
+            &["9007199254740993"],
+            &["9007199254740992"],
+            &["1e99999999999999999999"],
+            &["null"],
+            &["true"],
+            &["[]"],
+            &["{}"],
+            &["[[]]"],
+            &["[[1],2]"],
+            &["[[1,2]]"],
+        ];
+        let mut hashes = BTreeSet::new();
+        for encodings in values {
+            let expected = hash_json_value(encodings[0]);
+            assert!(encodings.iter().all(|json| hash_json_value(json) == expected), "{encodings:?}");
+            assert!(hashes.insert(expected), "{encodings:?}");
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! One row of `_pindb_results`.
+
+use bytes::Bytes;
+use pindb_protocol::Sequence;
+use pindb_storage::Session;
+use rusqlite::types::Value;
+
+use super::{Bucket, ERASED, FAILED, Fingerprint, Progress, STARTED, SUCCEEDED, expiry};
+use crate::responder::CallResult;
+use crate::{CallError, ErrorCode, Response};
+
+#[derive(Clone)]
+pub(crate) struct ResultRow {
+    pub(super) fingerprint: Fingerprint,
+    pub(super) sequence: i64,
+    /// Its type is significant (see [`expiry`]).
+    time: Value,
+    status: u8,
+    pub(super) body: Bytes,
+}
+
+impl ResultRow {
+    pub(super) fn new(
+        fingerprint: Fingerprint,
+        progress: Progress,
+        sequence: Sequence,
+        time_ms: u64,
+    ) -> Self {
+        let (status, body) = match progress {
+            Progress::Started => (STARTED, Bytes::new()),
+            Progress::Succeeded(body) => (SUCCEEDED, body),
+            Progress::Failed(message) => (FAILED, message.into()),
+        };
+        Self {
+            fingerprint,
+            sequence: sequence.0 as i64,
+            time: expiry::encode_time(time_ms).into(),
+            status,
+            body,
+        }
+    }
+
+    /// `row` has the columns `sequence`, `key_hash`, `key_check`, `request_hash`, `time`, `status` and `body`.
+    pub(super) fn decode(row: &rusqlite::Row<'_>) -> rusqlite::Result<Self> {
+        let (sequence, key_hash, key_check, request_hash, time, status, body): (
+            _,
+            i64,
+            i64,
+            _,
+            _,
+            _,
+            Vec<u8>,
+        ) = row.try_into()?;
+        let key_hash = u128::from(key_check as u64) << 64 | u128::from(key_hash as u64);
+        let fingerprint = Fingerprint::from_hashes(key_hash, request_hash);
+        Ok(Self { fingerprint, sequence, time, status, body: body.into() })
+    }
+
+    /// The result `null` holds no data, and stays.
+    pub(super) fn erase_result(&mut self) {
+        if !matches!(&*self.body, b"" | b"null") {
+            (self.status, self.body) = (ERASED, Bytes::new());
+        }
+    }
+
+    /// `bucket` is that of an earlier lookup in the same transaction.
+    pub(super) fn insert_into(&self, session: &Session, bucket: Option<Bucket>) -> rusqlite::Result<()> {
+        const INSERT: &str = "INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)";
+        let ([key_hash, key_check], request_hash) =
+            (self.fingerprint.split_key_hash(), self.fingerprint.request_hash);
+        let values = (self.sequence, key_hash, key_check, request_hash, &self.time, self.status, &*self.body);
+        let row_id = session.prepare_internal(INSERT)?.insert(values)?;
+        let bucket = bucket.filter(|bucket| bucket.was_read_for(key_hash as u32));
+        bucket.map_or_else(|| Bucket::read(session, key_hash as u32), Ok)?.insert_row_id(session, row_id)
+    }
+
+    /// Returns the answer for a retry.
+    pub(super) fn into_result(self) -> CallResult {
+        let message = match self.status {
+            SUCCEEDED => return Ok(Response { body: self.body, sequence: Sequence(self.sequence as u64) }),
+            FAILED => {
+                return Err(CallError::unknown(
+                    ErrorCode::ApplicationError,
+                    String::from_utf8_lossy(&self.body),
+                ));
+            }
+            ERASED => {
+                "the first call with this idempotency key has run, and a deletion, an import, a restore or \
+                 deleteAll() has since erased its result; use a new key to call again"
+            }
+            _ => {
+                "the first call with this idempotency key was interrupted after it had committed a part of its \
+                 work; check the entity's state, and use a new key to call again"
+            }
+        };
+        Err(CallError::unknown(ErrorCode::CallInterrupted, message))
+    }
+}

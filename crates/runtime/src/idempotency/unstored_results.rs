@@ -1,0 +1,56 @@
+//! The results and keys of a name that has no database.
+//!
+//! Storing the result of a read would create the entity, yet a late copy of that request could write once there are
+//! rows, and a retry could repeat what the call has left in the instance's memory. So results wait here, together with
+//! the keys of a deleted database, and the entity's first commit stores them.
+
+use hashlink::LinkedHashMap;
+
+use super::ResultRow;
+
+const MAX_TOTAL_BYTES: usize = 8 << 20;
+/// The memory of a row without its body.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct UnstoredResults {
+    rows: LinkedHashMap<u128, ResultRow>,
+    byte_count: usize,
+    /// When the latest rows were added.
+    pub update_time_ms: u64,
+}
+
+impl UnstoredResults {
+    pub const MAX_BODY_BYTES: usize = 1 << 20;
+    pub const MAX_ROW_COUNT: usize = MAX_TOTAL_BYTES / ROW_OVERHEAD_BYTES;
+
+    /// Past `MAX_TOTAL_BYTES`, the oldest rows are forgotten.
+    pub fn insert_row(&mut self, row: ResultRow) {
+        while self.is_full()
+            && let Some((_, oldest)) = self.rows.pop_front()
+        {
+            self.byte_count -= ROW_OVERHEAD_BYTES + oldest.body.len();
+        }
+        self.byte_count += ROW_OVERHEAD_BYTES + row.body.len();
+        if let Some(replaced) = self.rows.insert(row.fingerprint.key_hash, row) {
+            self.byte_count -= ROW_OVERHEAD_BYTES + replaced.body.len();
+        }
+    }
+
+    pub fn find_row(&self, key_hash: u128) -> Option<&ResultRow> {
+        self.rows.get(&key_hash)
+    }
+
+    /// Returns the oldest row first.
+    pub fn list_rows(&self) -> impl Iterator<Item = &ResultRow> {
+        self.rows.values()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_TOTAL_BYTES
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+}
