@@ -1,6 +1,8 @@
 //! The `pindb` command.
 
+use std::any::Any;
 use std::io::IsTerminal;
+use std::panic::AssertUnwindSafe;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -166,13 +168,21 @@ fn raise_file_descriptor_limit() {
     }
 }
 
+/// The exit code that shells report for a process that SIGPIPE has ended.
+const BROKEN_PIPE_EXIT_CODE: u8 = 141;
+
+fn is_broken_pipe_panic(payload: &(dyn Any + Send)) -> bool {
+    payload
+        .downcast_ref::<String>()
+        .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
+}
+
 /// `println!` panics once its reader has exited, as in `pindb status | head`. The command then unwinds without a
 /// message. Restoring SIGPIPE instead would skip its clean-up, and could also end it on a closed socket.
 fn silence_broken_pipe_panics() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        let message = panic.payload_as_str().unwrap_or_default();
-        if !message.starts_with("failed printing to stdout: Broken pipe") {
+        if !is_broken_pipe_panic(panic.payload()) {
             print_panic(panic);
         }
     }));
@@ -183,11 +193,13 @@ fn main() -> ExitCode {
     initialize_logging(command_line.log_format);
     raise_file_descriptor_limit();
     silence_broken_pipe_panics();
-    match run_command(command_line.command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
+    match std::panic::catch_unwind(AssertUnwindSafe(|| run_command(command_line.command))) {
+        Ok(Ok(())) => ExitCode::SUCCESS,
+        Ok(Err(error)) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
+        Err(payload) if is_broken_pipe_panic(&*payload) => BROKEN_PIPE_EXIT_CODE.into(),
+        Err(payload) => std::panic::resume_unwind(payload),
     }
 }

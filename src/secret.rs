@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 
+use anyhow::{Context, ensure};
 use pindb_client::{Method, encode_path_segment};
 use serde_json::{Value, json};
 
@@ -18,7 +19,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Set `env.NAME` to the text on standard input, without its final line break
+    /// Set `env.NAME` to the UTF-8 text on standard input, without its byte order mark and final line break
     Put { name: String },
     /// Remove a secret
     Delete { name: String },
@@ -45,10 +46,30 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_value() -> std::io::Result<String> {
+fn read_value() -> anyhow::Result<String> {
     if std::io::stdin().is_terminal() {
         eprintln!("Type the value, then Enter and Ctrl-D:");
     }
-    let text = std::io::read_to_string(std::io::stdin())?;
-    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text).into())
+    let text = std::io::read_to_string(std::io::stdin()).context("cannot read standard input as UTF-8")?;
+    parse_value(&text).map(String::from)
+}
+
+fn parse_value(text: &str) -> anyhow::Result<&str> {
+    ensure!(
+        !text.contains('\0'),
+        "standard input has a NUL character, as UTF-16 text has; expected UTF-8 text"
+    );
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_has_no_byte_order_mark_and_is_not_utf_16() {
+        assert_eq!(parse_value("\u{feff}key-1\r\n").unwrap(), "key-1");
+        assert!(parse_value("k\0e\0y\0").unwrap_err().to_string().contains("UTF-16"));
+    }
 }

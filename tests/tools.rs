@@ -125,3 +125,13 @@ async fn bench_stops_at_sigterm_while_its_cluster_starts() {
     assert!(message.contains("terminated"), "{message}");
     assert_eq!(count_logs(), 0);
 }
+
+#[tokio::test]
+async fn a_closed_standard_output_ends_a_command_as_sigpipe_does() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut command = pindb_test_support::create_command(&["init", "application"]);
+    command.current_dir(&directory).stdout(writer).stderr(Stdio::piped());
+    let output = command.spawn().unwrap().wait_with_output().await.unwrap();
+    assert_eq!((output.status.code(), &output.stderr[..]), (Some(141), &b""[..]));
+}

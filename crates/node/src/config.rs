@@ -14,6 +14,7 @@ use pindb_transport::MAX_MESSAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
+use crate::config_ranges::check_ranges;
 
 const MIN_SECRET_BYTES: usize = 16;
 const MIN_MEMORY_MIB: u64 = 256;
@@ -156,14 +157,12 @@ impl NodeConfig {
             "node.memory_mib",
             format!("expected 0 or at least {MIN_MEMORY_MIB}"),
         )?;
-        for (key, value) in [
-            ("http.max_connections", http.max_connections as u64),
-            ("http.read_timeout_ms", http.read_timeout_ms),
-            ("http.idle_timeout_ms", http.idle_timeout_ms),
-            ("http.default_timeout_ms", http.default_timeout_ms),
-        ] {
-            require(value > 0, key, "expected a positive number".into())?;
-        }
+        check_ranges(self)?;
+        require(
+            self.cluster.hot_entity_calls_per_second > 0.0,
+            "cluster.hot_entity_calls_per_second",
+            "expected a positive number".into(),
+        )?;
         for (site, round_trip_ms) in self.simulation.iter().flat_map(|simulation| &simulation.round_trip_ms) {
             let key = format!("simulation.round_trip_ms.{site}");
             require((0.0..=60_000.0).contains(round_trip_ms), &key, "expected 0 to 60000".into())?;

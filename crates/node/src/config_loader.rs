@@ -18,7 +18,8 @@ pub const SECRET_KEYS: [&str; 4] = [
 pub enum ConfigError {
     #[error("cannot read {}: {reason}", path.display())]
     File { path: PathBuf, reason: String },
-    #[error("the setting {0:?} is not of the form SECTION.KEY=VALUE")]
+    /// It holds only the setting's key, since the rest may be a secret.
+    #[error("the setting that starts with {0:?} is not of the form SECTION.KEY=VALUE")]
     Override(String),
     #[error("invalid setting {key}: {reason}")]
     Value { key: String, reason: String },
@@ -76,10 +77,20 @@ fn read_table(path: &Path) -> Result<Table, ConfigError> {
     })
 }
 
+/// Splits `assignment` after its key, without relying on the separator, which may be mistyped or missing.
+fn split_key(assignment: &str) -> (&str, &str) {
+    let is_key_character = |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
+    let key_length = match SECRET_KEYS.iter().find(|key| assignment.starts_with(**key)) {
+        Some(key) => key.len(),
+        None => assignment.find(|character| !is_key_character(character)).unwrap_or(assignment.len()),
+    };
+    assignment.split_at(key_length)
+}
+
 fn apply_override(mut table: &mut Table, defaults: &Value, assignment: &str) -> Result<(), ConfigError> {
-    let (path, text) = assignment.split_once('=').ok_or_else(|| ConfigError::Override(assignment.into()))?;
-    let (path, text) = (path.trim(), text.trim());
+    let (path, rest) = split_key(assignment.trim());
     let create_error = || ConfigError::Override(path.into());
+    let text = rest.trim_start().strip_prefix('=').ok_or_else(create_error)?.trim();
     let (sections, key) = path.rsplit_once('.').ok_or_else(create_error)?;
     for section in sections.split('.') {
         table = table
@@ -143,6 +154,36 @@ mod tests {
         assert!(
             load_text(FILE_TEXT, &["node.listen=0.0.0.0:1"]).unwrap_err().contains("node.advertise_host")
         );
+    }
+
+    #[test]
+    fn a_malformed_override_is_quoted_only_up_to_its_key() {
+        for key in SECRET_KEYS {
+            for rest in [":0123456789", " 0123456789", "0123456789", ".0123456789", ":0123456789=="] {
+                let message = load_text(FILE_TEXT, &[&format!("{key}{rest}")]).unwrap_err();
+                assert!(message.contains(key) && !message.contains("0123456789"), "{message}");
+            }
+        }
+        assert!(!load_text(FILE_TEXT, &["admin_token:0123456789"]).unwrap_err().contains("0123456789"));
+    }
+
+    #[test]
+    fn a_number_outside_its_range_is_refused() {
+        for assignment in [
+            "cluster.heartbeat_ms=9223372036854775807",
+            "cluster.heartbeat_ms=0",
+            "cluster.hot_entity_calls_per_second=nan",
+            "cluster.saturation_percent=101",
+            "host.max_response_mib=17592186044416",
+            "host.max_turn_cpu_ms=0",
+            "host.worker_threads=1000000",
+            "relay.protocol.max_unsynced_mib=0",
+            "archive.retention_seconds=9223372036854775807",
+        ] {
+            let message = load_text(FILE_TEXT, &[assignment]).unwrap_err();
+            assert!(message.contains(assignment.split_once('=').unwrap().0), "{message}");
+        }
+        load_text(FILE_TEXT, &["cluster.standby_hosts=0", "archive.retention_seconds=315360000"]).unwrap();
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod bucket_probe;
 mod cluster_version;
 mod config;
 mod config_loader;
+mod config_ranges;
 mod crash_handler;
 mod data_directory;
 mod disk_budget;

@@ -3,23 +3,60 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use super::{BundleError, read_text_file};
 
 const MANIFEST_FILE_NAME: &str = "pindb.toml";
 const SECRETS_FILE_NAME: &str = "secrets.toml";
 const FORMAT_VERSION: u32 = 1;
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Manifest {
     format_version: Option<u32>,
     pub main: PathBuf,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_variables")]
     pub vars: BTreeMap<String, serde_json::Value>,
     #[serde(default)]
     pub bindings: BTreeMap<String, String>,
+}
+
+fn deserialize_variables<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, serde_json::Value>, D::Error> {
+    convert_table("vars", toml::Table::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+fn convert_table<T: FromIterator<(String, serde_json::Value)>>(
+    key: &str,
+    table: toml::Table,
+) -> Result<T, String> {
+    let convert_entry =
+        |(name, value)| convert_value(&format!("{key}.{name}"), value).map(|value| (name, value));
+    table.into_iter().map(convert_entry).collect()
+}
+
+/// A date or time becomes its RFC 3339 text. A number that would not reach JavaScript unchanged is an error.
+fn convert_value(key: &str, value: toml::Value) -> Result<serde_json::Value, String> {
+    use toml::Value::{Array, Boolean, Datetime, Float, Integer, String, Table};
+    Ok(match value {
+        String(text) => text.into(),
+        Boolean(flag) => flag.into(),
+        Datetime(time) => time.to_string().into(),
+        Integer(number) if number.unsigned_abs() <= MAX_SAFE_INTEGER => number.into(),
+        Float(number) if number.is_finite() => number.into(),
+        Integer(_) | Float(_) => {
+            return Err(format!(
+                "{key} is {value}, which is not finite or not a safe integer; write it in quotes"
+            ));
+        }
+        Array(values) => {
+            values.into_iter().map(|value| convert_value(key, value)).collect::<Result<_, _>>()?
+        }
+        Table(table) => serde_json::Value::Object(convert_table(key, table)?),
+    })
 }
 
 impl Manifest {
@@ -57,4 +94,22 @@ pub fn load_development_secrets(
             "expected a line of the form NAME = \"value\"".to_owned(),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_variable_keeps_its_value_or_is_refused() {
+        let parse_variable = |text: &str| {
+            toml::from_str::<Manifest>(&format!("main = 'a.js'\n[vars]\nA = {text}"))
+                .map(|manifest| manifest.vars["A"].to_string())
+        };
+        assert_eq!(parse_variable("2020-03-01T10:00:00Z").unwrap(), r#""2020-03-01T10:00:00Z""#);
+        assert_eq!(parse_variable("[{ b = 2020-03-01 }, 1, 1.5]").unwrap(), r#"[{"b":"2020-03-01"},1,1.5]"#);
+        for text in ["inf", "[nan]", "9007199254740993"] {
+            assert!(parse_variable(text).unwrap_err().to_string().contains("vars.A is"), "{text}");
+        }
+    }
 }
