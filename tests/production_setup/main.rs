@@ -177,6 +177,26 @@ async fn cluster_secret_is_rotated_one_node_at_a_time() {
     let (old_secret, new_secret) = (old_secret.as_str(), "0123456789abcdef0123456789abcdef");
     let mut event_count = 0;
     for (primary, secondary) in [(old_secret, new_secret), (new_secret, old_secret), (new_secret, "")] {
+        // Neither a mistyped secret in step 2, nor a node that still has step 1, changes what the others need.
+        let stray_secrets = match (primary == new_secret, secondary.is_empty()) {
+            (true, false) => Some((&new_secret[1..], old_secret)),
+            (true, true) => Some((old_secret, new_secret)),
+            _ => None,
+        };
+        if let Some((stray_primary, stray_secondary)) = stray_secrets {
+            nodes[3].0.kill().await.unwrap();
+            let mut command = create_node_command(directory, "first/node.toml", "d");
+            command.env("PINDB_SECURITY__CLUSTER_SECRET", stray_primary);
+            command.env("PINDB_SECURITY__SECONDARY_CLUSTER_SECRET", stray_secondary);
+            let mut process = spawn_node(command).await.0;
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            process.kill().await.unwrap();
+            if secondary.is_empty() {
+                let output = run_command(&mut create_node_command(directory, "old.toml", "e"), "").await;
+                output.expect_failure("another security.cluster_secret");
+            }
+            nodes[3] = start_node(directory, "d").await;
+        }
         config["security"] = toml::toml! {
             cluster_secret = primary
             secondary_cluster_secret = secondary

@@ -202,6 +202,10 @@ impl CallRouter {
         let Some(runtime) = &self.runtime else {
             return Err(create_not_owner_error(&request.key));
         };
+        if request.call_depth == 0 && self.deployments.held_classes.is_active() {
+            let deadline = self.compute_deadline(request.timeout_ms);
+            Box::pin(self.deployments.held_classes.wait_for_release(request.key.class(), deadline)).await?;
+        }
         let deployment_id = self.deployments.get_loaded_id();
         match runtime.execute(request.clone()).await {
             // The entity's previous owner may have had a deployment that this host has not loaded yet.

@@ -12,27 +12,33 @@ use pindb_javascript::{Bundle, JavaScriptConfig, load_application};
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime, validate_migrations};
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::class_hold::HeldClasses;
+pub(crate) use self::class_hold::HoldClasses;
 use self::compatibility::hash_classes;
+use self::loading::LoadState;
+pub(crate) use self::loading::follow_other_hosts;
 use self::migration_history::MigrationHistory;
-use self::rollback::find_rollback_target;
+use self::rollback::select_rollback_target;
 use crate::SecurityConfig;
 use crate::node::Node;
 use crate::shared_manifest::{SharedManifest, convert_read_error};
 
+mod class_hold;
 mod compatibility;
+mod loading;
 mod migration_history;
 mod rollback;
+mod secret_changes;
 
 const MAX_HISTORY_LENGTH: usize = 100;
-const MAX_SECRET_COUNT: usize = 256;
-const MAX_SECRET_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct DeploymentManifest {
     /// Rises with each deployment and each change of a secret.
-    version: u64,
+    pub version: u64,
     /// The most recent deployments. The last is the current one.
     pub deployments: Vec<Deployment>,
     /// Values encrypted with the cluster secret, by name.
@@ -59,6 +65,12 @@ pub(crate) struct Deployment {
     pub rollback_to: Option<u64>,
 }
 
+pub(crate) enum BundleSource {
+    Upload(Bytes),
+    /// The id of an earlier deployment. Without one, each rollback goes one bundle further back.
+    Rollback(Option<u64>),
+}
+
 pub struct Deployments {
     context: NodeContext,
     archive: Archive,
@@ -68,8 +80,10 @@ pub struct Deployments {
     javascript_config: JavaScriptConfig,
     security: SecurityConfig,
     scratch_directory: PathBuf,
-    /// The manifest version that was loaded last. The lock orders concurrent loads.
-    loaded_version: tokio::sync::Mutex<u64>,
+    /// Keeps concurrent loads from compiling one bundle twice.
+    load_lock: tokio::sync::Mutex<()>,
+    load_state: watch::Sender<LoadState>,
+    pub(crate) held_classes: HeldClasses,
     /// 0 until a deployment is loaded.
     loaded_id: AtomicU64,
     /// The classes of the loaded application, if there is one. A node without the host role knows them too.
@@ -109,7 +123,9 @@ impl Deployments {
             javascript_config,
             security,
             scratch_directory,
-            loaded_version: Default::default(),
+            load_lock: Default::default(),
+            load_state: Default::default(),
+            held_classes: Default::default(),
             loaded_id: AtomicU64::new(0),
             class_names: class_names.into(),
         }
@@ -133,7 +149,8 @@ impl Deployments {
 
     /// Loads the current deployment, and fails with a retryable error unless its id is `deployment_id`.
     pub async fn confirm_current(&self, deployment_id: u64, deadline: Instant) -> Result<(), CallError> {
-        match tokio::time::timeout_at(deadline, self.load_current()).await {
+        let load = async { self.apply_manifest(self.read_manifest().await?, None).await };
+        match tokio::time::timeout_at(deadline, load).await {
             Ok(Ok(_)) if self.get_loaded_id() == deployment_id => Ok(()),
             Ok(Err(error)) => Err(error),
             _ => Err(CallError::not_applied(
@@ -149,135 +166,77 @@ impl Deployments {
         SharedManifest::Deployments.read_body(&self.archive).await
     }
 
-    /// Switches this node to the current deployment, and returns the manifest's version.
-    pub async fn load_current(&self) -> Result<u64, CallError> {
-        let manifest = self.read_manifest().await?;
-        let mut loaded_version = self.loaded_version.lock().await;
-        if manifest.version > *loaded_version
-            && !self.is_native
-            && let Some(deployment) = manifest.deployments.last()
-        {
-            if let Some(runtime) = &self.runtime {
-                let bundle_json = self.fetch_bundle(deployment).await?;
-                let application = self.load_bundle(bundle_json, &manifest).await?;
-                let history = manifest.migration_history.unwrap_or_default();
-                runtime.set_edited_application(application, |class| history.get_replaced_hashes(class));
-            }
-            *self.class_names.write() = Some(deployment.classes.keys().cloned().collect());
-            self.loaded_id.store(deployment.id, Ordering::Release);
-            tracing::info!(deployment_id = deployment.id, "loaded the application");
-        }
-        *loaded_version = manifest.version.max(*loaded_version);
-        Ok(*loaded_version)
-    }
-
     /// Validates a bundle by loading it, then makes it the current deployment. `is_forced` accepts conflicts with
     /// existing entities.
     pub(crate) async fn create_deployment(
         &self,
         node: &Node,
-        bundle_json: Bytes,
-        rollback_to: Option<u64>,
+        source: BundleSource,
         is_forced: bool,
     ) -> Result<Deployment, CallError> {
         if self.is_native {
             return Err(reject_request("this node runs an application that is compiled into its binary"));
         }
-        let application = self.load_bundle(bundle_json.clone(), &self.read_manifest().await?).await?;
-        let class_migrations = hash_classes(&*application);
-        let classes = class_migrations.iter().map(|(class, hashes)| (class.clone(), hashes.len())).collect();
-        let scratch_directory = self.scratch_directory.clone();
-        self.context
-            .tasks
-            .run_blocking(move || validate_migrations(&*application, &scratch_directory))
-            .await?;
-        let bundle_hash = hex::encode(digest(&SHA256, &bundle_json));
-        let time_ms = self.context.environment.get_wall_time_ms();
-        let mut deployment = Deployment { id: 0, time_ms, bundle_hash, classes, rollback_to };
+        // A concurrent change can alter the target of a rollback, the secrets and the conflicts.
         loop {
-            let checked_manifest = self.read_manifest().await?;
-            let history =
-                self.check_compatibility(node, &checked_manifest, &class_migrations, is_forced).await?;
-            let bundle_path = get_bundle_path(&deployment.bundle_hash);
-            self.archive.put_object(&bundle_path, bundle_json.clone()).await.map_err(convert_read_error)?;
-            deployment.id = checked_manifest.get_next_id();
-            let append_deployment = |manifest: &mut DeploymentManifest| {
-                if manifest.get_next_id() != deployment.id {
-                    return Err(CallError::not_applied(
-                        ErrorCode::AlreadyExists,
-                        "a concurrent deployment has this id",
-                    ));
+            let manifest = self.read_manifest().await?;
+            let (bundle_json, rollback_to) = match &source {
+                BundleSource::Upload(bundle_json) => (bundle_json.clone(), None),
+                BundleSource::Rollback(id) => {
+                    let target = select_rollback_target(&manifest.deployments, *id)?;
+                    (self.fetch_bundle(target).await?, Some(target.id))
                 }
-                manifest.migration_history = Some(history.clone());
-                manifest.deployments.push(deployment.clone());
-                manifest.deployments.drain(..manifest.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
-                Ok(())
             };
-            match self.update_manifest(append_deployment).await {
-                // The bundle must be checked against the concurrent deployment too.
-                Err(error) if error.code == ErrorCode::AlreadyExists => {}
-                result => return result.map(|()| deployment),
+            let application = self.load_bundle(bundle_json.clone(), &manifest).await?;
+            let class_migrations = hash_classes(&*application);
+            let scratch_directory = self.scratch_directory.clone();
+            let validate = move || validate_migrations(&*application, &scratch_directory);
+            self.context.tasks.run_blocking(validate).await?;
+            let history = self.check_compatibility(node, &manifest, &class_migrations, is_forced).await?;
+            let deployment = Deployment {
+                id: manifest.get_next_id(),
+                time_ms: self.context.environment.get_wall_time_ms(),
+                bundle_hash: hex::encode(digest(&SHA256, &bundle_json)),
+                classes: class_migrations.into_iter().map(|(class, hashes)| (class, hashes.len())).collect(),
+                rollback_to,
+            };
+            let bundle_path = get_bundle_path(&deployment.bundle_hash);
+            self.archive.put_object(&bundle_path, bundle_json).await.map_err(convert_read_error)?;
+            let append_deployment = |current: &mut DeploymentManifest| {
+                current.migration_history = Some(history.clone());
+                current.deployments.push(deployment.clone());
+                current.deployments.drain(..current.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
+            };
+            if self.try_update_manifest(manifest.version, append_deployment).await? {
+                return Ok(deployment);
             }
         }
     }
 
-    /// Deploys the code of deployment `id` again. Without an `id`, each rollback goes one bundle further back.
-    pub(crate) async fn roll_back(
+    /// Returns false, and changes nothing, unless the manifest still has `checked_version`.
+    async fn try_update_manifest(
         &self,
-        node: &Node,
-        id: Option<u64>,
-        is_forced: bool,
-    ) -> Result<Deployment, CallError> {
-        let history = self.read_manifest().await?.deployments;
-        let target = match id {
-            Some(id) => history.iter().find(|deployment| deployment.id == id),
-            None => find_rollback_target(&history),
-        };
-        let Some(target) = target else {
-            let message = match id {
-                Some(_) => "the history has no such deployment",
-                None => "the history has no earlier bundle that was not rolled back; name a deployment's id",
-            };
-            return Err(CallError::not_applied(ErrorCode::NotFound, message));
-        };
-        self.create_deployment(node, self.fetch_bundle(target).await?, Some(target.id), is_forced).await
-    }
-
-    pub async fn set_secret(&self, name: &str, value: &str) -> Result<(), CallError> {
-        if !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
-            return Err(reject_request("a secret's name can have only letters, digits and '_'"));
-        }
-        self.update_manifest(|manifest| {
-            manifest.secrets.insert(name.into(), self.security.cluster_secret.encrypt_text(name, value));
-            if name.len() + value.len() > MAX_SECRET_BYTES || manifest.secrets.len() > MAX_SECRET_COUNT {
-                let message =
-                    format!("the limit is {MAX_SECRET_COUNT} secrets of {MAX_SECRET_BYTES} bytes each");
-                return Err(CallError::not_applied(ErrorCode::TooLarge, message));
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    pub async fn delete_secret(&self, name: &str) -> Result<(), CallError> {
-        let create_error =
-            || CallError::not_applied(ErrorCode::NotFound, format!("no secret is named {name:?}"));
-        self.update_manifest(|manifest| manifest.secrets.remove(name).map(drop).ok_or_else(create_error))
-            .await
-    }
-
-    async fn update_manifest(
-        &self,
-        mut change: impl FnMut(&mut DeploymentManifest) -> Result<(), CallError>,
-    ) -> Result<(), CallError> {
+        checked_version: u64,
+        change: impl Fn(&mut DeploymentManifest),
+    ) -> Result<bool, CallError> {
         let change = |manifest: &mut DeploymentManifest| {
+            if manifest.version != checked_version {
+                return Err(CallError::not_applied(ErrorCode::AlreadyExists, "the manifest has changed"));
+            }
             manifest.version += 1;
-            change(manifest)
+            change(manifest);
+            Ok(())
         };
-        SharedManifest::Deployments.update_body(&self.archive, change).await.map(drop)
+        match SharedManifest::Deployments.update_body(&self.archive, change).await {
+            Err(error) if error.code == ErrorCode::AlreadyExists => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     async fn fetch_bundle(&self, deployment: &Deployment) -> Result<Bytes, CallError> {
+        if let Some(bundle_json) = self.get_cached_bundle(Some(deployment)) {
+            return Ok(bundle_json);
+        }
         let path = get_bundle_path(&deployment.bundle_hash);
         let bundle_json = self.archive.get_object(&path).await.map_err(convert_read_error)?;
         if hex::encode(digest(&SHA256, &bundle_json)) != deployment.bundle_hash {

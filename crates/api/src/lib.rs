@@ -34,8 +34,10 @@ pub use metric_history::ActivitySample;
 pub use node::{FaultReloader, Node, NodeOptions};
 pub use owner_proxy::OwnerProxy;
 pub use process_metrics::{install_recorder, read_cpu_seconds, read_resident_bytes};
-pub use quarantine::load_quarantine;
 pub use routes::ClusterActivity;
 pub use secrets::Secret;
-pub use stored_settings::{delete_all_secrets, find_bundle_problems, has_secrets, reencrypt_secrets};
+pub use shared_manifest::SharedManifest;
+pub use stored_settings::{
+    IDENTITY_PATH, delete_all_secrets, find_bundle_problems, has_secrets, reencrypt_secrets,
+};
 pub use tokens::{Permissions, Scope, TokenCache, create_token, revoke_all_tokens};

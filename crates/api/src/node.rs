@@ -8,14 +8,15 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use pindb_archive::Archive;
 use pindb_cluster::Cluster;
 use pindb_flow_control::MemoryBudget;
-use pindb_runtime::Runtime;
+use pindb_runtime::{CallError, Runtime};
 use pindb_transport::NodeContext;
 
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
+use crate::deployments::{HoldClasses, follow_other_hosts};
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
-use crate::shared_manifest::SharedManifest;
+use crate::shared_manifest::{LoadedManifests, SharedManifest, start_propagation};
 use crate::{Deployments, HttpConfig, OwnerProxy, TokenCache, routes};
 
 /// Reads the fault file of a local cluster's node again.
@@ -49,6 +50,7 @@ pub struct Node {
     pub(crate) owner_proxy: OwnerProxy,
     pub(crate) deployments: Arc<Deployments>,
     pub(crate) tokens: TokenCache,
+    pub(crate) loaded_manifests: LoadedManifests,
     pub(crate) query_handlers: QueryHandlers,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) metrics: PrometheusHandle,
@@ -95,6 +97,7 @@ impl Node {
             router,
             deployments,
             tokens,
+            loaded_manifests: LoadedManifests::default(),
             query_handlers: QueryHandlers::default(),
             memory,
             metrics,
@@ -104,14 +107,18 @@ impl Node {
             is_shutting_down: AtomicBool::new(false),
         });
         let routes = routes::create_router(&node);
-        node.register_query::<SharedManifest>();
+        start_propagation(&node);
+        node.register_query::<HoldClasses>();
         node.register_query::<HostLagQuery>();
         node.register_query::<ClusterLagQuery>();
         node.serve_queries();
         node.context.tasks.spawn(record_samples(node.clone()));
-        for manifest in [SharedManifest::Deployments, SharedManifest::Tokens, SharedManifest::Quarantine] {
-            node.context.tasks.spawn(manifest.follow_changes(node.clone()));
-        }
+        node.context.tasks.spawn(follow_other_hosts(node.clone()));
         (node, routes)
+    }
+
+    pub async fn reload_manifests(&self) -> Result<(), CallError> {
+        SharedManifest::load_all(&self.archive, &self.deployments, &self.tokens, self.runtime.as_deref())
+            .await
     }
 }

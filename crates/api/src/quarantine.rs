@@ -18,7 +18,7 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct QuarantineManifest {
-    version: u64,
+    pub version: u64,
     pub entities: Vec<CrashedEntity>,
 }
 
@@ -46,14 +46,13 @@ impl CrashedEntity {
     }
 }
 
-/// Applies the stored quarantine to `runtime`, and returns the manifest's version.
-pub async fn load_quarantine(archive: &Archive, runtime: Option<&Runtime>) -> Result<u64, CallError> {
-    let QuarantineManifest { version, entities } = Quarantine.read_body(archive).await?;
-    if let Some(runtime) = runtime {
-        let levels = entities.iter().filter_map(|entity| Some((entity.key.clone(), entity.get_level()?)));
-        runtime.set_quarantine(QuarantineList { version, levels: levels.collect() });
+impl QuarantineManifest {
+    pub fn apply_to(&self, runtime: Option<&Runtime>) {
+        let Some(runtime) = runtime else { return };
+        let levels =
+            self.entities.iter().filter_map(|entity| Some((entity.key.clone(), entity.get_level()?)));
+        runtime.set_quarantine(QuarantineList { version: self.version, levels: levels.collect() });
     }
-    Ok(version)
 }
 
 /// Deletes the recorded crashes of `key`.

@@ -11,6 +11,25 @@ use crate::deployments::{DeploymentManifest, get_bundle_path};
 use crate::secrets::Secret;
 use crate::shared_manifest::{SharedManifest, convert_read_error};
 
+pub const IDENTITY_PATH: &str = "identity";
+
+/// The cluster secret that every node has. During a rotation it can be this node's secondary one.
+pub(crate) async fn select_bucket_secret<'a>(
+    archive: &Archive,
+    security: &'a SecurityConfig,
+) -> Result<&'a Secret, CallError> {
+    #[derive(serde::Deserialize)]
+    struct Identity {
+        secret_fingerprint: String,
+    }
+    let Some(secondary) = security.get_secondary_secret() else { return Ok(&security.cluster_secret) };
+    let identity: Option<Identity> =
+        archive.read_manifest(IDENTITY_PATH).await.map_err(convert_read_error)?;
+    let is_secondary =
+        identity.is_some_and(|identity| identity.secret_fingerprint == secondary.compute_fingerprint());
+    Ok(if is_secondary { secondary } else { &security.cluster_secret })
+}
+
 /// Encrypts every application secret with `new_secret`. The version stays, because no value changes.
 pub async fn reencrypt_secrets(
     archive: &Archive,

@@ -1,6 +1,7 @@
 //! Bearer tokens and their permissions. The bucket holds only each token's SHA-256 hash.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use pindb_archive::Archive;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cache::Grant;
 pub use self::cache::TokenCache;
 use crate::Secret;
+use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 
 mod cache;
@@ -132,8 +134,8 @@ impl Permissions {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct TokenManifest {
-    version: u64,
+pub(crate) struct TokenManifest {
+    pub version: u64,
     /// Keyed by the token's name.
     tokens: BTreeMap<String, StoredToken>,
 }
@@ -151,8 +153,9 @@ fn compute_hash(token: &str) -> TokenHash {
     digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
-pub(crate) async fn list_tokens(archive: &Archive) -> Result<BTreeMap<String, Permissions>, CallError> {
-    let manifest: TokenManifest = SharedManifest::Tokens.read_body(archive).await?;
+pub(crate) async fn list_tokens(node: &Arc<Node>) -> Result<BTreeMap<String, Permissions>, CallError> {
+    let manifest: TokenManifest = SharedManifest::Tokens.read_body(&node.archive).await?;
+    SharedManifest::Tokens.propagate_if_unpublished(node, manifest.version).await?;
     Ok(manifest.tokens.into_iter().map(|(name, token)| (name, token.permissions)).collect())
 }
 

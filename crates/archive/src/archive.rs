@@ -17,6 +17,7 @@ use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
+use crate::store::version_records::VersionBounds;
 
 const DECODE_THREAD_COUNT: usize = 4;
 pub(crate) const CONCURRENT_CHECKPOINTS: u32 = 3;
@@ -60,6 +61,7 @@ pub(crate) struct SharedState {
     pub hedge_credit: HedgeCredit,
     pub request_permits: Semaphore,
     pub manifests: ManifestCache,
+    pub version_bounds: VersionBounds,
     /// Only a backup or a fork sets one.
     pub write_fence: parking_lot::Mutex<Option<WriteFence>>,
     pub logs: LogRegistry,
@@ -115,6 +117,7 @@ impl Archive {
             hedge_credit: HedgeCredit::default(),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             manifests: ManifestCache::default(),
+            version_bounds: VersionBounds::default(),
             write_fence: Default::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),

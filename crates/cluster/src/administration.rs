@@ -14,7 +14,7 @@ use crate::membership::registration::{Registration, format_registration_path, li
 use crate::messages::{Ping, SetDrained, send_request};
 use crate::node_record::{NodeRecord, NodeState};
 
-const PINS_PATH: &str = "cluster/pins";
+pub const PINS_PATH: &str = "cluster/pins";
 /// Every node holds the list, and every change sends all of it.
 const MAX_PINS: usize = 2_000;
 const MAX_CONCURRENT_READS: usize = 64;
@@ -140,7 +140,7 @@ impl Cluster {
             update(&mut registration);
             Ok::<_, AdministrationError>(registration)
         };
-        match self.archive.update_manifest(&format_registration_path(node_id), change).await {
+        match self.archive.update_checked_manifest(&format_registration_path(node_id), None, change).await {
             Err(UpdateError::Archive(ArchiveError::NotFound(_))) => {
                 Err(AdministrationError::UnknownNode(node_id.clone()))
             }
@@ -164,7 +164,6 @@ impl Cluster {
             Some(PinTarget::Site(site)) => return Err(AdministrationError::SiteUnavailable(site)),
             None => {}
         }
-        self.archive.create_manifest(PINS_PATH, PinList::default()).await?;
         let change = |current: &PinList| {
             let others = current.pins.iter().filter(|(pinned, _)| pinned != key).cloned();
             let pins: Vec<_> = others.chain(target.clone().map(|target| (key.clone(), target))).collect();
@@ -173,7 +172,7 @@ impl Cluster {
             }
             Ok(PinList { version: current.version + 1, pins })
         };
-        let pins = self.archive.update_manifest(PINS_PATH, change).await?;
+        let pins = self.archive.update_checked_manifest(PINS_PATH, Some(PinList::default()), change).await?;
         self.membership.publish_facts(vec![Fact::Pins(Arc::new(pins))]);
         Ok(())
     }
@@ -195,7 +194,7 @@ impl Cluster {
     }
 
     pub(crate) async fn load_pins(&self) -> Result<(), ArchiveError> {
-        let pins: Option<Arc<PinList>> = self.archive.read_manifest(PINS_PATH).await?;
+        let pins: Option<Arc<PinList>> = self.archive.read_checked_manifest(PINS_PATH).await?;
         self.membership.apply_facts(pins.map(Fact::Pins).into_iter().collect());
         Ok(())
     }

@@ -13,13 +13,14 @@ use tokio::sync::watch;
 
 use crate::clock::{ClusterClock, synchronize_clock};
 use crate::config::ClusterConfig;
+use crate::drain_state::DrainReasons;
 use crate::fact::Fact;
 use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
 use crate::groups::{initialize_group, load_groups};
 use crate::membership::acceptance::{accept_remaining_nodes, request_missing_vouchers};
 use crate::membership::registration::{monitor_registration, register_node};
 use crate::membership::{Membership, run_membership};
-use crate::node_record::{NodeDescription, NodeRecord, NodeState, Role};
+use crate::node_record::{NodeDescription, NodeRecord, Role};
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
 use crate::ownership::reclaim::{PreviousOwnership, follow_previous_partitions};
@@ -65,6 +66,7 @@ pub struct Cluster {
     pub(crate) recent_lookups: RecentLookups,
     pub(crate) route_waiters: RouteWaiters,
     pub(crate) is_shutting_down: AtomicBool,
+    pub(crate) drain_reasons: Mutex<DrainReasons>,
 }
 
 impl Cluster {
@@ -87,6 +89,7 @@ impl Cluster {
             recent_lookups: RecentLookups::default(),
             route_waiters: RouteWaiters::default(),
             is_shutting_down: AtomicBool::new(false),
+            drain_reasons: Mutex::default(),
         });
         register_service(&cluster);
         cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay));
@@ -108,11 +111,12 @@ impl Cluster {
         if registration.is_removed {
             return membership.mark_superseded();
         }
+        self.drain_reasons.lock().is_drained_by_operator = registration.is_drained;
         membership.set_own_record(NodeRecord {
             instance: instance.clone(),
             incarnation: registration.incarnation,
             version: 0,
-            state: if registration.is_drained { NodeState::Draining } else { NodeState::Active },
+            state: self.drain_reasons.lock().get_state(),
             site: site.clone(),
             is_host: host.is_some() && description.roles.contains(&Role::Host),
             is_relay: relay.is_some() && description.roles.contains(&Role::Relay),
@@ -123,6 +127,7 @@ impl Cluster {
             log_id: None,
             relays: Vec::new(),
         });
+        self.update_drain_reasons(|_| {});
         tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         tasks.spawn(accept_remaining_nodes(membership.clone()));
@@ -161,8 +166,10 @@ impl Cluster {
             while membership.get_coordinator().is_err() {
                 tokio::time::sleep(membership.config.get_node_timeout()).await;
             }
-            let load = || futures::future::try_join(load_groups(self), self.load_pins());
-            retry_until_success(membership, "load the placement groups and pins", load).await;
+            futures::join!(
+                retry_until_success(membership, "load the placement groups", || load_groups(self)),
+                retry_until_success(membership, "load the pins", || self.load_pins()),
+            );
             membership.sleep_with_jitter(RELOAD_INTERVAL).await;
         }
     }
@@ -174,6 +181,17 @@ impl Cluster {
         if let Some(owned) = self.owned_log.write().take() {
             owned.discard_partitions();
         }
+    }
+
+    /// Returns once the bucket names this process as its node's latest.
+    pub async fn wait_until_registered(&self) {
+        let is_registered = |directory: &crate::directory::Directory| {
+            directory
+                .get_node(self.membership.node_id())
+                .filter(|entry| entry.record.instance == self.membership.context.instance)
+                .map(drop)
+        };
+        self.membership.wait_for_directory(is_registered).await;
     }
 
     /// Returns once another process has registered this node's id, or an operator has removed the node.

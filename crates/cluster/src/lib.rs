@@ -9,6 +9,7 @@ mod clock;
 mod cluster;
 mod config;
 mod directory;
+mod drain_state;
 mod fact;
 mod failover;
 mod groups;
@@ -29,6 +30,7 @@ mod status;
 mod versions;
 
 pub use administration::AdministrationError;
+pub use administration::PINS_PATH;
 pub use client_routes::ClientRoute;
 pub use clock::ClusterClock;
 pub use cluster::{Cluster, ClusterOptions};
@@ -38,6 +40,7 @@ pub use groups::{list_missing_manifests, list_placement_groups};
 pub use membership::acceptance::{
     create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
 };
+pub use membership::registration::{format_registration_path, is_node_removed};
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use routing::{Route, RouteError};

@@ -13,7 +13,6 @@ use crate::failover::add_suspicion;
 use crate::membership::Membership;
 use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
-use crate::node_record::NodeState;
 use crate::ownership::claim::start_claims;
 use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
 use crate::placement::capacity::{get_spare_cores, handle_reservation};
@@ -177,12 +176,7 @@ fn handle_request(
             send_reply::<messages::Donate>(responder, ());
         })),
         Request::SetDrained(request) => {
-            let state = if request.is_drained { NodeState::Draining } else { NodeState::Active };
-            membership.update_own_record(|record| {
-                if !cluster.is_shutting_down() {
-                    record.state = state;
-                }
-            });
+            cluster.update_drain_reasons(|reasons| reasons.is_drained_by_operator = request.is_drained);
             send_reply::<messages::SetDrained>(responder, membership.get_own_record());
         }
         Request::Suspect(request) => {

@@ -1,12 +1,15 @@
 //! The protocol versions of a cluster's nodes, which differ during a rolling upgrade.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_archive::ArchiveError;
-use pindb_protocol::{NodeId, NodeInstance, ProtocolVersion};
+use pindb_archive::{ArchiveError, UpdateError};
+use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
 
 use crate::Cluster;
+use crate::fact::Fact;
 use crate::membership::registration::{Registration, format_registration_path, list_registered_nodes};
-use crate::node_record::NodeState;
+use crate::node_record::{NodeRecord, NodeState};
 
 const CONCURRENT_READS: usize = 16;
 
@@ -24,17 +27,70 @@ impl Cluster {
             .unwrap_or_default()
     }
 
-    /// Whether every node in the directory is past the cluster's version, and this node is the one to record that.
-    pub fn should_raise_cluster_version(&self) -> bool {
-        let (directory, peers) =
-            (self.membership.read_directory(), self.membership.context.network.accepted_peers());
+    /// Selects one node for a task that several may do without harm.
+    pub fn is_first_running_node(&self) -> bool {
+        let directory = self.membership.read_directory();
         let first_running = directory.iter_nodes().find(|entry| entry.get_state().is_running());
         first_running.is_some_and(|entry| entry.record.node_id() == self.membership.node_id())
+    }
+
+    /// Whether every node in the directory is past the cluster's version, and this node is the one to record that.
+    pub fn should_raise_cluster_version(&self) -> bool {
+        let is_first = self.is_first_running_node();
+        let (directory, peers) =
+            (self.membership.read_directory(), self.membership.context.network.accepted_peers());
+        is_first
             && directory.site_view().is_complete
             && directory.iter_nodes().all(|entry| {
                 entry.record.state == NodeState::Removed
                     || peers.get_version(entry.record.instance.boot_id) > Some(peers.get_cluster_version())
             })
+    }
+
+    /// Ends the processes of earlier builds that passed their start-up check before the cluster's version rose, but
+    /// registered after it. Such a process exits once its registration has another boot id. Never returns.
+    pub async fn supersede_outdated_processes(&self) {
+        let peers = self.membership.context.network.accepted_peers();
+        let is_outdated = |instance: &&NodeInstance| {
+            peers.get_version(instance.boot_id).is_some_and(|version| version < peers.get_cluster_version())
+        };
+        loop {
+            tokio::time::sleep(self.membership.config.get_node_timeout()).await;
+            let mut instances = peers.take_outdated_peers();
+            if self.membership.get_coordinator().is_ok() {
+                let directory = self.membership.read_directory();
+                let running = directory.iter_nodes().filter(|entry| entry.get_state().is_running());
+                instances.extend(running.map(|entry| &entry.record.instance).filter(is_outdated).cloned());
+            }
+            for instance in instances {
+                if let Err(error) = self.supersede_process(&instance).await {
+                    tracing::warn!(node = %instance.node_id, %error, "cannot stop a process of an earlier build");
+                }
+            }
+        }
+    }
+
+    async fn supersede_process(&self, instance: &NodeInstance) -> Result<(), ArchiveError> {
+        let replace_boot_id = |current: &Registration| {
+            let mut registration = current.clone();
+            (registration.boot_id, registration.incarnation) = (BootId(0), current.incarnation + 1);
+            if current.boot_id == instance.boot_id { Ok(registration) } else { Err(()) }
+        };
+        let path = format_registration_path(&instance.node_id);
+        let incarnation = match self.archive.update_manifest(&path, replace_boot_id).await {
+            Ok(registration) => registration.incarnation,
+            Err(UpdateError::Rejected(()) | UpdateError::Archive(ArchiveError::NotFound(_))) => return Ok(()),
+            Err(UpdateError::Archive(error)) => return Err(error),
+        };
+        tracing::warn!(node = %instance.node_id, "stopping a process whose build is older than the cluster's version");
+        let record =
+            self.membership.read_directory().get_node(&instance.node_id).map(|entry| entry.record.clone());
+        if let Some(record) = record {
+            let record =
+                NodeRecord { incarnation, state: NodeState::Stopped, ..Arc::unwrap_or_clone(record) };
+            self.membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
+        }
+        Ok(())
     }
 
     /// Reads the lowest version among the latest processes of the registered nodes, running or not.

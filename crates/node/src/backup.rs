@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
-use pindb_api::find_bundle_problems;
+use pindb_api::{SharedManifest, find_bundle_problems};
 use pindb_archive::{Archive, VerificationReport};
-use pindb_cluster::{list_missing_manifests, list_placement_groups};
+use pindb_cluster::{PINS_PATH, list_missing_manifests, list_placement_groups};
 use pindb_protocol::PlacementGroup;
+use pindb_replication::DECISIONS_PATH;
+use serde::de::IgnoredAny;
 
 use crate::SecurityConfig;
 use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
@@ -15,8 +17,19 @@ use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
 /// Each pass copies less than the one before, so the cluster changes less during it.
 const MAX_COPY_PASSES: usize = 4;
 
-/// The manifests that the verification of partitions may not read.
-const MANIFEST_PATHS: [&str; 5] = [IDENTITY_PATH, "tokens", "quarantine", "cluster/pins", "upgrade-time"];
+/// The manifests of settings that a fork keeps.
+pub(crate) const INHERITED_PATHS: [&str; 3] =
+    [SharedManifest::Deployments.get_path(), SharedManifest::Quarantine.get_path(), PINS_PATH];
+/// The manifests that have version records, apart from the nodes' registrations.
+pub(crate) const SETTING_PATHS: [&str; 5] = [
+    INHERITED_PATHS[0],
+    INHERITED_PATHS[1],
+    INHERITED_PATHS[2],
+    SharedManifest::Tokens.get_path(),
+    DECISIONS_PATH,
+];
+/// The other manifests that the verification of partitions may not read.
+const MANIFEST_PATHS: [&str; 2] = [IDENTITY_PATH, "upgrade-time"];
 const LOG_DIRECTORY: &str = "logs";
 const CONCURRENT_READS: usize = 32;
 
@@ -109,9 +122,15 @@ pub(crate) async fn verify_copy(
 pub async fn find_metadata_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
     let mut problems = find_partition_problems(archive).await?;
     problems.extend(find_bundle_problems(archive).await?);
-    let paths = MANIFEST_PATHS.map(String::from).into_iter().chain(archive.list_paths(LOG_DIRECTORY).await?);
-    let read_manifest =
-        async |path: String| (archive.read_manifest::<serde::de::IgnoredAny>(&path).await, path);
+    let mut paths = BTreeSet::from_iter(archive.list_recorded_manifests().await?);
+    paths.extend(MANIFEST_PATHS.into_iter().chain(SETTING_PATHS).map(String::from));
+    paths.extend(archive.list_paths(LOG_DIRECTORY).await?);
+    // `find_bundle_problems` has read it.
+    paths.remove(SharedManifest::Deployments.get_path());
+    let read_manifest = async |path: String| match path.starts_with(LOG_DIRECTORY) {
+        true => (archive.read_manifest::<IgnoredAny>(&path).await, path),
+        false => (archive.read_checked_manifest(&path).await, path),
+    };
     let mut results = stream::iter(paths).map(read_manifest).buffered(CONCURRENT_READS);
     while let Some((result, path)) = results.next().await {
         match result {

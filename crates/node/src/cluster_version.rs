@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_archive::{Archive, ArchiveError};
-use pindb_cluster::Cluster;
-use pindb_protocol::ProtocolVersion;
+use pindb_cluster::{Cluster, format_registration_path};
+use pindb_protocol::{NodeId, ProtocolVersion};
 use pindb_transport::AcceptedPeers;
 
+use crate::backup::SETTING_PATHS;
 use crate::identity::{read_identity, update_identity};
 
 const VERSION_TOPIC: &str = "protocol";
@@ -20,6 +21,7 @@ pub(crate) async fn follow_cluster_version(
     cluster: Arc<Cluster>,
     archive: Archive,
     peers: Arc<AcceptedPeers>,
+    node_id: NodeId,
 ) {
     let published_version = cluster.watch_version(VERSION_TOPIC);
     loop {
@@ -27,7 +29,7 @@ pub(crate) async fn follow_cluster_version(
         metrics::gauge!("pindb_cluster_protocol_version").set(version.0);
         cluster.publish_version(VERSION_TOPIC, version.0.into());
         if version == ProtocolVersion::CURRENT {
-            return;
+            return raise_version_records(&cluster, &archive, &node_id).await;
         }
         tokio::time::sleep(CHECK_INTERVAL).await;
         let result = if *published_version.borrow() > version.0.into() {
@@ -46,6 +48,18 @@ pub(crate) async fn follow_cluster_version(
             }
             Ok(_) => tokio::time::sleep(RETRY_INTERVAL).await,
             Err(error) => tracing::warn!(%error, "cannot update the cluster's protocol version"),
+        }
+    }
+}
+
+/// Records the settings that were stored before the upgrade, and this node's registration.
+async fn raise_version_records(cluster: &Cluster, archive: &Archive, node_id: &NodeId) {
+    archive.enable_version_records();
+    cluster.wait_until_registered().await;
+    for path in std::iter::once(format_registration_path(node_id).as_str()).chain(SETTING_PATHS) {
+        while let Err(error) = archive.raise_version_record(path).await {
+            tracing::warn!(path, %error, "cannot raise the manifest's version record");
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 }

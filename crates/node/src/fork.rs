@@ -12,7 +12,7 @@ use pindb_cluster::{delete_membership, read_boot_version, record_boot};
 use pindb_protocol::{BootId, NodeInstance};
 use pindb_replication::delete_recovery_state;
 
-use crate::backup::{CopyProgress, verify_copy};
+use crate::backup::{CopyProgress, INHERITED_PATHS, verify_copy};
 use crate::bucket_probe::{BucketProbe, PROBE_NODE_ID};
 use crate::identity::{
     BucketIdentity, CopyState, IDENTITY_PATH, create_admin_token, read_identity, update_identity,
@@ -134,6 +134,9 @@ impl BucketFork<'_> {
         progress: &impl CopyProgress,
     ) -> anyhow::Result<Option<VerificationReport>> {
         let is_reconciled = self.require_identity().await?.copy_state.is_some();
+        if !is_reconciled {
+            self.copy.delete_version_records(&INHERITED_PATHS).await?;
+        }
         let problems = if is_reconciled { Vec::new() } else { self.copy.reconcile_copy(false).await? };
         Ok(if is_verified { Some(verify_copy(self.copy, problems, progress).await?) } else { None })
     }
@@ -157,6 +160,7 @@ impl BucketFork<'_> {
         self.copy.set_write_fence(IDENTITY_PATH, Some(&identity));
         self.copy.close_copied_logs().await?;
         self.copy.record_upgrade_time().await?;
+        self.copy.delete_version_records(&INHERITED_PATHS).await?;
         delete_membership(self.copy).await?;
         delete_recovery_state(self.copy).await?;
         if keeps_secrets {

@@ -1,10 +1,12 @@
 //! Ties a bucket, a cluster secret and a data directory together, so that a node never mixes two clusters, or two
 //! copies of one cluster's bucket.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+pub(crate) use pindb_api::IDENTITY_PATH;
 use pindb_api::{Permissions, Scope, create_token};
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_cluster::{read_boot_version, record_boot};
@@ -15,7 +17,6 @@ use crate::bucket_probe::BucketProbe;
 use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
 use crate::{NodeConfig, Secret, SecurityConfig};
 
-pub(crate) const IDENTITY_PATH: &str = "identity";
 const PROBED_NODE_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,6 +26,9 @@ pub(crate) struct BucketIdentity {
     pub format_version: ProtocolVersion,
     pub cluster_id: String,
     pub secret_fingerprint: String,
+    /// The cluster secrets that rotations have replaced. None becomes the cluster's secret again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired_fingerprints: BTreeSet<String>,
     /// The version whose formats and messages the nodes may use. It is at most `format_version`.
     #[serde(default)]
     pub protocol_version: ProtocolVersion,
@@ -52,6 +56,7 @@ impl BucketIdentity {
             format_version: ProtocolVersion::CURRENT,
             cluster_id: hex::encode(rand::random::<[u8; 8]>()),
             secret_fingerprint: cluster_secret.compute_fingerprint(),
+            retired_fingerprints: BTreeSet::new(),
             protocol_version: ProtocolVersion::CURRENT,
             copy_state: None,
             copy_nonce: None,
@@ -67,6 +72,10 @@ impl BucketIdentity {
 
     pub fn has_secret(&self, cluster_secret: &Secret) -> bool {
         self.secret_fingerprint == cluster_secret.compute_fingerprint()
+    }
+
+    pub fn has_retired(&self, cluster_secret: &Secret) -> bool {
+        self.retired_fingerprints.contains(&cluster_secret.compute_fingerprint())
     }
 
     /// Checks that this build can read the bucket, and that `security` is the configuration of its cluster.
@@ -137,13 +146,13 @@ pub(crate) fn has_used_bucket(config: &NodeConfig) -> anyhow::Result<bool> {
 }
 
 /// Checks that the bucket, the secret and the data directory belong together, and records the boot id of `instance`
-/// in both. Returns the cluster's protocol version. The first node on an unused bucket creates the cluster.
+/// in both. Returns the bucket's identity. The first node on an unused bucket creates the cluster.
 pub(crate) async fn register_process(
     archive: &Archive,
     config: &NodeConfig,
     instance: &NodeInstance,
     peer_address: &str,
-) -> anyhow::Result<ProtocolVersion> {
+) -> anyhow::Result<BucketIdentity> {
     let (directory, bucket_url) = (&config.node.data_directory, config.object_store.format_url());
     let disk: Option<DiskIdentity> = read_record(directory)?;
     let bucket = verify_cluster(archive, config, disk.as_ref()).await?;
@@ -164,10 +173,10 @@ pub(crate) async fn register_process(
         reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;
     }
     if disk.is_none() {
-        write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id })?;
+        write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id.clone() })?;
     }
     write_record(directory, LastBoot { instance: instance.clone(), bucket_url })?;
-    Ok(bucket.protocol_version)
+    Ok(bucket)
 }
 
 async fn verify_cluster(
@@ -228,12 +237,5 @@ async fn reject_copy_of_running_cluster(
             config.object_store.format_url()
         );
     }
-    Ok(())
-}
-
-/// Makes `cluster_secret` the one that a starting node must have.
-pub(crate) async fn record_cluster_secret(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<()> {
-    update_identity(archive, |identity| identity.secret_fingerprint = cluster_secret.compute_fingerprint())
-        .await?;
     Ok(())
 }

@@ -20,6 +20,7 @@ mod memory_budget;
 mod paced_uploads;
 mod predecessor;
 mod process;
+mod secret_rotation;
 mod startup;
 
 pub use allocator::{Allocator, disable_huge_pages};

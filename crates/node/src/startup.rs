@@ -8,13 +8,15 @@ use anyhow::Context;
 use object_store::ObjectStore;
 use object_store::client::{HttpConnector, ReqwestConnector};
 use pindb_api::{
-    Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, TokenCache, create_tls_acceptor,
-    install_recorder, load_quarantine, reencrypt_secrets,
+    Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, TokenCache,
+    create_tls_acceptor, install_recorder,
 };
 use pindb_archive::{Archive, ArchiveError, LocalCacheDisk};
-use pindb_cluster::{Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers};
+use pindb_cluster::{
+    Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers, is_node_removed,
+};
 use pindb_executor::{Environment, Scheduler, SystemEnvironment, TaskScope};
-use pindb_protocol::{BootId, NodeInstance, PartitionHost};
+use pindb_protocol::{BootId, NodeInstance, PartitionHost, ProtocolVersion};
 use pindb_relay::LocalDisk;
 use pindb_replication::RelayService;
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
@@ -25,6 +27,7 @@ use crate::cluster_version::follow_cluster_version;
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
+use crate::secret_rotation::{apply_recorded_rotation, complete_rotation};
 use crate::{NodeConfig, identity};
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -59,11 +62,6 @@ pub(crate) async fn start_node(
     let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
     let description =
         describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
-    let authority = config.security.create_authority()?;
-    let tls_acceptor =
-        uses_tls.then(|| create_tls_acceptor(&config.security, &authority, &description.url)).transpose()?;
-
-    let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
 
     let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
     let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
@@ -94,12 +92,20 @@ pub(crate) async fn start_node(
         node_id: config.node.id.as_str().into(),
         boot_id: BootId(environment.generate_random()),
     };
-    let cluster_version = wait_for_object_store(|| {
+    let bucket_identity = wait_for_object_store(|| {
         identity::register_process(&archive, &config, &instance, &description.peer_address)
     })
     .await?;
+    apply_recorded_rotation(&mut config.security, &bucket_identity)?;
+    let authority = config.security.create_authority()?;
+    let tls_acceptor =
+        uses_tls.then(|| create_tls_acceptor(&config.security, &authority, &description.url)).transpose()?;
+    let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
+    if bucket_identity.protocol_version >= ProtocolVersion::V3 {
+        archive.enable_version_records();
+    }
     let accepted_peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
-    accepted_peers.raise_cluster_version(cluster_version);
+    accepted_peers.raise_cluster_version(bucket_identity.protocol_version);
     let address =
         PeerAddress { site: config.node.site.as_str().into(), address: description.peer_address.clone() };
     let network = TcpNetwork::start(TcpNetworkOptions {
@@ -138,15 +144,6 @@ pub(crate) async fn start_node(
         runtime.clone(),
         native_application,
     ));
-    if config.security.get_secondary_secret().is_some() {
-        // The fingerprint changes last, since it lets nodes start without the former secret.
-        wait_for_object_store(|| async {
-            Ok(reencrypt_secrets(&archive, &config.security, &config.security.cluster_secret).await?)
-        })
-        .await?;
-        wait_for_object_store(|| identity::record_cluster_secret(&archive, &config.security.cluster_secret))
-            .await?;
-    }
     let tokens = TokenCache::new(&config.security.admin_token);
     let start_relay = async {
         let Some(disk) = relay_disk else { return Ok(None) };
@@ -158,10 +155,17 @@ pub(crate) async fn start_node(
     };
     // A host must not claim partitions before it can serve them.
     let load_state = wait_for_object_store(|| async {
-        let quarantine = load_quarantine(&archive, runtime.as_deref());
-        Ok(tokio::try_join!(deployments.load_current(), tokens.load_current(&archive), quarantine)?)
+        Ok(SharedManifest::load_all(&archive, &deployments, &tokens, runtime.as_deref()).await?)
     });
-    let (relay, _) = tokio::try_join!(start_relay, load_state)?;
+    let check_registration = wait_for_object_store(|| async {
+        let node_id = &context.instance.node_id;
+        anyhow::ensure!(
+            !is_node_removed(&archive, node_id).await?,
+            "node {node_id} was removed from the cluster for good; give this machine a new node.id"
+        );
+        Ok(())
+    });
+    let (relay, (), ()) = tokio::try_join!(start_relay, load_state, check_registration)?;
     if let Some(checks) = store_checks {
         checks.await?;
     }
@@ -178,7 +182,19 @@ pub(crate) async fn start_node(
         config: config.cluster.clone(),
         log_config: config.log.clone(),
     });
-    context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers));
+    cluster.set_application_failed(deployments.has_failed());
+    let node_id = context.instance.node_id.clone();
+    context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers, node_id));
+    let versioned_cluster = cluster.clone();
+    context.tasks.spawn(async move { versioned_cluster.supersede_outdated_processes().await });
+    if config.security.get_secondary_secret().is_some() {
+        context.tasks.spawn(complete_rotation(
+            cluster.clone(),
+            archive.clone(),
+            config.security,
+            bucket_identity,
+        ));
+    }
     let (node, routes) = Node::start(NodeOptions {
         http_config: config.http,
         context,
@@ -194,6 +210,12 @@ pub(crate) async fn start_node(
         reload_faults: faults.map(|faults| Box::new(move || faults.load_fault_file()) as FaultReloader),
     });
     node.context.tasks.spawn(crash_reporter.report_next_crash(node.clone()));
+    // A change that was made since the first load may not have known this node. Every later one does.
+    tokio::select! {
+        () = node.cluster.wait_until_registered() => {}
+        () = node.cluster.wait_until_superseded() => {}
+    }
+    wait_for_object_store(|| async { Ok(node.reload_manifests().await?) }).await?;
     let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
     Ok((node, server))
 }

@@ -22,7 +22,8 @@ pub use floor_probe::{ProbeError, probe_floor};
 pub use host_log::{HostLog, RelaySelector};
 pub use log_monitor::monitor_request;
 pub use operator_decisions::{
-    OperatorDecisions, accept_loss, delete_recovery_state, read_operator_decisions, remove_node,
+    DECISIONS_PATH, OperatorDecisions, accept_loss, delete_recovery_state, read_operator_decisions,
+    remove_node,
 };
 pub use pindb_protocol::LogWriterConfig as LogConfig;
 pub use recovery::{RecoveryError, recover_log, recover_log_if_silent};

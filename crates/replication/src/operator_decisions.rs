@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocked_recoveries::REPORT_DIRECTORY;
 
-const MANIFEST_PATH: &str = "recovery/decisions.json";
+pub const DECISIONS_PATH: &str = "recovery/decisions.json";
 
 /// Decisions are never withdrawn, because a recovery may already rely on them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ impl OperatorDecisions {
 }
 
 pub async fn read_operator_decisions(archive: &Archive) -> Result<OperatorDecisions, ArchiveError> {
-    Ok(archive.read_manifest(MANIFEST_PATH).await?.unwrap_or_default())
+    Ok(archive.read_checked_manifest(DECISIONS_PATH).await?.unwrap_or_default())
 }
 
 /// Records that `node_id` is gone for good. Recoveries then count it as a lost member with an empty reply, and
@@ -46,7 +46,7 @@ pub async fn accept_loss(archive: &Archive, log_id: LogId) -> Result<(), Archive
 
 /// Deletes the decisions and the reports of blocked recoveries from a bucket whose logs are all closed.
 pub async fn delete_recovery_state(archive: &Archive) -> Result<(), ArchiveError> {
-    archive.delete_object(MANIFEST_PATH).await?;
+    archive.delete_object(DECISIONS_PATH).await?;
     archive.delete_directory(REPORT_DIRECTORY).await
 }
 
@@ -54,13 +54,12 @@ async fn record_decision(
     archive: &Archive,
     add_decision: impl Fn(&mut OperatorDecisions),
 ) -> Result<(), ArchiveError> {
-    archive.create_manifest(MANIFEST_PATH, OperatorDecisions::default()).await?;
     let change = |decisions: &OperatorDecisions| {
         let mut decisions = decisions.clone();
         add_decision(&mut decisions);
         Ok::<_, Infallible>(decisions)
     };
-    match archive.update_manifest(MANIFEST_PATH, change).await {
+    match archive.update_checked_manifest(DECISIONS_PATH, Some(OperatorDecisions::default()), change).await {
         Ok(_) => Ok(()),
         Err(UpdateError::Archive(error)) => Err(error),
     }

@@ -72,7 +72,10 @@ impl Host {
     pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
         match &*self.deployment.load() {
             Some(deployment) => deployment.find_class(name),
-            None => Err(CallError::not_applied(ErrorCode::Unavailable, "no application is deployed")),
+            None => Err(CallError::not_applied(
+                ErrorCode::Unavailable,
+                "no application is deployed, or this host has not loaded the current deployment",
+            )),
         }
     }
 

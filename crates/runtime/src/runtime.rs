@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -120,6 +121,25 @@ impl Runtime {
         get_replaced_hashes: impl Fn(&str) -> BTreeSet<u64>,
     ) {
         self.host.deployment.store(Some(Arc::new(Deployment::new(&application, get_replaced_hashes))));
+    }
+
+    /// Refuses all new work until the next [`Self::set_application`]. Calls that have started finish.
+    pub fn clear_application(&self) {
+        self.host.deployment.store(None);
+    }
+
+    /// Whether an entity of `class`, stored or not, has work that is running or waiting.
+    pub fn has_busy_entity(&self, class: &str) -> bool {
+        self.list_open_partitions().iter().any(|partition| {
+            let table = partition.table.lock();
+            let slots: Vec<_> =
+                table.slots.values().filter(|slot| slot.key.class() == class).cloned().collect();
+            drop(table);
+            slots.iter().any(|slot| {
+                slot.request_bytes.load(Ordering::Relaxed) > 0
+                    || slot.state.try_lock().is_none_or(|state| !state.is_idle())
+            })
+        })
     }
 
     pub fn has_application(&self) -> bool {

@@ -45,6 +45,7 @@ pub struct AcceptedPeers {
     pending_lookups: Mutex<HashMap<BootId, Shared<BoxFuture<'static, Acceptance>>>>,
     /// The processes whose lookups have failed or are pending.
     undecided_peers: Mutex<BTreeSet<NodeInstance>>,
+    outdated_peers: Mutex<BTreeSet<NodeInstance>>,
     tasks: TaskScope,
 }
 
@@ -62,6 +63,7 @@ impl AcceptedPeers {
             look_up_boot: Box::new(move |instance| look_up_boot(instance).boxed()),
             pending_lookups: Mutex::default(),
             undecided_peers: Mutex::default(),
+            outdated_peers: Mutex::default(),
             tasks,
         })
     }
@@ -85,8 +87,24 @@ impl AcceptedPeers {
         self.cluster_version.fetch_max(version.0, Ordering::Relaxed);
     }
 
-    /// Accepts `instance` if the bucket has its boot id. Concurrent calls share a lookup, but a refusal is not cached.
+    /// Accepts `instance` if the bucket has its boot id, and it understands the cluster's version.
     pub async fn accept_peer(self: &Arc<Self>, instance: &NodeInstance) -> Acceptance {
+        let version = self.look_up_peer(instance).await?;
+        if version >= self.get_cluster_version() {
+            return Ok(version);
+        }
+        self.outdated_peers.lock().insert(instance.clone());
+        // An earlier build could not decode a new kind of refusal.
+        Err(Refusal::UnknownBootId)
+    }
+
+    /// The processes that were refused since the last call, because their version is below the cluster's.
+    pub fn take_outdated_peers(&self) -> BTreeSet<NodeInstance> {
+        std::mem::take(&mut self.outdated_peers.lock())
+    }
+
+    /// Concurrent calls share a lookup, but a refusal is not cached.
+    async fn look_up_peer(self: &Arc<Self>, instance: &NodeInstance) -> Acceptance {
         let boot_id = instance.boot_id;
         if let Some(version) = self.get_version(boot_id) {
             return Ok(version);

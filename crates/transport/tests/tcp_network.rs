@@ -236,3 +236,13 @@ async fn reports_a_closed_port_but_not_a_connection_that_a_live_peer_ends() {
     let process = tokio::time::timeout(TIMEOUT, closed_ports.recv()).await.unwrap().unwrap();
     assert_eq!(process.node_id.as_str(), "exiting");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_process_below_the_cluster_version() {
+    let (client, server) = start_pair(TlsMode::Auto, None).await;
+    *server.lookup_result.lock() = Ok(ProtocolVersion::V1);
+    let peers = server.network.accepted_peers();
+    peers.raise_cluster_version(ProtocolVersion::V2);
+    assert_eq!(request_echo(&client, "server", Bytes::new(), TIMEOUT).await, Err(RequestError::NotSent));
+    assert_eq!(peers.take_outdated_peers().first().unwrap().boot_id, client.boot_id);
+}

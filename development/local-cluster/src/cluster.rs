@@ -147,11 +147,19 @@ impl LocalCluster {
 
     /// Sets the secrets, which top-level code may read, and then deploys the bundle.
     pub async fn deploy(&self, application: &LocalApplication) -> Result<(), LocalClusterError> {
-        for (name, value) in &application.secrets {
+        let set_secret = async |(name, value): (&String, &String)| {
             let path = format!("secrets/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
-            self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await?;
+            self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await
+        };
+        let mut refused_secrets = Vec::new();
+        for secret in &application.secrets {
+            refused_secrets.extend(set_secret(secret).await.err().map(|_| secret));
         }
         let response = self.send_to_host(Method::POST, "deployments", &application.bundle).await?;
+        // Only the new code may load with these values.
+        for secret in refused_secrets {
+            set_secret(secret).await?;
+        }
         for (node_id, reason) in response.pending_nodes {
             tracing::warn!(
                 "node {node_id} has not loaded the new version yet, and will keep trying: {reason}"

@@ -1,13 +1,15 @@
 //! Refuses a deployment that the cluster's existing entities could not follow.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
 use super::migration_history::{ClassMigrations, MigrationHistory};
-use super::{Deployment, DeploymentManifest, Deployments};
+use super::{Deployment, DeploymentManifest, Deployments, HoldClasses};
 use crate::node::Node;
 use crate::routes::find_first_entity;
 
@@ -46,10 +48,39 @@ async fn check_class_is_empty(node: &Node, class: &str, conflict: &str) -> Resul
     }
 }
 
+/// Fails unless the classes of `conflicts` have no entity. If they have none, their requests wait for the deployment.
+async fn hold_empty_classes(
+    node: &Node,
+    conflicts: &BTreeMap<String, String>,
+    manifest_version: u64,
+) -> Result<(), CallError> {
+    let check_classes = || {
+        try_join_all(conflicts.iter().map(|(class, conflict)| check_class_is_empty(node, class, conflict)))
+    };
+    // A class with entities is never held.
+    check_classes().await?;
+    let hold = HoldClasses { classes: conflicts.keys().cloned().collect(), manifest_version };
+    let busy_class = node.query_all_nodes(&hold).await.replies.into_values().flatten().next();
+    let result = match busy_class.and_then(|class| conflicts.get(&class)) {
+        Some(conflict) => Err(CallError::not_applied(
+            ErrorCode::IncompatibleDeployment,
+            format!(
+                "{conflict}. The class has calls in progress, which may create entities; repeat the command once they have ended"
+            ),
+        )),
+        None => check_classes().await.map(drop),
+    };
+    if result.is_err() {
+        node.query_all_nodes(&HoldClasses { classes: Default::default(), manifest_version }).await;
+    }
+    result
+}
+
 impl Deployments {
     /// Returns the migration history after `classes` have replaced the current deployment of `manifest`.
     ///
-    /// An entity may be created after its class was found empty. It then fails the runtime's check of its own hashes.
+    /// A host that misses the hold may still create an entity. That fails the runtime's check of its own hashes, until
+    /// a forced deployment accepts them.
     pub(super) async fn check_compatibility(
         &self,
         node: &Node,
@@ -59,30 +90,35 @@ impl Deployments {
     ) -> Result<MigrationHistory, CallError> {
         let mut history = match &manifest.migration_history {
             Some(history) => history.clone(),
-            None => self.rebuild_migration_history(manifest, is_forced).await?,
+            None => self.rebuild_migration_history(manifest, is_forced).await?.0,
         };
-        if let Some(current) = manifest.deployments.last().filter(|_| !is_forced) {
-            for (class, conflict) in history.list_conflicts(&current.classes, classes) {
-                check_class_is_empty(node, &class, &conflict).await?;
-                history.remove_class(&class);
+        if is_forced {
+            history.accept_discarded_hashes();
+        } else if let Some(current) = manifest.deployments.last() {
+            let conflicts = history.list_conflicts(&current.classes, classes);
+            if !conflicts.is_empty() {
+                hold_empty_classes(node, &conflicts, manifest.version).await?;
             }
+            conflicts.keys().for_each(|class| history.discard_class(class));
         }
         history.record_deployment(classes);
         Ok(history)
     }
 
-    /// Replays the deployments of a manifest that version 0.2.0 wrote last.
-    async fn rebuild_migration_history(
+    /// Replays the deployments of a manifest that version 0.2.0 wrote last. Also returns whether the current one
+    /// has loaded.
+    pub(super) async fn rebuild_migration_history(
         &self,
         manifest: &DeploymentManifest,
         is_forced: bool,
-    ) -> Result<MigrationHistory, CallError> {
+    ) -> Result<(MigrationHistory, bool), CallError> {
         let mut deployments: Vec<_> = manifest.deployments.iter().collect();
         deployments.dedup_by_key(|deployment| deployment.bundle_hash.clone());
         let loads: Vec<_> =
             deployments.iter().map(|deployment| self.hash_deployment(deployment, manifest)).collect();
         let results: Vec<_> = stream::iter(loads).buffered(MAX_CONCURRENT_BUNDLE_LOADS).collect().await;
-        let mut history = MigrationHistory::default();
+        let (mut history, is_complete) =
+            (MigrationHistory::default(), results.last().is_some_and(Result::is_ok));
         for (index, result) in results.into_iter().enumerate() {
             match result {
                 Ok(classes) => history.record_deployment(&classes),
@@ -99,7 +135,7 @@ impl Deployments {
                 }
             }
         }
-        Ok(history)
+        Ok((history, is_complete))
     }
 
     async fn hash_deployment(

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+const MAX_DISCARDED_HASHES: usize = 256;
+
 /// The migration hashes of each class of one bundle.
 pub(super) type ClassMigrations = BTreeMap<String, Vec<u64>>;
 
@@ -13,6 +15,9 @@ struct ClassHistory {
     hashes: Vec<u64>,
     /// The migrations that forced deployments have replaced.
     replaced_hashes: BTreeSet<u64>,
+    /// The latest migrations that were replaced while the class seemed to have no entity.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    discarded_hashes: Vec<u64>,
 }
 
 /// It keeps a class that was removed by force, because its entities return with it.
@@ -25,8 +30,18 @@ impl MigrationHistory {
     }
 
     /// For a class that has no entity.
-    pub fn remove_class(&mut self, class: &str) {
-        self.0.remove(class);
+    pub fn discard_class(&mut self, class: &str) {
+        let Some(ClassHistory { hashes, replaced_hashes, discarded_hashes }) = self.0.get_mut(class) else {
+            return;
+        };
+        discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
+        discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
+    }
+
+    pub fn accept_discarded_hashes(&mut self) {
+        for history in self.0.values_mut() {
+            history.replaced_hashes.extend(history.discarded_hashes.drain(..));
+        }
     }
 
     pub fn record_deployment(&mut self, classes: &ClassMigrations) {
@@ -68,5 +83,21 @@ impl MigrationHistory {
         };
         let known_classes = self.0.keys().chain(current_counts.keys());
         known_classes.filter_map(|class| Some((class.clone(), describe_conflict(class)?))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_forced_deployment_accepts_the_migrations_of_a_class_that_seemed_empty() {
+        let mut history = MigrationHistory::default();
+        history.record_deployment(&[("Flight".into(), vec![1])].into());
+        history.discard_class("Flight");
+        history.record_deployment(&[("Flight".into(), vec![2])].into());
+        assert_eq!(history.get_replaced_hashes("Flight"), [].into());
+        history.accept_discarded_hashes();
+        assert_eq!(history.get_replaced_hashes("Flight"), [1].into());
     }
 }

@@ -1,9 +1,25 @@
-//! The default target of a rollback.
+//! The target of a rollback.
+
+use pindb_runtime::{CallError, ErrorCode};
 
 use super::Deployment;
 
+pub(super) fn select_rollback_target(
+    history: &[Deployment],
+    id: Option<u64>,
+) -> Result<&Deployment, CallError> {
+    let target = match id {
+        Some(id) => {
+            history.iter().find(|deployment| deployment.id == id).ok_or("the history has no such deployment")
+        }
+        None => find_rollback_target(history)
+            .ok_or("the history has no earlier bundle that was not rolled back; name a deployment's id"),
+    };
+    target.map_err(|message| CallError::not_applied(ErrorCode::NotFound, message))
+}
+
 /// Returns the latest deployment whose bundle is neither the current one nor one that a rollback has abandoned.
-pub(super) fn find_rollback_target(history: &[Deployment]) -> Option<&Deployment> {
+fn find_rollback_target(history: &[Deployment]) -> Option<&Deployment> {
     // The bundles that led to the current one, each at its latest position.
     let mut lineage: Vec<&Deployment> = Vec::new();
     for deployment in history {

@@ -13,6 +13,7 @@ use super::error::ApiResult;
 use super::extractors::{Deployer, PathParameters, QueryParameters};
 use super::request_body::{JsonBody, RequestBody};
 use crate::Secret;
+use crate::deployments::{BundleSource, DeploymentManifest};
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest::Deployments;
 
@@ -24,8 +25,14 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route("/v1/secrets/{name}", put(set_secret).delete(delete_secret))
 }
 
+async fn read_propagated_manifest(node: &Arc<Node>) -> ApiResult<DeploymentManifest> {
+    let manifest = node.deployments.read_manifest().await?;
+    Deployments.propagate_if_unpublished(node, manifest.version).await?;
+    Ok(manifest)
+}
+
 async fn list_deployments(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
-    Ok(Json(json!({ "deployments": node.deployments.read_manifest().await?.deployments })))
+    Ok(Json(json!({ "deployments": read_propagated_manifest(&node).await?.deployments })))
 }
 
 #[derive(Deserialize)]
@@ -42,7 +49,8 @@ async fn create_deployment(
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        let deployment = node.deployments.create_deployment(&node, body.bytes, None, query.force).await?;
+        let deployment =
+            node.deployments.create_deployment(&node, BundleSource::Upload(body.bytes), query.force).await?;
         Ok(json!({ "deployment": deployment }))
     })
     .await
@@ -62,13 +70,14 @@ async fn roll_back(
     QueryParameters(query): QueryParameters<RollbackQuery>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        Ok(json!({ "deployment": node.deployments.roll_back(&node, query.id, query.force).await? }))
+        let source = BundleSource::Rollback(query.id);
+        Ok(json!({ "deployment": node.deployments.create_deployment(&node, source, query.force).await? }))
     })
     .await
 }
 
 async fn list_secrets(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
-    let names: Vec<_> = node.deployments.read_manifest().await?.secrets.into_keys().collect();
+    let names: Vec<_> = read_propagated_manifest(&node).await?.secrets.into_keys().collect();
     Ok(Json(json!({ "secrets": names })))
 }
 

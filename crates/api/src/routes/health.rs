@@ -39,6 +39,8 @@ pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
 async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     let reason = if node.is_shutting_down.load(Ordering::Relaxed) {
         "the node is shutting down"
+    } else if node.deployments.is_suspended() {
+        "the host has not loaded the current deployment; its log has the reason"
     } else if !node.deployments.has_application() {
         "no application is deployed"
     } else if !node.was_ready.load(Ordering::Relaxed) && !node.cluster.is_ready() {

@@ -88,6 +88,10 @@ async fn apply_shared_change(
     let task = tokio::spawn(async move {
         let result = change.await;
         if let Err(error @ CallError { outcome: Outcome::NotApplied, .. }) = result {
+            // An earlier attempt may have removed the item, and crashed before it told the other nodes.
+            if error.code == ErrorCode::NotFound {
+                manifest.propagate_change(&node).await?;
+            }
             return Err(error.into());
         }
         let pending_nodes = manifest.propagate_change(&node).await?.failures;

@@ -22,6 +22,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 
 async fn list_entities(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
     let manifest: QuarantineManifest = Quarantine.read_body(&node.archive).await?;
+    Quarantine.propagate_if_unpublished(&node, manifest.version).await?;
     let entities = manifest.entities.iter().map(|entity| {
         json!({
             "class": entity.key.class(),

@@ -28,7 +28,7 @@ async fn describe_token(Caller(grant): Caller) -> Json<Value> {
 }
 
 async fn list_tokens(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
-    Ok(Json(json!({ "tokens": tokens::list_tokens(&node.archive).await? })))
+    Ok(Json(json!({ "tokens": tokens::list_tokens(&node).await? })))
 }
 
 async fn create_token(

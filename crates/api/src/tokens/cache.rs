@@ -11,14 +11,12 @@ use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use parking_lot::RwLock;
-use pindb_archive::Archive;
 use pindb_executor::Environment;
 use pindb_runtime::{CallError, ErrorCode};
 use tokio::sync::SetOnce;
 
 use super::{Permissions, Scope, StoredToken, TokenHash, TokenManifest, compute_hash};
 use crate::Secret;
-use crate::shared_manifest::SharedManifest;
 
 const CONFIGURED_TOKEN_NAME: &str = "security.admin_token";
 const EXPIRY_MESSAGE: &str = "the token has expired";
@@ -146,14 +144,7 @@ impl TokenCache {
         }
     }
 
-    pub async fn load_current(&self, archive: &Archive) -> Result<u64, CallError> {
-        let manifest: TokenManifest = SharedManifest::Tokens.read_body(archive).await?;
-        let version = manifest.version;
-        self.apply_manifest(manifest);
-        Ok(version)
-    }
-
-    fn apply_manifest(&self, TokenManifest { version, tokens }: TokenManifest) {
+    pub(crate) fn apply_manifest(&self, TokenManifest { version, tokens }: TokenManifest) {
         let mut loaded = self.manifest.write();
         if loaded.version > version {
             return;

@@ -9,8 +9,8 @@ use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
-    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY, format_log_path,
-    format_partition_path,
+    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY,
+    VERSION_DIRECTORY, format_log_path, format_partition_path,
 };
 
 fn get_directory(path: &str) -> &str {
@@ -66,10 +66,10 @@ impl Archive {
         let missing_paths = self.list_missing_paths(target, "").await?;
         copy_paths(missing_paths.into_iter().filter(|path| is_immutable(path)).collect()).await?;
         let mutable_paths = self.list_paths("").await?.into_iter().filter(|path| !is_immutable(path));
-        // An epoch record is a lower bound on its manifest, so none may be copied after the manifests.
-        let is_epoch_record = |path: &String| get_directory(path) == EPOCH_DIRECTORY;
-        let (epoch_paths, manifest_paths): (Vec<_>, _) = mutable_paths.partition(is_epoch_record);
-        copy_paths(epoch_paths).await?;
+        // An epoch or version record is a lower bound on its manifest, so none may be copied after the manifests.
+        let is_record = |path: &String| [EPOCH_DIRECTORY, VERSION_DIRECTORY].contains(&get_directory(path));
+        let (record_paths, manifest_paths): (Vec<_>, _) = mutable_paths.partition(is_record);
+        copy_paths(record_paths).await?;
         let (log_paths, other_paths) =
             manifest_paths.into_iter().partition(|path| get_directory(path) == LOG_DIRECTORY);
         copy_paths(log_paths).await?;
@@ -97,7 +97,8 @@ impl Archive {
         }
         let mut paths = self.list_missing_paths(target, "").await?;
         paths.retain(|path| {
-            ![EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY].contains(&get_directory(path))
+            ![EPOCH_DIRECTORY, VERSION_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY]
+                .contains(&get_directory(path))
         });
         copy_paths(paths).await
     }

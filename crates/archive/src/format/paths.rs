@@ -6,6 +6,7 @@ use pindb_protocol::{BatchIndex, Epoch, LogId, PartitionId, PlacementGroup, Segm
 
 pub(crate) const PARTITION_DIRECTORY: &str = "partitions";
 pub(crate) const EPOCH_DIRECTORY: &str = "epochs";
+pub(crate) const VERSION_DIRECTORY: &str = "versions";
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 pub(crate) const LAYER_DIRECTORY: &str = "layers";
 pub(crate) const LOG_DIRECTORY: &str = "logs";

@@ -13,3 +13,4 @@ pub mod objects;
 pub mod partition_manifests;
 pub mod read_cache;
 pub mod segments;
+pub mod version_records;

@@ -55,7 +55,7 @@ pub(crate) struct Registration {
     pub is_removed: bool,
 }
 
-pub(crate) fn format_registration_path(node_id: &NodeId) -> String {
+pub fn format_registration_path(node_id: &NodeId) -> String {
     format!("{NODE_DIRECTORY}/{node_id}")
 }
 
@@ -63,6 +63,13 @@ pub(crate) fn format_registration_path(node_id: &NodeId) -> String {
 pub(crate) async fn list_registered_nodes(archive: &Archive) -> Result<Vec<NodeId>, ArchiveError> {
     let paths = archive.list_paths(NODE_DIRECTORY).await?;
     Ok(paths.iter().filter_map(|path| path.rsplit('/').next()).map(NodeId::from).collect())
+}
+
+/// Fails if the node's registration was deleted or rolled back, since that could undo a removal.
+pub async fn is_node_removed(archive: &Archive, node_id: &NodeId) -> Result<bool, ArchiveError> {
+    let registration: Option<Registration> =
+        archive.read_checked_manifest(&format_registration_path(node_id)).await?;
+    Ok(registration.is_some_and(|registration| registration.is_removed))
 }
 
 /// Makes this process the latest incarnation of its node.

@@ -1,5 +1,7 @@
 //! `pindb deploy`, `deployments`, `rollback` and `secret`.
 
+mod faults;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -149,14 +151,17 @@ fn create_flight_source(class: &str, migrations: &[&str]) -> String {
     )
 }
 
-/// Rewrites the deployment manifest as version 0.2.0 stores it.
-async fn remove_migration_history(cluster: &TestCluster) {
+fn open_archive(cluster: &TestCluster) -> Archive {
     let config_text =
         std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
     let config = NodeConfig::from_table(config_text.parse().unwrap(), &[]).unwrap();
     let store = connect_object_store(&config.object_store).unwrap();
-    let archive =
-        Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
+    Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new())
+}
+
+/// Rewrites the deployment manifest as version 0.2.0 stores it.
+async fn remove_migration_history(cluster: &TestCluster) {
+    let archive = open_archive(cluster);
     let remove_field = |manifest: &serde_json::Map<String, Value>| {
         let mut manifest = manifest.clone();
         manifest.remove("migration_history").map(|_| manifest).ok_or("the field is missing")

@@ -1,0 +1,76 @@
+//! Sets and deletes the application's secrets.
+
+use std::collections::BTreeMap;
+
+use pindb_runtime::{CallError, ErrorCode};
+
+use super::{DeploymentManifest, Deployments, reject_request};
+use crate::stored_settings::select_bucket_secret;
+
+const MAX_SECRET_COUNT: usize = 256;
+const MAX_SECRET_BYTES: usize = 16 << 10;
+
+type Secrets = BTreeMap<String, String>;
+
+impl Deployments {
+    pub async fn set_secret(&self, name: &str, value: &str) -> Result<(), CallError> {
+        if !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
+            return Err(reject_request("a secret's name can have only letters, digits and '_'"));
+        }
+        let encrypted = select_bucket_secret(&self.archive, &self.security).await?.encrypt_text(name, value);
+        self.change_secrets(|secrets| {
+            secrets.insert(name.into(), encrypted.clone());
+            if name.len() + value.len() > MAX_SECRET_BYTES || secrets.len() > MAX_SECRET_COUNT {
+                let message =
+                    format!("the limit is {MAX_SECRET_COUNT} secrets of {MAX_SECRET_BYTES} bytes each");
+                return Err(CallError::not_applied(ErrorCode::TooLarge, message));
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn delete_secret(&self, name: &str) -> Result<(), CallError> {
+        let create_error =
+            || CallError::not_applied(ErrorCode::NotFound, format!("no secret is named {name:?}"));
+        self.change_secrets(|secrets| secrets.remove(name).map(drop).ok_or_else(create_error)).await
+    }
+
+    async fn change_secrets(
+        &self,
+        change: impl Fn(&mut Secrets) -> Result<(), CallError>,
+    ) -> Result<(), CallError> {
+        loop {
+            let manifest = self.read_manifest().await?;
+            let mut changed = manifest.clone();
+            change(&mut changed.secrets)?;
+            self.check_secret_change(&manifest, &changed).await?;
+            // A rotation may have encrypted the other secrets again, which changes neither the version nor the names.
+            let apply_change = |current: &mut DeploymentManifest| _ = change(&mut current.secrets);
+            if self.try_update_manifest(manifest.version, apply_change).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Fails if the application loads only before the change. One that is broken already may need several changes.
+    async fn check_secret_change(
+        &self,
+        before: &DeploymentManifest,
+        after: &DeploymentManifest,
+    ) -> Result<(), CallError> {
+        let Some(deployment) = before.deployments.last().filter(|_| !self.is_native) else { return Ok(()) };
+        let bundle_json = self.fetch_bundle(deployment).await?;
+        match self.load_bundle(bundle_json.clone(), after).await {
+            Err(error) if self.load_bundle(bundle_json, before).await.is_ok() => {
+                let message = format!(
+                    "the change is refused, because deployment {} needs the secrets as they are; first deploy code \
+                     that loads with the change: {}",
+                    deployment.id, error.message
+                );
+                Err(CallError { message, ..error })
+            }
+            _ => Ok(()),
+        }
+    }
+}
