@@ -33,6 +33,12 @@ pub async fn read_operator_decisions(archive: &Archive) -> Result<OperatorDecisi
     Ok(archive.read_checked_manifest(DECISIONS_PATH).await?.unwrap_or_default())
 }
 
+/// For the repeated reads of a recovery, which a missing decision can only block. The operator's next decision then fails
+/// with the name of the damaged object.
+pub(crate) async fn reread_operator_decisions(archive: &Archive) -> Result<OperatorDecisions, ArchiveError> {
+    Ok(archive.reread_checked_manifest(DECISIONS_PATH).await?.unwrap_or_default())
+}
+
 /// Records that `node_id` is gone for good. Recoveries then count it as a lost member with an empty reply, and
 /// no relay starts under that id. The caller must make sure that its process has stopped.
 pub async fn remove_node(archive: &Archive, node_id: &NodeId) -> Result<(), ArchiveError> {

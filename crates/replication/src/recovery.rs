@@ -15,9 +15,9 @@ use pindb_transport::{Lane, NodeContext, Service};
 use crate::archive_requests::{change_manifest, upload_segment};
 use crate::blocked_recoveries::report_blocked_recovery;
 use crate::messaging::send_to_relays;
+use crate::operator_decisions::{OperatorDecisions, reread_operator_decisions};
 use crate::prepared_tail::PreparedTail;
 use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
-use crate::{OperatorDecisions, read_operator_decisions};
 
 /// The log may be sealed on some relays, and is still open. A later attempt can succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -62,7 +62,7 @@ pub async fn recover_log_if_silent(
         WriterLiveness::Silent => {}
         WriterLiveness::Heard => return Ok(None),
         WriterLiveness::Unknown { mut unreachable_nodes } => {
-            let removed_nodes = read_operator_decisions(archive).await?.removed_nodes;
+            let removed_nodes = reread_operator_decisions(archive).await?.removed_nodes;
             unreachable_nodes.retain(|node_id| !removed_nodes.contains(node_id));
             if unreachable_nodes.len() >= WRITE_QUORUM {
                 let blocked = RecoveryBlocked::Unreachable { log_id, unreachable_nodes };
@@ -158,7 +158,7 @@ pub(crate) async fn run_recovery(
                     send_to_relays(context, &recipients, &message)
                 }
                 RecoveryAction::Blocked(blocked) => {
-                    let latest_decisions = read_operator_decisions(archive).await?;
+                    let latest_decisions = reread_operator_decisions(archive).await?;
                     if latest_decisions == decisions {
                         report_blocked_recovery(context, archive, log_id, writer, &blocked).await;
                         return Err(RecoveryError::Blocked(blocked));

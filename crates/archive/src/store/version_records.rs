@@ -47,6 +47,13 @@ impl Archive {
         Ok(self.read_checked_version(path).await?.map(|manifest| manifest.body))
     }
 
+    /// Like [`Self::read_checked_manifest`], but without the request for the record. It therefore fails only if this
+    /// process has seen a later version.
+    pub async fn reread_checked_manifest<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        let manifest = self.read_versioned(path).await?;
+        Ok(self.check_version(path, manifest, 0).await?.map(|manifest| manifest.body))
+    }
+
     /// Like [`Self::update_manifest`], but fails if the manifest was deleted or rolled back. One that has never existed
     /// is created with `first_body`, if there is one.
     pub async fn update_checked_manifest<T: Serialize + DeserializeOwned, R>(
@@ -99,12 +106,20 @@ impl Archive {
     }
 
     async fn read_checked_version<T: DeserializeOwned>(&self, path: &str) -> Result<Option<Versioned<T>>> {
-        let get_version =
-            |manifest: &Option<Versioned<T>>| manifest.as_ref().map_or(0, |stored| stored.version);
         let record_path = format_record_path(path);
         let reads = futures::future::try_join(self.read_manifest(&record_path), self.read_versioned(path));
-        let (record, mut manifest): (Option<VersionRecord>, _) = Box::pin(reads).await?;
-        let recorded_version = record.unwrap_or_default().version;
+        let (record, manifest): (Option<VersionRecord>, _) = Box::pin(reads).await?;
+        self.check_version(path, manifest, record.unwrap_or_default().version).await
+    }
+
+    async fn check_version<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        mut manifest: Option<Versioned<T>>,
+        recorded_version: u64,
+    ) -> Result<Option<Versioned<T>>> {
+        let get_version =
+            |manifest: &Option<Versioned<T>>| manifest.as_ref().map_or(0, |stored| stored.version);
         let min_version = self.raise_seen_version(path, get_version(&manifest)).max(recorded_version);
         if get_version(&manifest) < min_version {
             // The bound holds only for a read that follows it.
@@ -115,7 +130,8 @@ impl Archive {
             0 => "the manifest does not exist".into(),
             version => format!("the manifest is the earlier version {version}"),
         };
-        let source = if min_version == recorded_version { &record_path } else { "this process" };
+        let source =
+            if min_version == recorded_version { format_record_path(path) } else { "this process".into() };
         Err(ArchiveError::from_damage(
             path,
             format!("{problem}, but {source} has recorded version {min_version}"),
