@@ -9,9 +9,6 @@ use pindb_protocol::{EntityKey, Sequence};
 
 use super::{CallStart, Version, Violation, ensure};
 
-/// The documented number of resumptions without a new step after which a durable call is abandoned.
-const MAX_RESUME_COUNT: usize = 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LedgerEntry {
     Write { call_id: u64, step_index: usize, alarm_time_ms: Option<u64> },
@@ -48,9 +45,6 @@ struct CallRecord {
     output_step_indexes: Vec<usize>,
     /// The writes that must all commit once one has. It is 0 unless the call is durable, and after its code has failed.
     durable_write_count: Option<usize>,
-    run_count: usize,
-    /// The value of `run_count` at the latest write of each step.
-    run_counts_by_step: BTreeMap<usize, usize>,
 }
 
 impl CallRecord {
@@ -105,16 +99,7 @@ impl CallChecker {
         })
     }
 
-    pub fn record_run(&mut self, call_id: u64) {
-        self.calls.get_mut(&call_id).expect("the call has begun").run_count += 1;
-    }
-
     pub fn record_entry(&mut self, version: Version, entry: LedgerEntry) {
-        if let LedgerEntry::Write { call_id, step_index, .. } = entry
-            && let Some(call) = self.calls.get_mut(&call_id)
-        {
-            call.run_counts_by_step.insert(step_index, call.run_count);
-        }
         self.entries.insert(version, entry);
         self.has_open_entry = true;
     }
@@ -184,11 +169,10 @@ impl CallChecker {
     }
 
     /// Compares the outcomes of all calls with `versions`, the contents of all ledgers. Returns a durable call that
-    /// has yet to be resumed, if there is one. Up to `abandoned_count` calls that have used up their resumptions are exempt.
+    /// has yet to be resumed, if there is one.
     pub fn check_ledgers<'a>(
         &self,
         versions: impl Iterator<Item = &'a Version>,
-        mut abandoned_count: u64,
     ) -> Result<Option<u64>, Violation> {
         let mut written_steps = BTreeMap::<u64, Vec<usize>>::new();
         for version in versions {
@@ -210,12 +194,6 @@ impl CallChecker {
                 )
             })?;
             let is_unfinished = (1..call.durable_write_count.unwrap_or(0)).contains(&write_count);
-            let count_resumptions =
-                || call.run_count - call.run_counts_by_step[&written_steps[call_id][write_count - 1]];
-            if is_unfinished && abandoned_count > 0 && count_resumptions() >= MAX_RESUME_COUNT {
-                abandoned_count -= 1;
-                return Ok(unfinished_call_id);
-            }
             Ok(unfinished_call_id.or(is_unfinished.then_some(*call_id)))
         })
     }

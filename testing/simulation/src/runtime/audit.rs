@@ -62,8 +62,7 @@ impl World {
 
     fn find_unfinished_work(&self) -> Result<Option<String>, Violation> {
         let (histories, calls) = (self.simulator.histories.lock(), self.simulator.calls.lock());
-        let versions = histories.values().flat_map(|history| history.get_chain());
-        let call_id = calls.check_ledgers(versions, self.simulator.get_count("abandoned_durable_calls"))?;
+        let call_id = calls.check_ledgers(histories.values().flat_map(|history| history.get_chain()))?;
         let mut work = call_id.map(|call_id| format!("the durable call {call_id}"));
         for (key, history) in &*histories {
             if calls.check_alarms(history.get_chain())?.is_some() {

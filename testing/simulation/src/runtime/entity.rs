@@ -161,7 +161,6 @@ impl LedgerEntity {
         match event {
             Event::Call { call_id, arguments, .. } => {
                 let script = Script::decode_arguments(arguments.as_bytes());
-                simulator.calls.lock().record_run(script.call_id);
                 let call =
                     RunningCall { id: call_id, script, next_step_index: 0, sync_observation_index: None };
                 self.continue_call(call, turn)
