@@ -7,6 +7,7 @@
 import type { Section } from "./gate.ts";
 import { host } from "./host.ts";
 import type { Session } from "./session.ts";
+import type { NestedStep, StepAttempt } from "./steps.ts";
 
 /** Queues the response for a handler's result. */
 export type Responder = (callId: number, result: unknown) => void;
@@ -36,6 +37,8 @@ export interface Handler {
   functionSweepCount?: number;
   /** Whether one of its turns had more live functions than `host.getNewFunctions` lists. */
   hasUntrackedFunctions?: boolean;
+  /** By name. It is set once the handler has begun any step. */
+  nestedSteps?: Map<string, NestedStep>;
 }
 
 export interface Context {
@@ -45,6 +48,8 @@ export interface Context {
   readonly savepointId: number;
   /** The innermost `blockConcurrencyWhile` callback that started this code. */
   readonly section?: Section;
+  /** The innermost run of a step's callback that started this code. */
+  readonly stepAttempt?: StepAttempt;
 }
 
 const nativeQueueMicrotask = queueMicrotask;

@@ -3,7 +3,7 @@
 import { type Context, getContext, type Handler, setContext } from "./context.ts";
 import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
-import { getSession, type Session } from "./session.ts";
+import { getSession, type Operation, type Session } from "./session.ts";
 
 /** Cloudflare resets an object whose callback takes longer. */
 const DURABLE_OBJECT_TIMEOUT_MS = 30_000;
@@ -23,12 +23,29 @@ export interface Gate extends SectionQueue {
   /** The sections that are running or waiting. */
   sections: Set<Section>;
   opened: PromiseWithResolvers<void>;
+  /** The handlers that have added a section. */
+  handlers: Set<Handler>;
+  /** The operations that have started since events were blocked. */
+  operations: WeakSet<Operation>;
+  /** Whether the latest turn left the unfinished callbacks without an operation. */
+  isStalled?: boolean;
 }
 
 /** Whether events are blocked, and no unfinished callback has started the code of `context`. */
 export function isContextBlocked({ handler, section }: Context): boolean {
   const { gate } = handler.session;
   return gate !== undefined && findOpenSection(gate, section) === undefined;
+}
+
+/**
+ * A stalled callback may await what its own handler has started beside it, so that work is then admitted. The work
+ * of other handlers never is.
+ */
+export function isOperationBlocked(operation: Operation): boolean {
+  const { handler } = operation.context;
+  const { gate } = handler.session;
+  if (gate?.isStalled && gate.handlers.has(handler) && gate.operations.has(operation)) return false;
+  return isContextBlocked(operation.context);
 }
 
 /** Returns `section` or its nearest ancestor, whichever has not finished. */
@@ -38,16 +55,23 @@ function findOpenSection(gate: Gate, section: Section | undefined): Section | un
 }
 
 /** Ends each turn after which the events of `session` stay blocked. */
-export function deferBlockedOperations(session: Session): void {
-  for (const [operationId, { context }] of session.operations ?? [])
-    if (isContextBlocked(context)) host.excludeFromEventBlock(operationId);
+export function deferBlockedOperations({ operations }: Session, gate: Gate): void {
+  gate.isStalled = operations?.values().every(({ context }) => isContextBlocked(context));
+  for (const [operationId, operation] of operations ?? [])
+    host.setOperationBlocked(operationId, isOperationBlocked(operation));
 }
 
 export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
   const session = getSession();
   const context = getContext();
   host.setEventsBlocked(true);
-  const gate: Gate = (session.gate ??= { sections: new Set(), opened: Promise.withResolvers() });
+  const gate: Gate = (session.gate ??= {
+    sections: new Set(),
+    opened: Promise.withResolvers(),
+    handlers: new Set(),
+    operations: new WeakSet(),
+  });
+  gate.handlers.add(context.handler);
 
   const parent = findOpenSection(gate, context.section);
   const section: Section = { handler: context.handler, parent };
@@ -64,8 +88,10 @@ export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T>
       host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);
     return await callback();
   } catch (error) {
-    // The refusal of a read-only call's write fails that call alone, as it does outside a callback.
-    if (!host.hasRefusedEffect()) abortInstance(error);
+    // The callback may have left fields half initialized. After the refusal of a read-only call's write, the calls in
+    // progress can still finish, but no later event reaches this instance.
+    if (session.unansweredCallCount > 1 && host.hasRefusedEffect()) host.retireInstance();
+    else abortInstance(error);
     throw error;
   } finally {
     finished.resolve(section.tail);

@@ -14,6 +14,7 @@ import {
 import { describeError } from "./errors.ts";
 import { host, loadModule } from "./host.ts";
 import type { Session } from "./session.ts";
+import { undoChanges } from "./undo-log.ts";
 
 interface TurnFailures {
   /** The description of the first failure of each handler that failed or left a rejection unhandled. */
@@ -22,6 +23,8 @@ interface TurnFailures {
   responses: Map<Handler, { description: string; exceptionJson: string | undefined }>;
   /** Whether a client or another entity receives the outcome of one of `responses`. */
   hasCaller: boolean;
+  /** Whether the turn's writes were rolled back, so that the instance's fields may be ahead of its database. */
+  hasRolledBackWrites?: boolean;
 }
 
 /** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
@@ -166,21 +169,55 @@ export function recordDiscardedCode(session: Session): void {
   session.hasDiscardedCode = true;
 }
 
+function hasWritten(handler: Handler): boolean {
+  return handler.firstWriteIndex !== undefined;
+}
+
+/** Cancels the turn's handlers (X3). Those that have not failed by themselves get `description`. */
+function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler) => boolean): void {
+  const { causes } = getTurnFailures();
+  undoChanges(0, false);
+  for (const handler of turnHandlers)
+    cancelHandler(handler, causes.get(handler) ?? description, isCausedByOtherCall(handler));
+}
+
+export function rollBackTurn(description: string, isCausedByOtherCall: (handler: Handler) => boolean): void {
+  host.rollBack();
+  getTurnFailures().hasRolledBackWrites = true;
+  cancelTurn(description, isCausedByOtherCall);
+}
+
+/** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */
+export function failRefusedTurn(description: string): void {
+  turnFailures = undefined;
+  cancelTurn(description, () => false);
+  queueFailures(getTurnFailures(), false);
+}
+
+function rollBackFailedTurn({ causes }: TurnFailures): void {
+  const hasFailedCall = causes.keys().some(({ callId }) => callId !== undefined);
+  const failedHandlers = new Set(causes.keys());
+  rollBackTurn(
+    "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back",
+    (handler) => hasFailedCall && !failedHandlers.has(handler),
+  );
+}
+
+/** A `DurableObject` keeps its writes, except those of a step that was cancelled before its result was stored (DM2). */
+export function rollBackIfCancelledStepWrote(failures: TurnFailures): void {
+  attributeWrites();
+  const hasStepWrites = (handler: Handler): boolean =>
+    handler.isCancelled && handler.nestedSteps !== undefined && hasWritten(handler);
+  if (failures.causes.keys().some(hasStepWrites)) rollBackFailedTurn(failures);
+}
+
 /** X2. In the turn that ran the constructor, the constructor's writes count as those of the event's handler. */
 export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConstructor: boolean): void {
   const hasWrites = attributeWrites() > 0;
-  const hasWritten = (handler: Handler): boolean => handler.firstWriteIndex !== undefined;
   if (hasWrites && !hasRunConstructor && !failures.causes.keys().some(hasWritten)) return;
   // Without writes this only ends the write transaction that a failed statement may have opened.
   if (!hasWrites) return host.rollBackFailedWrites();
-  host.rollBack();
-  const hasFailedCall = failures.causes.keys().some(({ callId }) => callId !== undefined);
-  for (const handler of turnHandlers) {
-    const description =
-      failures.causes.get(handler) ??
-      "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back";
-    cancelHandler(handler, description, hasFailedCall && !failures.causes.has(handler));
-  }
+  rollBackFailedTurn(failures);
 }
 
 /**
@@ -241,7 +278,7 @@ export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean)
       description,
       hasInstanceEnded
         ? hasFunctionOutsideInstance(handler)
-        : mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES),
+        : (failures.hasRolledBackWrites ?? mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES)),
       exceptionJson,
     );
 }

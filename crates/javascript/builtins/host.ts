@@ -67,6 +67,7 @@ export interface Host {
   reportDiscardedCode(): void;
   endConstructor(): void;
   endInstance(): void;
+  retireInstance(): void;
   abort(message: string, exceptionJson?: string): void;
 
   // sql.rs
@@ -91,6 +92,8 @@ export interface Host {
   createQueueResult(
     generalEncoder: (value: unknown) => string | undefined,
   ): (callId: number, result: unknown) => void;
+  /** Commits, and sends the queued responses. Returns the description of a refusal, which has rolled back. */
+  commitTurn(): string | undefined;
   queueJson(callId: number, json: string): void;
   queueFailure(
     callId: number,
@@ -112,7 +115,7 @@ export interface Host {
   startTimer(delayMs: number): number;
   cancelOperation(operationId: number): void;
   setEventsBlocked(isBlocked: boolean): void;
-  excludeFromEventBlock(operationId: number): void;
+  setOperationBlocked(operationId: number, isBlocked: boolean): void;
   getReadOnlyCall(): number | undefined;
   hasRefusedEffect(): boolean;
   setReadOnlyCall(callId: number | undefined): void;

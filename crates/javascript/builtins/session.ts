@@ -84,7 +84,9 @@ export function getSession(): Session {
 }
 
 export function watchOperation(operationId: number, operation: Operation): void {
-  (getSession().operations ??= new Map()).set(operationId, operation);
+  const session = getSession();
+  (session.operations ??= new Map()).set(operationId, operation);
+  session.gate?.operations.add(operation);
 }
 
 export function waitForOperation<T>(operationId: number): Promise<T> {

@@ -1,10 +1,11 @@
 // `ctx.step()`. The runtime stores the results, and runs the method again after an interruption.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
-import { getContext } from "./context.ts";
+import { getContext, setContext } from "./context.ts";
 import { describeError, parseError } from "./errors.ts";
 import { host } from "./host.ts";
 import { waitForOperation } from "./session.ts";
+import { recordUndo } from "./undo-log.ts";
 
 const MAX_RETRY_DELAY_MS = 30_000;
 
@@ -17,6 +18,19 @@ export interface StepOptions {
 }
 
 export type StepCallback = (key: string) => unknown;
+
+/** One run of a step's callback. */
+export interface StepAttempt {
+  parent: StepAttempt | undefined;
+  /** Whether it has failed and the callback runs again. */
+  isRetried: boolean;
+}
+
+/** A step that another step's callback has begun. A retry of that callback receives the same result. */
+export interface NestedStep {
+  attempt: StepAttempt | undefined;
+  result: Promise<string> | string;
+}
 
 /** The stored form of a step's result. */
 type StepResult = { value: unknown } | { error: unknown; properties?: PropertyDescriptorMap };
@@ -38,6 +52,20 @@ function unwrapResult(json: string): unknown {
   throw result.error;
 }
 
+function isRetried(attempt: StepAttempt | undefined): boolean {
+  return attempt !== undefined && (attempt.isRetried || isRetried(attempt.parent));
+}
+
+function runCallback(callback: StepCallback, key: string, stepAttempt: StepAttempt): unknown {
+  const context = getContext();
+  setContext({ ...context, stepAttempt });
+  try {
+    return callback(key);
+  } finally {
+    setContext(context);
+  }
+}
+
 /** Returns the serialized result. */
 async function runAttempts(
   callback: StepCallback,
@@ -46,17 +74,29 @@ async function runAttempts(
 ): Promise<string> {
   let delayMs = options.retryDelayMs;
   for (let attemptCount = 1; ; attemptCount++) {
+    const attempt = { parent: getContext().stepAttempt, isRetried: false };
     let hasReturned = false;
     try {
-      const value = await callback(key);
+      const value = await runCallback(callback, key, attempt);
       hasReturned = true;
       return serializeValue({ value });
     } catch (error) {
       if (hasReturned || attemptCount >= options.maxAttempts) return serializeFailure(error);
     }
+    attempt.isRetried = true;
     await waitForOperation(host.startTimer(delayMs));
     delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
   }
+}
+
+/** Returns the stored result. A result past the size limit is stored as that error, so the callback is not repeated. */
+function storeResult(callId: number, name: string, result: string): string {
+  try {
+    host.finishStep(callId, name, result);
+  } catch (error) {
+    host.finishStep(callId, name, (result = serializeFailure(error)));
+  }
+  return result;
 }
 
 export async function runStep(
@@ -69,13 +109,27 @@ export async function runStep(
   if (!(maxAttempts >= 1)) throw new RangeError(`maxAttempts must be at least 1, but it is ${maxAttempts}`);
   if (!(retryDelayMs >= 1 && retryDelayMs <= MAX_RETRY_DELAY_MS))
     throw new RangeError(`retryDelayMs must be 1 to ${MAX_RETRY_DELAY_MS}, but it is ${retryDelayMs}`);
-  const { callId } = getContext().handler;
+  const { handler, stepAttempt: attempt } = getContext();
+  const { callId } = handler;
   if (callId === undefined) throw new Error("step() is not available in a constructor");
 
+  const earlierStep = handler.nestedSteps?.get(name);
+  if (earlierStep !== undefined && (isRetried(earlierStep.attempt) || isRetried(attempt))) {
+    if (!isRetried(attempt)) earlierStep.attempt = attempt;
+    return unwrapResult(await earlierStep.result);
+  }
+
   const [isFinished, resultOrKey] = host.beginStep(callId, name);
-  if (isFinished) return unwrapResult(resultOrKey);
-  const result = await runAttempts(callback, resultOrKey, { maxAttempts, retryDelayMs });
-  host.finishStep(callId, name, result);
+  const nestedSteps = (handler.nestedSteps ??= new Map());
+  const result = isFinished
+    ? resultOrKey
+    : runAttempts(callback, resultOrKey, { maxAttempts, retryDelayMs }).then((json) =>
+        storeResult(callId, name, json),
+      );
+  if (attempt !== undefined) {
+    nestedSteps.set(name, { attempt, result });
+    recordUndo(() => nestedSteps.delete(name), false);
+  }
   // The first run also receives a copy, so that it cannot differ from a resumed run.
-  return unwrapResult(result);
+  return unwrapResult(await result);
 }

@@ -1,7 +1,7 @@
 // Timers. They live in an instance's memory, so only an alarm survives a failover.
 
 import { currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
-import { isContextBlocked } from "./gate.ts";
+import { isOperationBlocked } from "./gate.ts";
 import { host } from "./host.ts";
 import { cancelOperation, getSession, type Operation, rejectOnAbort, watchOperation } from "./session.ts";
 
@@ -67,7 +67,7 @@ function assignOperation(timer: Timer, operationId: number): void {
 
 /** The runtime completes operations in any order. Each completion fires the first unblocked timer, which is due too. */
 function fireFirstTimer(this: Timer): void {
-  const timer = getSession().timers?.find(({ context }) => !isContextBlocked(context)) as Timer;
+  const timer = getSession().timers?.find((other) => !isOperationBlocked(other)) as Timer;
   if (timer !== this) assignOperation(this, timer.operationId);
   removeTimer(timer);
   const { context, callback, parameters = [], intervalMs } = timer;

@@ -9,9 +9,10 @@ import {
   type Handler,
   setContext,
 } from "./context.ts";
-import { cancelHandler } from "./handler.ts";
+import { cancelHandler, rollBackTurn } from "./handler.ts";
 import { host } from "./host.ts";
 import type { Session } from "./session.ts";
+import { undoChanges, undoLog } from "./undo-log.ts";
 
 interface Savepoint {
   /** Greater than the `savepointId` of every context that existed when the savepoint began. */
@@ -19,6 +20,7 @@ interface Savepoint {
   outerContext: Context;
   firstWriteIndex: number;
   firstJobIndex: number;
+  firstUndoIndex: number;
   /** The handlers with code that began outside the savepoint and resumed inside it. */
   resumedHandlers: Set<Handler> | undefined;
 }
@@ -47,6 +49,7 @@ export function beginSavepoint(session: Session): Savepoint {
     outerContext: getContext(),
     firstWriteIndex: attributeWrites(),
     firstJobIndex: host.getEnqueuedJobCount(),
+    firstUndoIndex: undoLog.length,
     resumedHandlers: undefined,
   };
   host.beginSavepoint();
@@ -63,6 +66,7 @@ export function endSavepoint(savepoint: Savepoint, keepsChanges: boolean): void 
   const { isDurableObject } = savepoint.outerContext.handler.session.entityClass;
   // On workerd a rollback does not withdraw requests and messages.
   host.rollBackSavepoint(isDurableObject);
+  undoChanges(savepoint.firstUndoIndex, isDurableObject);
   cancelResumedHandlers(savepoint);
 }
 
@@ -92,21 +96,24 @@ export function waitForEmptyJobQueue(): Promise<void> {
   return new Promise((resume) => emptyQueueWaiters.push({ savepointId: getContext().savepointId, resume }));
 }
 
-/** Resumes the first waiter that belongs to the innermost open savepoint, and returns whether there was one. */
+/**
+ * Resumes the first waiter that belongs to the innermost open savepoint, and returns whether there was a waiter.
+ * Without such a waiter, that savepoint's callback may await a transaction from outside it, which is then nested in
+ * it. X3 cancels the handler of that transaction if the savepoint is rolled back.
+ */
 export function resumeEmptyQueueWaiter(): boolean {
   if (emptyQueueWaiters.length === 0) return false;
   const innermostId = openSavepoints.at(-1)?.id ?? 0;
   const index = emptyQueueWaiters.findIndex((waiter) => waiter.savepointId >= innermostId);
-  if (index >= 0) emptyQueueWaiters.splice(index, 1)[0]?.resume();
-  return index >= 0;
+  emptyQueueWaiters.splice(Math.max(index, 0), 1)[0]?.resume();
+  return true;
 }
 
-/** Fails a turn whose jobs have ended while a savepoint is open. */
-export function rejectOpenSavepoint(): never {
-  const message = "the callback of storage.transaction() may await only storage operations";
-  if (emptyQueueWaiters.length === 0) throw new Error(message);
-  // Nesting the waiting transaction instead would let the open one's rollback undo it after it has resolved.
-  throw new Error(
-    `${message}, and not a transaction that was started outside it, which waits for this one to end`,
+/** Rolls back a turn whose jobs have ended while a savepoint is open. */
+export function rejectOpenSavepoint(): void {
+  const owners = new Set(openSavepoints.map(({ outerContext }) => outerContext.handler));
+  rollBackTurn(
+    "Error: the callback of storage.transaction() may await only storage operations",
+    (handler) => !owners.has(handler),
   );
 }

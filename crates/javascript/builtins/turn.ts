@@ -5,19 +5,23 @@ import {
   type Context,
   createContext,
   currentSession,
+  currentTurnId,
   endHandlerTracking,
   enqueueJob,
   setContext,
   trackDirectCall,
+  turnHandlers,
 } from "./context.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   endFailureTracking,
+  failRefusedTurn,
   needsInstanceEnd,
   queueFailures,
   recordCreatedFunctions,
   recordDiscardedCode,
   recordUncaughtError,
+  rollBackIfCancelledStepWrote,
   rollBackIfFailedHandlerWrote,
   turnFailures,
 } from "./handler.ts";
@@ -30,6 +34,7 @@ import {
   rejectOpenSavepoint,
   resumeEmptyQueueWaiter,
 } from "./transaction.ts";
+import { undoLog } from "./undo-log.ts";
 
 export function beginTurn(): Session {
   if (!trackDirectCall()) beginHandlerTracking();
@@ -39,6 +44,7 @@ export function beginTurn(): Session {
 /** Follows each tracked turn, also one that was aborted. */
 export function clearTurn(): void {
   clearSavepoints();
+  undoLog.length = 0;
   endHandlerTracking();
   endFailureTracking();
 }
@@ -106,6 +112,20 @@ function endInstanceIfIdle(session: Session): boolean {
   return true;
 }
 
+/** Whether a handler that has not run in this turn has an unanswered call or an operation. */
+function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boolean {
+  if (unansweredCallCount > 0) {
+    let turnCallCount = 0;
+    for (const { callId, responseTurnId } of turnHandlers)
+      if (callId !== undefined && responseTurnId === undefined) turnCallCount++;
+    if (unansweredCallCount > turnCallCount) return true;
+  }
+  if (operations !== undefined)
+    for (const { context } of operations.values())
+      if (context.handler.turnId !== currentTurnId && !context.handler.isCancelled) return true;
+  return false;
+}
+
 /** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
@@ -116,6 +136,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
     if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);
+    else rollBackIfCancelledStepWrote(turnFailures);
     recordCreatedFunctions();
     const shouldEnd = session.isStale ?? (isEntity && needsInstanceEnd(turnFailures));
     queueFailures(turnFailures, shouldEnd && endInstanceIfIdle(session));
@@ -123,9 +144,14 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
     if (session.unansweredCallCount > 0) recordCreatedFunctions();
     if (session.isStale) endInstanceIfIdle(session);
   }
+  // Otherwise the commit follows the release of the isolate, and a refusal drops the instance.
+  if (hasWorkOutsideTurn(session)) {
+    const refusal = host.commitTurn();
+    if (refusal !== undefined) failRefusedTurn(refusal);
+  }
   clearTurn();
 
-  if (session.gate !== undefined) deferBlockedOperations(session);
+  if (session.gate !== undefined) deferBlockedOperations(session, session.gate);
   if (session.unansweredCallCount > 0 || session.gate !== undefined) return false;
   // No handler is left that could return these.
   session.webSockets?.unboundSockets.clear();

@@ -2,6 +2,7 @@
 // its sockets stay open. A `WebSocket` object is a handle that the next instance creates again.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
+import { getContext, type Handler } from "./context.ts";
 import {
   callListeners,
   CloseEvent,
@@ -16,6 +17,7 @@ import { packResponse, type Request, requireResponse, unpackRequest } from "./ht
 import { getSession, type Instance, type Session } from "./session.ts";
 import { clearInterval, clearTimeout, setInterval, setTimeout } from "./timers.ts";
 import { enterTransaction } from "./transaction.ts";
+import { recordUndo } from "./undo-log.ts";
 import { URL } from "./url.ts";
 import { convertToOptions, convertToText, defineConstants, defineTag, rejectFeature } from "./web-idl.ts";
 
@@ -28,6 +30,8 @@ const MAX_EVENT_TIMEOUT_MS = 7 * 24 * 3600 * 1000;
 const NO_STATUS = 1005;
 const ABNORMAL_CLOSURE = 1006;
 const SERVICE_RESTART = 1012;
+/** No socket has this id. The runtime discards an action on it, but checks and counts it like any other. */
+const UNBOUND_SOCKET_ID = 0;
 const READY_STATES = ["CONNECTING", "OPEN", "CLOSING", "CLOSED"];
 const [OPEN, CLOSING, CLOSED] = [1, 2, 3];
 
@@ -56,6 +60,8 @@ interface Connection {
   tags: string[];
   stored: StoredState;
   isAccepted: boolean;
+  /** Set from the acceptance until `socketId` is known. */
+  acceptingHandler?: Handler;
   hasSentClose: boolean;
   hasReceivedClose: boolean;
   isBroken?: boolean;
@@ -72,14 +78,30 @@ function getConnection(socket: WebSocket): Connection {
   return connection;
 }
 
-function runWhenBound(connection: Connection, action: (socketId: number) => void): void {
-  if (connection.socketId === undefined) connection.pendingActions.push(action);
-  else action(connection.socketId);
+/** The runtime refuses the effects of a read-only call, so they must not change a handle either. */
+function isReadOnly(): boolean {
+  return getContext().handler.readOnlyCallId !== undefined;
 }
 
-function saveState({ socketId, tags, stored }: Connection): void {
-  stored.settings = getRegistry().settings;
-  if (socketId !== undefined) host.setWebSocketState(socketId, tags, JSON.stringify(stored));
+/** Assigns a field as a part of the open transaction. */
+function setField<Target, Key extends keyof Target>(target: Target, key: Key, value: Target[Key]): void {
+  if (isReadOnly()) return;
+  const previousValue = target[key];
+  recordUndo(() => (target[key] = previousValue), true);
+  target[key] = value;
+}
+
+function runWhenBound({ socketId, pendingActions }: Connection, action: (socketId: number) => void): void {
+  action(socketId ?? UNBOUND_SOCKET_ID);
+  if (socketId !== undefined || isReadOnly()) return;
+  recordUndo(() => pendingActions.pop(), true);
+  pendingActions.push(action);
+}
+
+function saveState(connection: Connection, changes?: StoredState): void {
+  const stored = { ...connection.stored, ...changes, settings: getRegistry().settings };
+  host.setWebSocketState(connection.socketId ?? UNBOUND_SOCKET_ID, connection.tags, JSON.stringify(stored));
+  setField(connection, "stored", stored);
 }
 
 function createSocket(fields?: Partial<Connection>): WebSocket {
@@ -148,7 +170,6 @@ export class WebSocket extends EventTarget {
     if (connection.stored.usesListeners) return;
     getRegistry().accept(this, []);
     connection.stored.usesListeners = true;
-    runWhenBound(connection, () => (connection.keepAliveTimerId = setInterval(() => undefined, Infinity)));
   }
 
   send(message: unknown): void {
@@ -174,7 +195,7 @@ export class WebSocket extends EventTarget {
     if (code !== undefined || reason !== undefined) checkClosure(closeCode, text);
     if (!connection.isAccepted) throw new TypeError("call ctx.acceptWebSocket() or accept() before close()");
     if (connection.hasSentClose || connection.isBroken) return;
-    connection.hasSentClose = true;
+    setField(connection, "hasSentClose", true);
     runWhenBound(connection, (socketId) => host.closeWebSocket(socketId, closeCode, text));
   }
 
@@ -186,9 +207,7 @@ export class WebSocket extends EventTarget {
         `an attachment has at most ${MAX_ATTACHMENT_LENGTH} serialized characters, not ${attachment.length}`,
       );
     }
-    const connection = getConnection(this);
-    connection.stored.attachment = attachment;
-    saveState(connection);
+    saveState(getConnection(this), { attachment });
   }
 
   deserializeAttachment(): unknown {
@@ -256,6 +275,7 @@ export class WebSocketRegistry {
       throw new Error(`a WebSocket has at most ${MAX_TAG_COUNT} tags of ${MAX_TAG_LENGTH} characters`);
     }
     connection.isAccepted = true;
+    connection.acceptingHandler = getContext().handler;
     connection.tags = [...new Set(tags)];
     this.unboundSockets.add(socket);
   }
@@ -269,8 +289,10 @@ export class WebSocketRegistry {
     ];
     const sockets = candidates.filter((socket): socket is WebSocket => {
       if (socket === undefined) return false;
-      const { stored, tags, hasSentClose } = getConnection(socket);
+      const { stored, tags, hasSentClose, acceptingHandler } = getConnection(socket);
       return (
+        // A handler that has ended without returning its socket has refused the connection.
+        acceptingHandler?.responseTurnId === undefined &&
         !stored.usesListeners &&
         (isDurableObject || !hasSentClose) &&
         (tag === undefined || tags.includes(tag))
@@ -337,7 +359,7 @@ export class WebSocketRegistry {
     const settings = { ...this.settings, ...changes };
     // A constructor repeats its settings for each instance, which must not cost a visit to each socket.
     if (JSON.stringify(settings) === JSON.stringify(this.settings)) return;
-    this.settings = settings;
+    setField(this, "settings", settings);
     for (const socketId of host.listWebSockets(undefined)) {
       const socket = this.findSocket(socketId);
       if (socket !== undefined) saveState(getConnection(socket));
@@ -372,7 +394,9 @@ export function bindWebSocket(result: unknown, socketId: number): object {
   getRegistry().boundSockets.set(socketId, socket);
   const connection = getConnection(socket);
   connection.socketId = socketId;
+  connection.acceptingHandler = undefined;
   saveState(connection);
+  if (connection.stored.usesListeners) connection.keepAliveTimerId = setInterval(() => undefined, Infinity);
   for (const action of connection.pendingActions.splice(0)) action(socketId);
   return { status: response.status, headers: [...response.headers], base64_body: "" };
 }
@@ -388,8 +412,7 @@ export function deliverMessage(instance: Instance, socketId: number, data: strin
   if (connection.stored.usesListeners) return socket.close(SERVICE_RESTART, "the instance was replaced");
   const { autoResponse } = registry.settings;
   if (data !== autoResponse?.[0]) return runMethod(() => instance.webSocketMessage?.(socket, data));
-  connection.stored.autoResponseTimeMs = Date.now();
-  saveState(connection);
+  saveState(connection, { autoResponseTimeMs: Date.now() });
   return socket.send(autoResponse[1]);
 }
 

@@ -9,6 +9,7 @@ use pindb_protocol::EntityKey;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::partition::Partition;
+use crate::slot::Slot;
 
 /// A backlog of alarms enters the scheduler this many at a time, so that the restores for calls do not queue behind it.
 const MAX_WAITING_ALARMS: usize = 16;
@@ -22,17 +23,32 @@ pub(crate) fn compute_retry_delay_ms(first_delay_ms: u64, retry_count: u32) -> u
     first_delay_ms.max(1) << retry_count.min(MAX_BACKOFF_EXPONENT)
 }
 
-#[derive(Clone, Copy)]
+/// The handler's attempts for one alarm. Durable calls cause dispatches too, so those cannot measure the backoff.
+struct Attempts {
+    /// The time that the application has set.
+    alarm_time_ms: Option<u64>,
+    count: u32,
+    /// The handler does not start again before this time.
+    retry_time_ms: u64,
+}
+
+impl Attempts {
+    /// Returns the time of the retry.
+    fn start_backoff(&mut self, now_ms: u64, first_delay_ms: u64) -> u64 {
+        self.retry_time_ms = now_ms + compute_retry_delay_ms(first_delay_ms, self.count - 1);
+        self.retry_time_ms
+    }
+}
+
 struct Alarm {
     due_time_ms: u64,
     dispatch_count: u32,
-    /// The number of times that the handler was started.
-    attempt_count: u32,
+    attempts: Option<Box<Attempts>>,
 }
 
 impl Alarm {
     fn new(due_time_ms: u64) -> Self {
-        Self { due_time_ms, dispatch_count: 0, attempt_count: 0 }
+        Self { due_time_ms, dispatch_count: 0, attempts: None }
     }
 }
 
@@ -46,7 +62,8 @@ impl AlarmIndex {
     fn schedule_no_later_than(&mut self, key: &EntityKey, time_ms: u64) {
         let alarm = self.by_key.entry(key.clone()).or_insert(Alarm::new(time_ms));
         self.by_time.remove(&(alarm.due_time_ms, key.clone()));
-        (alarm.due_time_ms, alarm.dispatch_count) = (alarm.due_time_ms.min(time_ms), alarm.attempt_count);
+        alarm.due_time_ms = alarm.due_time_ms.min(time_ms);
+        alarm.dispatch_count = alarm.attempts.as_ref().map_or(0, |attempts| attempts.count);
         self.by_time.insert((alarm.due_time_ms, key.clone()));
     }
 }
@@ -77,12 +94,29 @@ impl AlarmQueue {
         self.earliest_time_changed.notify_one();
     }
 
-    /// Records that the handler starts, and returns the number of earlier attempts.
-    pub fn count_attempt(&self, key: &EntityKey) -> u32 {
-        self.index.lock().by_key.get_mut(key).map_or(0, |alarm| {
-            alarm.attempt_count += 1;
-            alarm.attempt_count - 1
-        })
+    /// Records that the handler starts, and returns the number of earlier attempts. Returns `None` during the backoff.
+    pub fn begin_attempt(
+        &self,
+        key: &EntityKey,
+        alarm_time_ms: Option<u64>,
+        now_ms: u64,
+        first_delay_ms: u64,
+    ) -> Option<u32> {
+        let mut index = self.index.lock();
+        let Some(alarm) = index.by_key.get_mut(key) else { return Some(0) };
+        alarm.attempts.take_if(|attempts| attempts.alarm_time_ms != alarm_time_ms);
+        let attempts = alarm
+            .attempts
+            .get_or_insert_with(|| Box::new(Attempts { alarm_time_ms, count: 0, retry_time_ms: 0 }));
+        let retry_count = (attempts.retry_time_ms <= now_ms).then_some(attempts.count);
+        if retry_count.is_some() {
+            attempts.count += 1;
+            attempts.start_backoff(now_ms, first_delay_ms);
+        }
+        let retry_time_ms = attempts.retry_time_ms;
+        drop(index);
+        self.schedule_no_later_than(key, retry_time_ms);
+        retry_count
     }
 
     /// Returns a due alarm's key, or else the time of the next alarm. The retry is scheduled at once, and only
@@ -102,6 +136,22 @@ impl AlarmQueue {
     }
 }
 
+impl Slot {
+    /// Follows a failure of the alarm's handler. The backoff counts from now, however long the handler has run.
+    pub fn schedule_alarm_retry(&self) {
+        let (host, queue) = (self.get_host(), &self.partition.alarms);
+        let (now_ms, first_delay_ms) =
+            (host.environment.get_wall_time_ms(), host.config.alarm_retry_delay_ms);
+        // Without attempts, the entry is that of a later alarm.
+        let retry_time_ms = queue.index.lock().by_key.get_mut(&self.key).map(|alarm| {
+            alarm.attempts.as_mut().map_or(now_ms, |attempts| attempts.start_backoff(now_ms, first_delay_ms))
+        });
+        if let Some(time_ms) = retry_time_ms {
+            queue.schedule_no_later_than(&self.key, time_ms);
+        }
+    }
+}
+
 /// Adds the archived alarms to those that commits have scheduled since the partition was opened, so that no call waits
 /// for this. An alarm that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it.
 fn load_archived_alarms(partition: &Partition) {
@@ -114,7 +164,11 @@ fn load_archived_alarms(partition: &Partition) {
     let by_key = alarms.iter().map(|(time_ms, key)| (key.clone(), Alarm::new(*time_ms))).collect();
     let mut loaded = AlarmIndex { by_key, by_time: alarms.into_iter().collect() };
     let mut index = partition.alarms.index.lock();
-    index.by_time.iter().for_each(|(time_ms, key)| loaded.schedule_no_later_than(key, *time_ms));
+    for (time_ms, key) in std::mem::take(&mut index.by_time) {
+        loaded.schedule_no_later_than(&key, time_ms);
+        let attempts = index.by_key.remove(&key).and_then(|alarm| alarm.attempts);
+        loaded.by_key.entry(key).and_modify(|alarm| alarm.attempts = attempts);
+    }
     *index = loaded;
 }
 

@@ -185,7 +185,13 @@ pub trait Turn {
     /// The same for several distinct calls, whose stored results are part of the one commit.
     fn respond_to_all(&mut self, answers: &mut [Answer]);
 
-    /// Discards the open transaction with its alarm change, events, entity calls, tasks and WebSocket messages.
+    /// [`Turn::respond_to_all`] for an entity that can cancel the code that has run in the transaction. If the commit
+    /// or a response is refused, this rolls back, answers no call and returns the reason, and the instance lives on.
+    /// The entity must then fail each call that has run in the transaction. Its caller receives that reason.
+    fn try_respond_to_all(&mut self, answers: &mut [Answer]) -> Result<(), EntityError>;
+
+    /// Discards the open transaction with its alarm change, events, entity calls, tasks, WebSocket messages and changes
+    /// of WebSocket states.
     fn roll_back(&mut self);
 
     /// [`Turn::roll_back`] for a transaction in which no write has succeeded. Its syncs still complete.
@@ -263,8 +269,8 @@ pub trait Turn {
     /// While blocked, the instance receives only the completions of operations started since it blocked.
     fn set_events_blocked(&mut self, is_blocked: bool);
 
-    /// Defers the completion of `operation_id` while events are blocked, even if it started during the block.
-    fn exclude_from_event_block(&mut self, operation_id: OperationId);
+    /// Sets whether the completion of `operation_id` waits while events are blocked, whenever it has started.
+    fn set_operation_blocked(&mut self, operation_id: OperationId, is_blocked: bool);
 
     /// Blocks events as if they had not been blocked before. The instance is reset if it has not unblocked them
     /// after `timeout`.
@@ -278,11 +284,17 @@ pub trait Turn {
     /// calls and tasks of committed transactions go on.
     fn end_instance(&mut self);
 
+    /// Lets the unanswered calls finish, and then gives later events to a new instance, as a deploy does.
+    fn retire_instance(&mut self);
+
     /// The open WebSockets, or those that have `tag`.
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId>;
 
-    /// `None` if the socket is closed.
+    /// `None` if the socket is closed. A change is a part of the open transaction.
     fn get_web_socket_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState>;
+
+    /// Does nothing if the socket is closed. It is refused in a read-only call.
+    fn set_web_socket_state(&mut self, socket_id: WebSocketId, tags: Vec<String>, attachment: Bytes);
 
     /// Does nothing if the socket is closed.
     fn send_web_socket_message(&mut self, socket_id: WebSocketId, message: WebSocketMessage);

@@ -47,7 +47,8 @@ impl EntityState {
             return Ok(instance.class.clone());
         }
         let class = slot.get_host().find_class(slot.key.class())?;
-        self.instance.take_if(|instance| !Arc::ptr_eq(&instance.class, &class));
+        self.instance
+            .take_if(|instance| instance.activity.is_retired || !Arc::ptr_eq(&instance.class, &class));
         Ok(class)
     }
 
@@ -111,10 +112,16 @@ impl EntityState {
         if self.instance.as_ref().is_some_and(|instance| instance.activity.running_alarm.is_some()) {
             return;
         }
+        let (now_ms, retry_delay_ms) =
+            (host.environment.get_wall_time_ms(), host.config.alarm_retry_delay_ms);
         if slot.check_quarantine(ApplicationCode).is_err() {
-            return;
+            return alarms.schedule_no_later_than(&slot.key, now_ms + retry_delay_ms.max(1));
         }
-        let retry_count = alarms.count_attempt(&slot.key);
+        let state = self.instance.as_ref().and_then(|instance| instance.activity.durable_state.as_ref());
+        let alarm_time_ms = state.map_or(alarm_time_ms, |state| state.alarm_time_ms);
+        let Some(retry_count) = alarms.begin_attempt(&slot.key, alarm_time_ms, now_ms, retry_delay_ms) else {
+            return;
+        };
         host.metrics.alarms.increment(1);
         host.metrics.alarm_retries.increment(u64::from(retry_count > 0));
         let call = PendingCall { kind: CallKind::Alarm, ..Default::default() };
@@ -122,8 +129,19 @@ impl EntityState {
     }
 
     pub fn handle_web_socket_event(&mut self, slot: &Arc<Slot>, job: WebSocketJob) {
+        let is_close = matches!(job.event, WebSocketEvent::Close { .. });
+        if is_close
+            && let Some(instance) = &mut self.instance
+            && let Some(call) = instance
+                .activity
+                .calls
+                .values_mut()
+                .find(|call| call.kind == CallKind::WebSocketOpen(job.socket_id))
+        {
+            call.deferred_close = Some(Box::new(job));
+            return;
+        }
         let WebSocketJob { socket_id, event, sender, responder } = job;
-        let is_close = matches!(event, WebSocketEvent::Close { .. });
         let kind =
             if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
         let checked = match sender {
@@ -219,6 +237,7 @@ impl EntityState {
         }
         let read_only_call_id = call.is_read_only.then_some(call_id);
         activity.calls.insert(call_id, Box::new(call));
+        activity.origin_call_id = Some(call_id);
         let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
         turn.set_read_only_call(read_only_call_id);
         turn.deliver_event(&mut *instance.entity, create_event(call_id)).map(|()| None)
@@ -235,6 +254,7 @@ impl EntityState {
         }
         let (Some(instance), Some(stored)) = (self.instance.as_deref_mut(), &mut self.stored) else { return };
         let Some(operation) = instance.activity.operations.remove(&operation_id) else { return };
+        instance.activity.origin_call_id = operation.origin_call_id;
         let cpu_time = Duration::from_millis(slot.get_host().config.max_turn_cpu_ms);
         let result = Store::open(slot, stored, &instance.class, cpu_time, None).and_then(|store| {
             let mut turn = ActiveTurn::new(
@@ -254,7 +274,7 @@ impl EntityState {
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
         if let Err(error) = result {
-            self.reset_instance(slot, &error);
+            self.reset_after_turn(slot, &error);
         } else if activity.is_blocked_without_operation() {
             if entity.may_request_turn() {
                 activity.block_deadline.get_or_insert_with(|| Instant::now() + TURN_REQUEST_TIMEOUT);
@@ -262,10 +282,23 @@ impl EntityState {
             }
             let message =
                 "the entity blocked its events while waiting for something that only an event can provide";
-            self.reset_instance(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));
+            self.reset_after_turn(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));
         } else if activity.is_stale {
             self.invalidate_instance();
         }
+    }
+
+    /// A durable run has caused the failure of a turn that continues it, or that continues a call which it may have sent.
+    fn reset_after_turn(&mut self, slot: &Arc<Slot>, error: &CallError) {
+        self.exempt_durable_runs(|instance, call_id, call| {
+            instance.activity.origin_call_id.is_none_or(|origin_call_id| {
+                let origin_depth =
+                    instance.activity.calls.get(&origin_call_id).map_or(0, |call| call.call_depth);
+                origin_call_id == call_id
+                    || (origin_depth > call.call_depth && instance.may_be_caller(origin_depth))
+            })
+        });
+        self.reset_instance(slot, error);
     }
 
     /// Drops the instance, now or once it is idle, because its memory may differ from its database.
@@ -307,8 +340,10 @@ impl EntityState {
             if is_suspended {
                 slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
             }
-            if let CallKind::WebSocketOpen(socket_id) = call.kind {
-                self.web_sockets.remove(socket_id);
+            match call.kind {
+                CallKind::WebSocketOpen(socket_id) => self.web_sockets.remove(socket_id),
+                CallKind::Alarm => slot.schedule_alarm_retry(),
+                _ => {}
             }
             for responder in call.responder.into_iter().chain(call.retries) {
                 let error = if is_suspended && error.code != ErrorCode::NotOwner {
@@ -343,6 +378,7 @@ impl EntityState {
         if let Some(instance) = &mut self.instance
             && let Some(message) = instance.find_expired_timeout(slot, has_deferred_jobs)
         {
+            self.exempt_durable_runs(|instance, _, call| instance.may_have_timed_out(slot, call));
             self.reset_instance(slot, &CallError::not_applied(ErrorCode::Unavailable, message));
         }
     }

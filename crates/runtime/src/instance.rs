@@ -11,7 +11,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::application::Class;
 use crate::durable::{DurableRun, DurableState};
 use crate::idempotency::Fingerprint;
-use crate::job::Job;
+use crate::job::{Job, WebSocketJob};
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
@@ -43,6 +43,8 @@ pub(crate) struct PendingCall {
     /// effect outside that transaction.
     pub has_other_effect: Option<bool>,
     pub durable_run: Option<Box<DurableRun>>,
+    /// The close of the socket that this call opens. It is delivered once the call has accepted the socket.
+    pub deferred_close: Option<Box<WebSocketJob>>,
 }
 
 impl PendingCall {
@@ -62,8 +64,10 @@ pub(crate) struct PendingOperation {
     pub read_only_call_id: Option<CallId>,
     pub abort_handle: AbortHandle,
     pub kind: OperationKind,
-    /// See [`crate::Turn::exclude_from_event_block`].
-    pub is_outside_event_block: bool,
+    /// See [`crate::Turn::set_operation_blocked`].
+    pub is_blocked: Option<bool>,
+    /// The call whose event began the chain of turns that started the operation.
+    pub origin_call_id: Option<CallId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,6 +115,10 @@ pub(crate) struct Activity {
     pub durable_state: Option<Box<DurableState>>,
     /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
     pub is_stale: bool,
+    /// See [`crate::Turn::retire_instance`].
+    pub is_retired: bool,
+    /// The [`PendingOperation::origin_call_id`] of the running or latest turn.
+    pub origin_call_id: Option<CallId>,
     /// The pragmas that the instance has set.
     pub connection_state: pindb_storage::ConnectionState,
     /// See [`crate::Turn::report_discarded_code`].
@@ -129,11 +137,8 @@ impl Activity {
     /// Whether an event block, if there is one, admits the completion of `operation_id`.
     pub fn can_complete_operation(&self, operation_id: OperationId) -> bool {
         self.blocked_since_id.is_none_or(|blocked_since_id| {
-            operation_id.0 > blocked_since_id
-                && self
-                    .operations
-                    .get(&operation_id)
-                    .is_none_or(|operation| !operation.is_outside_event_block)
+            let is_blocked = self.operations.get(&operation_id).and_then(|operation| operation.is_blocked);
+            !is_blocked.unwrap_or(operation_id.0 <= blocked_since_id)
         })
     }
 
@@ -174,7 +179,11 @@ impl Instance {
     }
 
     pub fn is_outdated(&self, slot: &Slot) -> bool {
-        !slot.get_host().find_class(slot.key.class()).is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
+        self.activity.is_retired
+            || !slot
+                .get_host()
+                .find_class(slot.key.class())
+                .is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
     }
 
     /// Whether `job` may run now. After a deploy, new work waits until the old code has answered its calls, and
@@ -194,10 +203,18 @@ impl Instance {
     }
 
     /// Whether a request at `call_depth` may have been caused by this instance.
-    fn may_be_caller(&self, call_depth: u32) -> bool {
+    pub fn may_be_caller(&self, call_depth: u32) -> bool {
         let mut operations = self.activity.operations.values();
         operations
             .any(|operation| operation.kind == OperationKind::EntityCall && operation.call_depth < call_depth)
+    }
+
+    /// Whether `call` may be the work that has passed a timeout of its own.
+    pub fn may_have_timed_out(&self, slot: &Slot, call: &PendingCall) -> bool {
+        let work_timeout = Duration::from_millis(slot.get_host().config.background_work_timeout_ms);
+        let deadline = call.responder.as_ref().map_or(self.last_deadline, |responder| responder.deadline);
+        let now = Instant::now();
+        now > deadline + work_timeout || self.activity.block_deadline.is_some_and(|deadline| now > deadline)
     }
 
     /// Describes the timeout that the instance has passed, if any.

@@ -34,6 +34,7 @@ impl EntityState {
             let result = instance.entity.poll_reserve(handler_name, &Waker::from(slot.clone()));
             instance.activity.is_waiting_for_reservation = result.is_pending();
             let Err(error) = ready!(result).map_err(CallError::from) else { return Poll::Ready(Ok(())) };
+            self.exempt_durable_runs(|_, _, _| false);
             self.reset_instance(slot, &error);
             if is_idle {
                 return Poll::Ready(Err(error));
@@ -113,7 +114,8 @@ impl EntityState {
                 read_only_call_id: None,
                 abort_handle: AbortHandle::new_pair().0,
                 kind: OperationKind::Timer,
-                is_outside_event_block: false,
+                is_blocked: None,
+                origin_call_id: None,
             };
             activity.operations.insert(operation_id, Box::new(operation));
             slot.enqueue(Job::Completion(operation_id, OperationOutput::Timer));

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
+use crate::administration::ListedAlarm;
 use crate::gate::OutputGate;
 use crate::host::Host;
 use crate::interrupt::{Interruption, take_blocked_duration};
@@ -68,6 +69,8 @@ pub(crate) struct Slot {
     pub recent_request_count: AtomicU32,
     /// The log's throttle delay for the latest commit (R12).
     pub throttle_delay_ms: AtomicU32,
+    /// The [`ListedAlarm`] of the latest confirmed commit.
+    pub listed_alarm: AtomicU64,
 }
 
 impl Slot {
@@ -83,6 +86,7 @@ impl Slot {
             is_restore_queued: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
+            listed_alarm: AtomicU64::new(ListedAlarm::UNKNOWN.0),
         })
     }
 

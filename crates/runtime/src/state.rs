@@ -34,6 +34,8 @@ pub(crate) struct EntityState {
     pub deferred_jobs: VecDeque<Job>,
     /// Whether the next job to be handled was the first of `deferred_jobs`, and so precedes all of them.
     is_next_job_resumed: bool,
+    /// The stored calls whose latest run was ended by a reset that it did not cause.
+    pub exempt_durable_call_ids: Vec<i64>,
     pub is_restoring: bool,
     pub is_in_instance_cache: bool,
     /// Whether a job ran since the last scan for databases to drop.

@@ -10,6 +10,7 @@ use pindb_storage::{Database, PreparedCommit, Session};
 use tokio::time::Instant;
 
 use crate::application::Class;
+use crate::durable::RESUME_MARKER;
 use crate::gate::Output;
 use crate::idempotency::{Bucket, ResultRow, UnstoredResults, insert_unstored_results};
 use crate::initial_database::InitialDatabase;
@@ -107,8 +108,13 @@ impl StoredEntity {
         });
         let throttle_delay = owned.log.try_append(record, queue_time, on_confirmed)?;
         slot.throttle_delay_ms.store(throttle_delay.as_millis() as u32, Ordering::Relaxed);
-        if alarm_time_ms != self.metadata.alarm_time_ms {
-            slot.partition.alarms.schedule(&slot.key, alarm_time_ms);
+        match alarm_time_ms {
+            _ if alarm_time_ms == self.metadata.alarm_time_ms => {}
+            // The start or end of a durable call sets no new alarm, so the backoff of a failing handler stays.
+            Some(time_ms) if time_ms == RESUME_MARKER || self.has_resume_marker() => {
+                slot.partition.alarms.schedule_no_later_than(&slot.key, time_ms);
+            }
+            _ => slot.partition.alarms.schedule(&slot.key, alarm_time_ms),
         }
         self.metadata = metadata;
         host.metrics.commits.increment(1);

@@ -10,6 +10,7 @@ use pindb_protocol::{EntityKey, Sequence};
 use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
+use crate::administration::ListedAlarm;
 use crate::durable::{RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::{Progress, UnstoredResults, begin_erasure, finish_erasure};
@@ -18,7 +19,7 @@ use crate::job::Job;
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::store::Store;
-use crate::web_socket::WebSockets;
+use crate::web_socket::{WebSocketTransaction, WebSockets};
 use crate::{
     Answer, CallError, CallId, Entity, EntityError, ErrorCode, Event, Interrupt, OperationId,
     OperationOutput, Response, StepState, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
@@ -37,6 +38,8 @@ struct Savepoint {
     effect_count: usize,
     alarm_change: Option<Option<u64>>,
     event_bytes: usize,
+    /// The steps of durable calls that have begun inside it.
+    steps: Vec<(CallId, String)>,
 }
 
 pub(crate) struct ActiveTurn<'a> {
@@ -44,7 +47,7 @@ pub(crate) struct ActiveTurn<'a> {
     pub activity: &'a mut Activity,
     /// The read-only call whose code is running.
     pub read_only_call_id: Option<CallId>,
-    web_sockets: &'a mut WebSockets,
+    web_sockets: WebSocketTransaction<'a>,
     call_depth: u32,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
     new_call_id: Option<CallId>,
@@ -52,6 +55,8 @@ pub(crate) struct ActiveTurn<'a> {
     savepoints: Vec<Savepoint>,
     /// Once set, nothing more commits, and the instance is dropped after the turn.
     failure: Option<CallError>,
+    /// Why the turn's writes could not commit, if the instance lives on. It replaces the errors of the turn's calls.
+    refusal: Option<CallError>,
 }
 
 impl<'a> ActiveTurn<'a> {
@@ -68,19 +73,21 @@ impl<'a> ActiveTurn<'a> {
             store,
             activity,
             read_only_call_id: None,
-            web_sockets,
+            web_sockets: WebSocketTransaction::new(web_sockets),
             call_depth,
             new_call_id,
             effects,
             savepoints,
             failure: None,
+            refusal: None,
         }
     }
 
     /// Runs application code, and then [`Self::finish`].
     pub fn deliver_event(&mut self, entity: &mut dyn Entity, event: Event<'_>) -> Result<(), CallError> {
         self.store.interrupt.mark_as_application_code();
-        let result = catch_entity_panic(|| entity.handle_event(event, self));
+        let result = catch_entity_panic(|| entity.handle_event(event, self))
+            .map_err(|error| self.apply_refusal(error));
         self.finish(result)
     }
 
@@ -109,9 +116,14 @@ impl<'a> ActiveTurn<'a> {
         }
     }
 
-    /// Whether the open transaction sends anything out of the entity.
+    fn apply_refusal(&self, error: CallError) -> CallError {
+        self.refusal.clone().filter(|_| error.code == ErrorCode::ApplicationError).unwrap_or(error)
+    }
+
+    /// Whether the open transaction sends anything out of the entity, or changes the state of a WebSocket.
     fn has_outputs(&self) -> bool {
         self.effects.iter().any(|effect| !matches!(effect, Effect::Sync(..)))
+            || self.web_sockets.has_changes()
     }
 
     /// Commits, and sends the transaction's effects to the output gate. Returns the sequence for its responses.
@@ -119,12 +131,17 @@ impl<'a> ActiveTurn<'a> {
         if !self.savepoints.is_empty() {
             return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
         }
-        self.new_call_id.map_or(Ok(()), |call_id| self.store_durable_call(call_id))?;
+        if let Some(call_id) = self.new_call_id
+            && self.activity.calls.get(&call_id).is_some_and(|call| call.has_other_effect.is_none())
+        {
+            self.store_durable_call(call_id)?;
+        }
         self.store.transaction.must_store_results =
             self.activity.has_unstored_work && !self.store.stored.exists() && self.has_outputs();
         let has_started_calls =
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
+        let has_durable_calls = self.activity.durable_state.is_some();
         self.update_resume_marker()?;
         let new_call =
             self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
@@ -140,6 +157,12 @@ impl<'a> ActiveTurn<'a> {
             alarm.is_superseded = true;
         }
         self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
+        self.web_sockets.commit();
+        if has_durable_calls && self.store.has_committed {
+            let state = self.activity.durable_state.as_ref();
+            let alarm = state.map_or(ListedAlarm::UNKNOWN, |state| ListedAlarm::new(state.alarm_time_ms));
+            self.store.send_output(Output::ListedAlarm(alarm));
+        }
         let sequence = self.store.get_sequence();
         self.erase_older_results();
         for effect in self.effects.drain(..) {
@@ -148,7 +171,7 @@ impl<'a> ActiveTurn<'a> {
                     self.store.send_output(Output::Task(task))
                 }
                 Effect::WebSocketFrame(socket_id, frame) => {
-                    if let Some(frame) = self.web_sockets.prepare_frame(socket_id, frame) {
+                    if let Some(frame) = self.web_sockets.sockets.prepare_frame(socket_id, frame) {
                         self.store.send_output(Output::WebSocketFrame(frame));
                     }
                 }
@@ -214,8 +237,18 @@ impl<'a> ActiveTurn<'a> {
             claim_call(Some(call))?;
         }
         let PendingCall { kind, fingerprint, .. } = **call;
-        if call.durable_run.is_some() && self.end_durable_run(answer.call_id)? {
+        let is_durable = call.durable_run.is_some();
+        if is_durable && self.refusal.is_none() {
+            self.store_cancelled_call(answer.call_id, has_changes, has_unfinished_work)?;
+        }
+        if is_durable && self.end_durable_run(answer.call_id)? {
             return Ok(());
+        }
+        // After a refusal, a commit may be impossible. So only a key that must prevent a second run is stored.
+        if self.refusal.is_some() && answer.result.is_err() && !(is_durable && had_effect) {
+            let fingerprint = fingerprint.filter(|_| has_unfinished_work && !had_effect && !is_durable);
+            return fingerprint
+                .map_or(Ok(()), |fingerprint| fingerprint.insert_row(&mut self.store, Progress::Started));
         }
         if let Some(fingerprint) = fingerprint {
             let has_effect = had_effect || has_unfinished_work || has_changes;
@@ -253,9 +286,15 @@ impl<'a> ActiveTurn<'a> {
         let Some(call) = self.activity.calls.remove(&answer.call_id) else { return };
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
+            // The fields of an instance that lives on may keep the call's changes. A temporary refusal stays retryable.
+            || (self.refusal.as_ref().is_some_and(|refusal| refusal.code.get_http_status() < 429)
+                && !self.activity.is_idle())
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
         let is_suspended = call.is_suspended();
+        if let Some(job) = call.deferred_close {
+            self.store.slot.enqueue(Job::WebSocket(job));
+        }
         for responder in call.responder.into_iter().chain(call.retries) {
             if !has_effect {
                 responder.release_claim();
@@ -263,8 +302,8 @@ impl<'a> ActiveTurn<'a> {
             let result = match answer.result.clone() {
                 Ok(body) => Ok(Response { body, sequence }),
                 Err(error) if is_suspended => Err(create_suspension_error(&error)),
-                Err(error) if has_effect => Err(CallError::from(error).into_unknown()),
-                Err(error) => Err(error.into()),
+                Err(error) if has_effect => Err(self.apply_refusal(error.into()).into_unknown()),
+                Err(error) => Err(self.apply_refusal(error.into())),
             };
             self.store.send_output(Output::Response(responder, result));
         }
@@ -282,9 +321,10 @@ impl<'a> ActiveTurn<'a> {
             slot.partition.alarms.schedule(&slot.key, self.store.get_alarm_time_ms());
         }
         match (call.kind, error) {
-            (CallKind::WebSocketOpen(socket_id), Some(_)) => self.web_sockets.remove(socket_id),
+            (CallKind::WebSocketOpen(socket_id), Some(_)) => self.web_sockets.sockets.remove(socket_id),
             (CallKind::Alarm, Some(error)) => {
-                tracing::warn!(entity = %slot.key, %error, "an alarm handler failed")
+                tracing::warn!(entity = %slot.key, %error, "an alarm handler failed");
+                slot.schedule_alarm_retry();
             }
             _ => {}
         }
@@ -312,7 +352,8 @@ impl<'a> ActiveTurn<'a> {
                 read_only_call_id: self.read_only_call_id,
                 abort_handle,
                 kind,
-                is_outside_event_block: false,
+                is_blocked: None,
+                origin_call_id: self.activity.origin_call_id,
             }),
         );
         // An async block would have space for `operation` twice.
@@ -416,13 +457,39 @@ impl Turn for ActiveTurn<'_> {
         self.run_unless_failed(|turn| turn.answer_calls(answers));
     }
 
+    fn try_respond_to_all(&mut self, answers: &mut [Answer]) -> Result<(), EntityError> {
+        use ErrorCode::{ArchiveBacklog, NoQuorum, Overloaded, SqlError, TooLarge};
+        if self.failure.is_some() {
+            return Ok(());
+        }
+        let snapshot = self.activity.create_durable_snapshot(self.new_call_id);
+        self.respond_to_all(answers);
+        let is_interrupted = self.store.interrupt.get_reason().is_some();
+        let Some(refusal) = self.failure.take_if(|error| {
+            !is_interrupted
+                && matches!(error.code, SqlError | TooLarge | ArchiveBacklog | NoQuorum | Overloaded)
+        }) else {
+            return Ok(());
+        };
+        self.activity.restore_durable_snapshot(self.new_call_id, snapshot);
+        self.activity.is_stale = true;
+        self.roll_back();
+        Err(EntityError::new(&self.refusal.insert(refusal).message))
+    }
+
     fn roll_back(&mut self) {
         self.run_unless_failed(|turn| {
             turn.activity.is_stale |= turn.store.get_failure().is_some() || turn.store.has_changes();
-            turn.store.get_failure().filter(|failure| failure.code != ErrorCode::SqlError).map_or(Ok(()), Err)
+            match turn.store.get_failure() {
+                Some(failure) if failure.code == ErrorCode::TooLarge => turn.refusal = Some(failure),
+                Some(failure) if failure.code != ErrorCode::SqlError => return Err(failure),
+                _ => {}
+            }
+            Ok(())
         });
         self.store.roll_back();
         self.savepoints.clear();
+        self.web_sockets.roll_back(0);
         self.discard_effects(0);
     }
 
@@ -436,12 +503,21 @@ impl Turn for ActiveTurn<'_> {
         self.get_session()?.begin_savepoint()?;
         let alarm_change = self.store.transaction.alarm_change;
         let event_bytes = self.store.transaction.events.len();
-        self.savepoints.push(Savepoint { effect_count: self.effects.len(), alarm_change, event_bytes });
+        self.savepoints.push(Savepoint {
+            effect_count: self.effects.len(),
+            alarm_change,
+            event_bytes,
+            steps: Vec::new(),
+        });
         Ok(())
     }
 
     fn release_savepoint(&mut self) -> Result<(), EntityError> {
-        self.pop_savepoint()?;
+        let savepoint = self.pop_savepoint()?;
+        self.web_sockets.release_savepoint(self.savepoints.len() + 1);
+        if let Some(parent) = self.savepoints.last_mut() {
+            parent.steps.extend(savepoint.steps);
+        }
         Ok(self.get_session()?.release_savepoint()?)
     }
 
@@ -450,12 +526,15 @@ impl Turn for ActiveTurn<'_> {
         self.store.transaction.alarm_change = savepoint.alarm_change;
         self.store.transaction.events.truncate(savepoint.event_bytes);
         self.discard_effects(savepoint.effect_count);
+        self.web_sockets.roll_back(self.savepoints.len() + 1);
+        savepoint.steps.iter().for_each(|(call_id, name)| self.forget_step(*call_id, name));
         Ok(self.get_session()?.rollback_savepoint()?)
     }
 
     fn keep_savepoint_outputs(&mut self) {
         if let Some(savepoint) = self.savepoints.last_mut() {
             savepoint.effect_count = self.effects.len();
+            self.web_sockets.release_savepoint(self.savepoints.len());
         }
     }
 
@@ -496,7 +575,11 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn begin_step(&mut self, call_id: CallId, name: &str) -> Result<StepState, EntityError> {
-        self.read_step(call_id, name)
+        let state = self.read_step(call_id, name)?;
+        if let Some(savepoint) = self.savepoints.last_mut() {
+            savepoint.steps.push((call_id, name.into()));
+        }
+        Ok(state)
     }
 
     fn finish_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError> {
@@ -573,9 +656,9 @@ impl Turn for ActiveTurn<'_> {
             is_blocked.then(|| blocked_since_id.unwrap_or_else(|| self.store.slot.get_host().allocate_id()));
     }
 
-    fn exclude_from_event_block(&mut self, operation_id: OperationId) {
+    fn set_operation_blocked(&mut self, operation_id: OperationId, is_blocked: bool) {
         if let Some(operation) = self.activity.operations.get_mut(&operation_id) {
-            operation.is_outside_event_block = true;
+            operation.is_blocked = Some(is_blocked);
         }
     }
 
@@ -593,12 +676,24 @@ impl Turn for ActiveTurn<'_> {
         self.activity.operations.clear();
     }
 
+    fn retire_instance(&mut self) {
+        (self.activity.is_stale, self.activity.is_retired) = (true, true);
+    }
+
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId> {
-        self.web_sockets.list_ids(tag)
+        self.web_sockets.sockets.list_ids(tag)
     }
 
     fn get_web_socket_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
-        self.web_sockets.get_state(socket_id)
+        self.web_sockets.get_state(socket_id, self.savepoints.len())
+    }
+
+    fn set_web_socket_state(&mut self, socket_id: WebSocketId, tags: Vec<String>, attachment: Bytes) {
+        if self.check_effect("change the state of a WebSocket").is_ok()
+            && let Some(state) = self.get_web_socket_state(socket_id)
+        {
+            (state.tags, state.attachment) = (tags, attachment);
+        }
     }
 
     fn send_web_socket_message(&mut self, socket_id: WebSocketId, message: WebSocketMessage) {

@@ -104,7 +104,7 @@ impl WebSockets {
         self.0.iter().filter(|(_, (_, state))| has_tag(state)).map(|(socket_id, _)| *socket_id).collect()
     }
 
-    pub fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
+    fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
         self.0.get_mut(&socket_id).map(|(_, state)| state)
     }
 
@@ -133,6 +133,58 @@ impl WebSockets {
         }
         sender.has_sent_close = matches!(frame, WebSocketFrame::Close { .. });
         Some(OutgoingFrame(sender.frames.clone(), (frame, charge)))
+    }
+}
+
+/// A turn's access to its entity's sockets. Dropping it rolls back the uncommitted changes of their states.
+pub(crate) struct WebSocketTransaction<'a> {
+    pub sockets: &'a mut WebSockets,
+    /// The states before their first change at each depth of savepoints.
+    undo_log: BTreeMap<(usize, WebSocketId), WebSocketState>,
+}
+
+impl<'a> WebSocketTransaction<'a> {
+    pub fn new(sockets: &'a mut WebSockets) -> Self {
+        Self { sockets, undo_log: BTreeMap::new() }
+    }
+
+    pub fn get_state(&mut self, socket_id: WebSocketId, depth: usize) -> Option<&mut WebSocketState> {
+        let state = self.sockets.get_state(socket_id)?;
+        self.undo_log.entry((depth, socket_id)).or_insert_with(|| state.clone());
+        Some(state)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.undo_log.iter().any(|((_, socket_id), original)| {
+            self.sockets.0.get(socket_id).is_some_and(|(_, state)| state != original)
+        })
+    }
+
+    pub fn commit(&mut self) {
+        self.undo_log.clear();
+    }
+
+    /// Passes the changes at `depth` to the enclosing transaction.
+    pub fn release_savepoint(&mut self, depth: usize) {
+        for ((_, socket_id), original) in self.undo_log.split_off(&(depth, WebSocketId(0))) {
+            self.undo_log.entry((depth - 1, socket_id)).or_insert(original);
+        }
+    }
+
+    /// Undoes the changes at `depth` and deeper.
+    pub fn roll_back(&mut self, depth: usize) {
+        while let Some(entry) = self.undo_log.last_entry().filter(|entry| entry.key().0 >= depth) {
+            let ((_, socket_id), original) = entry.remove_entry();
+            if let Some(state) = self.sockets.get_state(socket_id) {
+                *state = original;
+            }
+        }
+    }
+}
+
+impl Drop for WebSocketTransaction<'_> {
+    fn drop(&mut self) {
+        self.roll_back(0);
     }
 }
 

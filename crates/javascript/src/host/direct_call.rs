@@ -105,9 +105,10 @@ impl<'a> DirectCall<'a> {
         unsafe { patched::JS_ResetUnresolvedPromiseCount(context.as_ptr()) };
         let (value, has_thrown, is_queued) =
             match self.invoke_method(instance.borrow(), arguments, async_context) {
-                Ok(None) if !needs_tracking(async_context) => {
+                // Beside other work, a refused commit must cancel this call alone, which needs its handler.
+                Ok(None) if self.was_idle && !needs_tracking(async_context) => {
                     *spare_async_context = Some(stored_context);
-                    return Ok(self.was_idle);
+                    return Ok(true);
                 }
                 Ok(None) => (context.create_undefined(), false, true),
                 Ok(Some(thenable)) => (thenable, false, false),

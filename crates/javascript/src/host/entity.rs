@@ -47,8 +47,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("setEventsBlocked", |ctx: Ctx<'js>, is_blocked: bool| {
         use_turn(&ctx, |turn| turn.set_events_blocked(is_blocked))
     })?;
-    host.define("excludeFromEventBlock", |ctx: Ctx<'js>, operation_id: u64| {
-        use_turn(&ctx, |turn| turn.exclude_from_event_block(OperationId(operation_id)))
+    host.define("setOperationBlocked", |ctx: Ctx<'js>, operation_id: u64, is_blocked: bool| {
+        use_turn(&ctx, |turn| turn.set_operation_blocked(OperationId(operation_id), is_blocked))
     })?;
     host.define_native(c"getReadOnlyCall", get_read_only_call)?;
     host.define("setReadOnlyCall", |ctx: Ctx<'js>, call_id: Option<u64>| {

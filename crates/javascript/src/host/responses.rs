@@ -6,6 +6,7 @@ use pindb_runtime::{Answer, CallId, EntityError};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
+use super::entity::use_turn;
 use super::jobs::count_unresolved_promises;
 use super::json::format_json;
 use super::scope::{count_outgoing_bytes, with_scope};
@@ -19,7 +20,11 @@ pub(crate) struct TurnOutput {
     pub has_discarded_code: bool,
 }
 
-pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("commitTurn", |ctx: Ctx<'js>| {
+        let mut answers = take_answers(&ctx);
+        use_turn(&ctx, |turn| turn.try_respond_to_all(&mut answers).err().map(|error| error.message))
+    })?;
     host.define_native(c"createQueueResult", create_queue_result)?;
     host.define("queueJson", |call_id: u64, json: String| queue_json(call_id, json.into()))?;
     host.define(
@@ -57,10 +62,14 @@ fn queue_answer(answer: Answer) {
     with_scope(|scope| scope.output.answers.push(answer));
 }
 
-/// A call's failure replaces its result.
 pub(crate) fn take_turn_output(ctx: &Ctx<'_>) -> TurnOutput {
-    let mut output = with_scope(|scope| std::mem::take(&mut scope.output)).unwrap_or_default();
-    let answers = &mut output.answers;
+    let answers = take_answers(ctx);
+    TurnOutput { answers, ..with_scope(|scope| std::mem::take(&mut scope.output)).unwrap_or_default() }
+}
+
+/// A call's failure replaces its result.
+fn take_answers(ctx: &Ctx<'_>) -> Vec<Answer> {
+    let mut answers = with_scope(|scope| std::mem::take(&mut scope.output.answers)).unwrap_or_default();
     if answers.len() > 1 {
         let failed_ids: BTreeSet<_> =
             answers.iter().filter(|answer| answer.result.is_err()).map(|answer| answer.call_id).collect();
@@ -69,5 +78,5 @@ pub(crate) fn take_turn_output(ctx: &Ctx<'_>) -> TurnOutput {
     if count_unresolved_promises(ctx) > 0 {
         answers.iter_mut().for_each(|answer| answer.has_queued_work |= answer.result.is_ok());
     }
-    output
+    answers
 }

@@ -48,5 +48,6 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("endConstructor", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_constructor()))?;
     host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
+    host.define("retireInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.retire_instance()))?;
     host.define("abort", abort_instance)
 }

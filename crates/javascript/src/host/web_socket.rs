@@ -6,6 +6,7 @@ use rquickjs::{Ctx, Result, Value};
 
 use super::entity::use_turn;
 use super::scope::{count_outgoing_message, with_raw_turn, with_turn};
+use super::writes::count_writes;
 use super::{HostObject, copy_bytes};
 use crate::raw::{Call, OwnedValue, RawResult};
 
@@ -37,11 +38,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define(
         "setWebSocketState",
         |ctx: Ctx<'js>, socket_id: u64, tags: Vec<String>, attachment: String| {
-            use_turn(&ctx, |turn| {
-                if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
-                    (state.tags, state.attachment) = (tags, attachment.into());
-                }
-            })
+            count_writes(1);
+            use_turn(&ctx, |turn| turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into()))
         },
     )?;
     host.define("sendWebSocketMessage", |ctx: Ctx<'js>, socket_id: u64, data: Value<'js>| {

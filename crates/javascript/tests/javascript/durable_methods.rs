@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use pindb_javascript::JavaScriptConfig;
 use pindb_runtime::testing::{TestHost, create_call_request};
-use pindb_runtime::{CallError, ErrorCode, HostConfig, Operation, Outcome, Request};
+use pindb_runtime::{CallError, ErrorCode, HostConfig, ListQuery, Operation, Outcome, Request};
 use serde_json::{Value, json};
 
-use crate::support::{assert_contains, call_method, format_main_module, load_class, load_files};
+use crate::support::*;
 
 /// `pause()` waits until the test has appended `name` to the log.
 const MEMBERS: &str = "static durableMethods = ['run'];
@@ -60,6 +60,10 @@ async fn append_value(host: &TestHost, value: &str) {
     host.call_method("Test", "a", "append", json!([value])).await.unwrap();
 }
 
+async fn get_listed_alarm(host: &TestHost) -> Option<u64> {
+    host.runtime.list_entities(ListQuery { limit: 1, ..Default::default() }).await.entities[0].1.alarm_time_ms
+}
+
 /// Reads through SQL, which starts no application code.
 async fn wait_for_log(host: &TestHost, row_count: usize) -> Vec<Value> {
     for _ in 0..6000 {
@@ -104,7 +108,9 @@ async fn the_alarm_keeps_its_time_and_runs_during_a_call() {
     host.call_method("Test", "a", "setAlarm", json!([ALARM_TIME_MS])).await.unwrap();
     spawn_call(&host);
     wait_for_log(&host, 2).await;
+    assert_eq!(get_listed_alarm(&host).await, Some(ALARM_TIME_MS));
     host.fail_over();
+    assert_eq!(get_listed_alarm(&host).await, Some(ALARM_TIME_MS));
     wait_for_log(&host, 3).await;
     assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), ALARM_TIME_MS);
     let inspection = Request::new(create_keyed_request("run").key, Operation::Inspect);
@@ -113,6 +119,7 @@ async fn the_alarm_keeps_its_time_and_runs_during_a_call() {
     host.call_method("Test", "a", "setAlarm", json!([1])).await.unwrap();
     assert_eq!(wait_for_log(&host, 4).await[3], "alarm");
     assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), Value::Null);
+    assert_eq!(get_listed_alarm(&host).await, None);
     host.call_method("Test", "a", "setAlarm", json!([ALARM_TIME_MS + 1])).await.unwrap();
     append_value(&host, "go").await;
     retry_call(&host).await.unwrap();
@@ -226,4 +233,137 @@ async fn steps_retry_and_enforce_their_limits() {
     let source = format_main_module("", "static durableMethods = ['missing'];");
     let error = load_files(&[("index.js", &source)], &JavaScriptConfig::default()).err().unwrap();
     assert_contains(&error, "Test.durableMethods lists missing");
+}
+
+#[tokio::test]
+async fn resets_by_other_calls_do_not_count_as_resumptions() {
+    let host = start_host(
+        "this.append('run'); await this.pause(); return 1; }
+         async resetLater() { await scheduler.wait(1); this.reset();",
+    );
+    spawn_call(&host);
+    for run_count in 1..=50 {
+        wait_for_log(&host, run_count).await;
+        call_method(&host, "a", ["reset", "resetLater"][run_count % 2]).await.unwrap_err();
+    }
+    append_value(&host, "go").await;
+    assert_eq!(retry_call(&host).await.unwrap(), 1);
+
+    let host = start_host("this.append(1); await this.env.Test.getByName('a').reset();");
+    assert_contains(&retry_call(&host).await.unwrap_err().message, "abandoned after 20 resumptions");
+}
+
+#[tokio::test]
+async fn a_cancelled_step_of_a_durable_object_commits_once() {
+    for wait in ["", "await scheduler.wait(1);"] {
+        let members = format_members(&format!(
+            "{wait}
+             const {{ promise, resolve }} = Promise.withResolvers();
+             await Promise.all([promise, this.step('a', () => {{ this.append('debit'); (this.wake ?? ((f) => f()))(resolve); }})]);
+             await this.step('b', () => this.append('credit')); }}
+             async consume() {{
+               const resolve = await new Promise((wake) => this.wake = wake);
+               this.wake = undefined;
+               this.ctx.storage.transactionSync(() => {{ resolve(); throw new Error(); }});"
+        ));
+        for host in [start_class(&members), start_durable_object(&members)] {
+            // The waiting call keeps the instance alive.
+            let (paused, consumed, ()) = tokio::join!(
+                biased;
+                host.call_method("Test", "a", "pause", json!(["credit"])),
+                call_method(&host, "a", "consume"),
+                async { _ = retry_call(&host).await.unwrap() }
+            );
+            assert!(paused.is_ok() && consumed.is_err());
+            assert_eq!(wait_for_log(&host, 0).await, ["debit", "credit"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_step_can_begin_again_after_a_failed_attempt_or_a_rollback() {
+    for (body, expected_log) in [
+        ("await this.step('a', async () => { await nested(); failOnce(); }, options);", json!([1])),
+        (
+            "await this.step('a', () => this.step('b', async () => { await nested(); failOnce(); }, options), options);",
+            json!([1]),
+        ),
+        (
+            "await this.step('a', async () => { const pending = nested(20); failOnce(); await pending; }, options);",
+            json!([1]),
+        ),
+        (
+            "await this.ctx.storage.transaction(async () => { await nested(); failOnce(); }).catch(() => nested());",
+            json!([1]),
+        ),
+    ] {
+        let host = start_host(&format!(
+            "let count = 0;
+             const options = {{ maxAttempts: 2, retryDelayMs: 1 }};
+             const failOnce = () => {{ if (count++ === 0) throw new Error(); }};
+             const nested = (delayMs) =>
+               this.step('nested', async () => {{ if (delayMs) await scheduler.wait(delayMs); this.append(1); }});
+             {body} return this.readLog();"
+        ));
+        assert_eq!(retry_call(&host).await.expect(body), expected_log);
+    }
+}
+
+#[tokio::test]
+async fn a_step_whose_result_is_too_large_is_not_repeated() {
+    let mut host = start_host(
+        "await this.step('a', () => { this.append('large'); return 'x'.repeat(5 << 20); }).catch(() => {});
+         await this.pause();",
+    );
+    spawn_call(&host);
+    wait_for_log(&host, 1).await;
+    host.fail_over();
+    append_value(&host, "go").await;
+    retry_call(&host).await.unwrap();
+    assert_eq!(wait_for_log(&host, 0).await, ["large", "go"]);
+}
+
+#[tokio::test]
+async fn durable_calls_do_not_shorten_the_backoff_of_an_alarm() {
+    let members = format_members(
+        "await scheduler.wait(1); }
+         async alarm({ retryCount }) { this.append(retryCount); await this.ctx.storage.sync(); throw new Error();",
+    );
+    let config = HostConfig { alarm_retry_delay_ms: 3_600_000, ..HostConfig::default() };
+    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+    host.call_method("Test", "a", "setAlarm", json!([1])).await.unwrap();
+    for attempt_count in 1..=2 {
+        wait_for_log(&host, attempt_count).await;
+        for _ in 0..10 {
+            call_method(&host, "a", "run").await.unwrap();
+        }
+        assert_eq!(wait_for_log(&host, 0).await, Vec::from_iter(0..attempt_count));
+        host.environment.set_wall_clock_offset_ms(3_600_000);
+        call_method(&host, "a", "run").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_backoff_of_an_alarm_does_not_grow_while_its_handler_runs() {
+    let members = format_members(
+        "} async alarm({ retryCount }) { this.append(retryCount); await scheduler.wait(1); await this.pause(); throw new Error();",
+    );
+    let config = HostConfig { alarm_retry_delay_ms: 3_600_000, ..HostConfig::default() };
+    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+    // Another entity's alarm wakes the queue, and runs after the dispatches that are due.
+    let advance_clock = async |hour_count: i64| {
+        host.environment.set_wall_clock_offset_ms(hour_count * 3_601_000);
+        let name = hour_count.to_string();
+        host.call_method("Test", &name, "setAlarm", json!([1])).await.unwrap();
+        while call_method(&host, &name, "readLog").await.unwrap() == json!([]) {}
+    };
+    host.call_method("Test", "a", "setAlarm", json!([1])).await.unwrap();
+    wait_for_log(&host, 1).await;
+    for hour_count in [1, 3, 7] {
+        advance_clock(hour_count).await;
+    }
+    append_value(&host, "go").await;
+    while call_method(&host, "a", "getAlarm").await.unwrap().is_null() {}
+    advance_clock(8).await;
+    assert_eq!(wait_for_log(&host, 3).await[2], 1);
 }

@@ -156,20 +156,41 @@ async fn run_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Resu
     (call_index, host.execute_json(request).await)
 }
 
-/// Repeats a retry that a busy host has refused before looking up its key, since `not_applied` then says nothing about
-/// the first attempt.
-async fn retry_call(host: &TestHost, seed: u64, call_index: usize) -> (usize, Result<Value, CallError>) {
+/// A busy host can refuse a retry before looking up its key, and `not_applied` then describes that request alone. Such a
+/// retry is repeated after the check of its outcome. If the first attempt may have had an effect, no retry may run, so
+/// the last one must not be `not_applied` and must repeat a successful result.
+async fn retry_call(
+    host: &TestHost,
+    seed: u64,
+    (call_index, first_result): &(usize, Result<Value, CallError>),
+) -> (usize, Result<Value, CallError>) {
+    let is_not_applied = |result: &Result<_, CallError>| {
+        result.as_ref().is_err_and(|error| error.outcome == Outcome::NotApplied)
+    };
     for _ in 0..MAX_RETRY_COUNT {
-        match run_call(host, seed, call_index).await.1 {
-            Err(CallError {
-                code: ErrorCode::Overloaded | ErrorCode::DeadlineExceeded,
-                outcome: Outcome::NotApplied,
-                ..
-            }) => tokio::time::sleep(Duration::from_millis(100)).await,
-            result => return (call_index, result),
+        let retry = run_call(host, seed, *call_index).await;
+        let code = retry.1.as_ref().err().map(|error| error.code);
+        if !is_not_applied(&retry.1)
+            || !matches!(code, Some(ErrorCode::Overloaded | ErrorCode::DeadlineExceeded))
+        {
+            let is_consistent = match (first_result, &retry.1) {
+                (Ok(first), Ok(repeated)) => first == repeated,
+                (Ok(_), Err(_)) => code == Some(ErrorCode::DeadlineExceeded),
+                (Err(_), _) => is_not_applied(first_result) || !is_not_applied(&retry.1),
+            };
+            assert!(
+                is_consistent,
+                "seed {seed}: {first_result:?} was followed by {retry:?}\n{}",
+                generate_methods(seed)
+            );
+            return retry;
         }
+        if is_not_applied(first_result) {
+            check_results(host, seed, &[retry]).await;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    run_call(host, seed, call_index).await
+    panic!("seed {seed}: call {call_index} was refused {MAX_RETRY_COUNT} times");
 }
 
 async fn check_results(host: &TestHost, seed: u64, results: &[(usize, Result<Value, CallError>)]) {
@@ -195,8 +216,8 @@ async fn check_results(host: &TestHost, seed: u64, results: &[(usize, Result<Val
 async fn run_seed(host: &TestHost, seed: u64) -> Vec<Option<Outcome>> {
     let results = join_all((0..CALLS_PER_SEED).map(|index| run_call(host, seed, index))).await;
     check_results(host, seed, &results).await;
-    let keyed_indexes = (0..CALLS_PER_SEED).filter(|&index| has_key(seed, index));
-    let retries = join_all(keyed_indexes.map(|index| retry_call(host, seed, index))).await;
+    let keyed_results = results.iter().filter(|(index, _)| has_key(seed, *index));
+    let retries = join_all(keyed_results.map(|result| retry_call(host, seed, result))).await;
     check_results(host, seed, &retries).await;
     results.into_iter().map(|(_, result)| result.err().map(|error| error.outcome)).collect()
 }

@@ -1,18 +1,10 @@
 //! Read-only calls.
 
-use pindb_protocol::EntityKey;
-use pindb_runtime::testing::TestHost;
-use pindb_runtime::{CallError, ErrorCode, Operation, Request};
+use pindb_runtime::ErrorCode;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
-use crate::support::{assert_contains, call_method, start_class};
-
-async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
-    let operation =
-        Operation::ReadOnlyCall { method: method.into(), arguments: Default::default(), order: None };
-    host.execute_json(Request::new(EntityKey::new("Test", name).unwrap(), operation)).await
-}
+use crate::support::{assert_contains, call_method, call_read_only, start_class};
 
 #[tokio::test]
 async fn every_effect_fails_the_call_and_commits_nothing() {

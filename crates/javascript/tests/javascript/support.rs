@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use pindb_javascript::{JavaScriptConfig, bundle_application, load_application};
+use pindb_protocol::EntityKey;
 use pindb_runtime::testing::TestHost;
-use pindb_runtime::{Application, CallError};
+use pindb_runtime::{Application, CallError, Operation, Request};
 use serde_json::{Value, json};
 
 pub const ENTITY_IMPORT: &str = r#"import { Entity } from "pindb:runtime";"#;
@@ -55,6 +56,12 @@ pub fn start_durable_object(members: &str) -> TestHost {
 /// Calls `Test/<name>` without arguments.
 pub async fn call_method(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
     host.call_method("Test", name, method, json!([])).await
+}
+
+pub async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
+    let operation =
+        Operation::ReadOnlyCall { method: method.into(), arguments: Default::default(), order: None };
+    host.execute_json(Request::new(EntityKey::new("Test", name).unwrap(), operation)).await
 }
 
 #[track_caller]

@@ -132,11 +132,21 @@ async fn rows_that_a_failed_statement_keeps_are_rolled_back_with_the_call() {
 #[tokio::test]
 async fn rollback_of_the_first_turn_includes_the_constructor() {
     for attempt in ["this.fail()", "await this.failNow()"] {
-        let members = format!(
-            "{HELPERS} constructor(ctx, env) {{ super(ctx, env); this.append('constructed'); }}
-             async run() {{ try {{ {attempt} }} finally {{ this.append(2); scheduler.wait(1e6); }} }}"
-        );
-        check_failure(&members, NotApplied, json!(["constructed"])).await;
+        for (statement, expected_outcome, expected_log) in [
+            ("scheduler.wait(1e6)", NotApplied, json!(["constructed"])),
+            ("await null; this.append(3)", NotApplied, json!(["constructed"])),
+            ("await this.ctx.storage.put('key', 3)", NotApplied, json!(["constructed"])),
+            // A wait ends the first turn, so the exception rolls back only the second.
+            ("await scheduler.wait(1); this.append(3)", Unknown, json!(["constructed", 1, 2, "constructed"])),
+            // A failure during the first turn must not wait for the timer.
+            ("Promise.reject(this.error); await scheduler.wait(1e6)", NotApplied, json!(["constructed"])),
+        ] {
+            let members = format!(
+                "{HELPERS} constructor(ctx, env) {{ super(ctx, env); this.append('constructed'); }}
+                 async run() {{ try {{ {attempt} }} finally {{ this.append(2); {statement}; }} }}"
+            );
+            check_failure(&members, expected_outcome, expected_log).await;
+        }
     }
 }
 
@@ -305,14 +315,19 @@ async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
 }
 
 #[tokio::test]
-async fn transaction_that_awaits_a_later_transaction_names_the_deadlock() {
-    let host = start_class(
-        "run() {
-           const first = this.ctx.storage.transaction(async () => { this.append(1); await second; });
-           const second = this.ctx.storage.transaction(async () => this.append(2));
-           return first;
-         }",
-    );
-    assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "waits for this one to end");
-    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+async fn transaction_can_await_a_later_transaction() {
+    for (ending, expected_log) in [("return 3", json!([1, 2])), ("throw new Error()", json!([]))] {
+        let members = format!(
+            "async run() {{
+               const first = this.ctx.storage.transaction(async () => {{ this.append(1); await second; {ending}; }});
+               const second = this.ctx.storage.transaction(async () => this.append(2));
+               await Promise.allSettled([first, second]);
+             }}"
+        );
+        for host in [start_class(&members), start_durable_object(&members)] {
+            // The rollback of the first undoes the second, so the call must not go on as if that had committed.
+            assert_eq!(call_method(&host, "a", "run").await.is_ok(), expected_log != json!([]));
+            assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log);
+        }
+    }
 }

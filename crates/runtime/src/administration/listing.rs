@@ -3,18 +3,64 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use pindb_protocol::{CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Runtime;
+use crate::durable::RESUME_MARKER;
 use crate::partition::Partition;
 
 /// A host whose relays do not answer within this time lists none of its partitions.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit on the time for reading alarm times from databases.
+const ALARM_READ_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_ALARM_READS: usize = 64;
+
+/// An entity's own alarm time while its metadata has the [`RESUME_MARKER`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ListedAlarm(pub u64);
+
+impl ListedAlarm {
+    pub const UNKNOWN: Self = Self(RESUME_MARKER);
+    const ABSENT: Self = Self(u64::MAX);
+
+    pub fn new(time_ms: Option<u64>) -> Self {
+        time_ms.map_or(Self::ABSENT, |time_ms| Self(time_ms.min(u64::MAX - 1)))
+    }
+}
+
+/// Returns `None` if the time is not in memory and the database cannot be read.
+async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> Option<Option<u64>> {
+    let partition = partitions.iter().find(|partition| partition.owned.partition.contains(key))?;
+    let slot = partition.get_slot(key).ok()?;
+    let alarm = ListedAlarm(slot.listed_alarm.load(Relaxed));
+    if alarm != ListedAlarm::UNKNOWN {
+        return Some((alarm != ListedAlarm::ABSENT).then_some(alarm.0));
+    }
+    let response = slot.submit_action(None, Default::default(), |state, slot, responder| {
+        let result =
+            state.get_stored().read_alarm_time_ms(slot).map(|time_ms| state.create_json_response(&time_ms));
+        state.send_response(slot, responder, result);
+    });
+    serde_json::from_slice(&response.await.ok()?.body).ok()
+}
+
+/// Replaces each [`RESUME_MARKER`] by the entity's own alarm time.
+async fn resolve_alarm_times(partitions: &[Arc<Partition>], listing: &mut EntityListing) {
+    let marked =
+        listing.entities.iter_mut().filter(|(_, metadata)| metadata.alarm_time_ms == Some(RESUME_MARKER));
+    let reads = Vec::from_iter(marked.map(async |(key, metadata)| {
+        metadata.alarm_time_ms = read_alarm_time_ms(partitions, key).await.unwrap_or(metadata.alarm_time_ms);
+    }));
+    let reads = futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_ALARM_READS).count();
+    _ = tokio::time::timeout(ALARM_READ_TIMEOUT, reads).await;
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListQuery {
@@ -107,7 +153,11 @@ impl Runtime {
         let confirmations = Vec::from_iter(logs.into_values().map(confirm_log));
         let confirmed_log_ids = join_all(confirmations).await;
         partitions.retain(|partition| confirmed_log_ids.contains(&Some(partition.owned.log.log_id())));
-        self.host.tasks.run_blocking(move || scan_partitions(&partitions, &query)).await
+        let scanned_partitions = partitions.clone();
+        let mut listing =
+            self.host.tasks.run_blocking(move || scan_partitions(&scanned_partitions, &query)).await;
+        resolve_alarm_times(&partitions, &mut listing).await;
+        listing
     }
 
     /// The busiest entities of the last second with their requests per second, in descending order.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 pub use export::DatabaseExport;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
+pub(crate) use listing::ListedAlarm;
 pub use listing::{EntityListing, ListQuery};
 use pindb_storage::PreparedCommit;
 pub(crate) use replacement::Replacement;
@@ -40,6 +41,11 @@ impl EntityState {
         self.web_sockets = Default::default();
         self.get_stored().migration_digest = None;
         if self.get_stored().has_resume_marker() {
+            slot.send_output(
+                self.get_stored().metadata.sequence,
+                true,
+                Output::ListedAlarm(ListedAlarm::UNKNOWN),
+            );
             slot.partition.alarms.schedule(&slot.key, Some(crate::durable::RESUME_MARKER));
         }
     }

@@ -16,7 +16,7 @@ pub(crate) use tables::drop_tables;
 use crate::instance::Activity;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
-use crate::{CallError, ErrorCode, Fingerprint};
+use crate::{CallError, CallId, ErrorCode, Fingerprint};
 
 /// An alarm time that is always due. Application code cannot set it.
 pub(crate) const RESUME_MARKER: u64 = 0;
@@ -48,13 +48,38 @@ pub(crate) struct SuspendedCall {
     resume_time_ms: u64,
 }
 
-/// An instance's copy of the stored state. A failed commit drops the instance, so the copy is never ahead.
-#[derive(Default)]
+/// An instance's copy of the stored state. A failed commit drops the instance or restores a [`DurableSnapshot`], so the
+/// copy is never ahead.
+#[derive(Clone, Default)]
 pub(crate) struct DurableState {
     /// The entity's own alarm.
     pub alarm_time_ms: Option<u64>,
     stored_call_count: usize,
     suspended_calls: Vec<SuspendedCall>,
+}
+
+/// What the end of a transaction changes in an instance before the commit.
+pub(crate) struct DurableSnapshot {
+    state: Option<Box<DurableState>>,
+    unstored_request: Option<(String, String)>,
+}
+
+impl Activity {
+    fn find_run(&mut self, call_id: Option<CallId>) -> Option<&mut DurableRun> {
+        self.calls.get_mut(&call_id?)?.durable_run.as_deref_mut()
+    }
+
+    pub fn create_durable_snapshot(&mut self, new_call_id: Option<CallId>) -> DurableSnapshot {
+        let unstored_request = self.find_run(new_call_id).and_then(|run| run.unstored_request.clone());
+        DurableSnapshot { state: self.durable_state.clone(), unstored_request }
+    }
+
+    pub fn restore_durable_snapshot(&mut self, new_call_id: Option<CallId>, snapshot: DurableSnapshot) {
+        self.durable_state = snapshot.state;
+        if let Some(run) = self.find_run(new_call_id) {
+            run.unstored_request = snapshot.unstored_request;
+        }
+    }
 }
 
 impl DurableRun {

@@ -7,14 +7,14 @@ use super::tables::{self, StoredCall};
 use super::{DurableRun, SuspendedCall, create_suspension_error};
 use crate::alarms::compute_retry_delay_ms;
 use crate::idempotency::Progress;
-use crate::instance::PendingCall;
+use crate::instance::{Instance, PendingCall};
 use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
-use crate::{CallError, ErrorCode, Event, Fingerprint};
+use crate::{CallError, CallId, ErrorCode, Event, Fingerprint};
 
 /// A call fails for good once it has been resumed this many times without storing a step.
 const MAX_RESUME_COUNT: u32 = 20;
@@ -25,11 +25,17 @@ fn format_abandonment_message(method: &str) -> String {
     )
 }
 
-/// Counts an attempt to resume `call`, or replaces the call by its failure if it has none left.
-fn record_attempt(turn: &mut ActiveTurn<'_>, call: SuspendedCall) -> Result<StoredCall, CallError> {
+/// Counts an attempt to resume `call`, or replaces the call by its failure if it has none left. With
+/// `is_last_run_exempt`, the attempt replaces the previous one in the count.
+fn record_attempt(
+    turn: &mut ActiveTurn<'_>,
+    call: SuspendedCall,
+    is_last_run_exempt: bool,
+) -> Result<StoredCall, CallError> {
     let host = turn.store.slot.get_host();
     let state = turn.activity.durable_state.as_mut().expect("the call is stored");
-    let stored_call = tables::read_call(turn.store.begin()?, call.id)?;
+    let mut stored_call = tables::read_call(turn.store.begin()?, call.id)?;
+    stored_call.resume_count = stored_call.resume_count.saturating_sub(is_last_run_exempt.into());
     state.suspended_calls.retain(|other| other.id != call.id);
     if stored_call.resume_count < MAX_RESUME_COUNT {
         let resume_time_ms = host.environment.get_wall_time_ms()
@@ -54,6 +60,16 @@ impl super::DurableState {
 }
 
 impl EntityState {
+    /// Precedes a reset of the instance. The runs for which `is_cause` returns false do not count as resumptions.
+    pub fn exempt_durable_runs(&mut self, is_cause: impl Fn(&Instance, CallId, &PendingCall) -> bool) {
+        let Some(instance) = &self.instance else { return };
+        let calls = instance.activity.calls.iter();
+        let exempt_calls =
+            calls.filter(|(call_id, call)| call.is_resumed() && !is_cause(instance, **call_id, call));
+        self.exempt_durable_call_ids
+            .extend(exempt_calls.filter_map(|(_, call)| Some(call.durable_run.as_ref()?.id)));
+    }
+
     /// Handles an alarm job of an entity with stored calls, and returns whether the entity's own alarm is to run.
     /// A job delivers one event, so it resumes one call and schedules the next job.
     pub fn resume_next_call(&mut self, slot: &Arc<Slot>) -> bool {
@@ -176,7 +192,9 @@ impl EntityState {
             self.instance.as_deref_mut().expect("an event follows the reservation of its instance");
         let store = Store::open(slot, stored, &instance.class, Duration::MAX, None)?;
         let mut turn = ActiveTurn::new(store, &mut instance.activity, &mut self.web_sockets, 0, None);
-        let result = record_attempt(&mut turn, call);
-        turn.finish(result.as_ref().map(drop).map_err(CallError::clone)).and(result)
+        let result = record_attempt(&mut turn, call, self.exempt_durable_call_ids.contains(&call.id));
+        turn.finish(result.as_ref().map(drop).map_err(CallError::clone))?;
+        self.exempt_durable_call_ids.retain(|id| *id != call.id);
+        result
     }
 }

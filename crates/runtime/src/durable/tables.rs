@@ -98,7 +98,8 @@ pub(super) fn write_backoff(
     resume_count: u32,
     resume_time_ms: u64,
 ) -> Result<()> {
-    const UPDATE: &str = "UPDATE _pindb_durable_calls SET resume_count = ?2, due_time_ms = ?3 WHERE id = ?1 AND resume_count <> ?2";
+    const UPDATE: &str = "UPDATE _pindb_durable_calls SET resume_count = ?2, due_time_ms = ?3 \
+        WHERE id = ?1 AND (resume_count, due_time_ms) <> (?2, ?3)";
     session.prepare_internal(UPDATE)?.execute((id, resume_count, resume_time_ms.cast_signed())).map(drop)
 }
 

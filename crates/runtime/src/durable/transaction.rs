@@ -14,7 +14,7 @@ const MAX_STEP_NAME_BYTES: usize = 256;
 const MAX_RESULT_BYTES: usize = 4 << 20;
 
 fn find_run(activity: &mut Activity, call_id: CallId) -> Result<&mut DurableRun, EntityError> {
-    (activity.calls.get_mut(&call_id).and_then(|call| call.durable_run.as_deref_mut())).ok_or_else(|| {
+    activity.find_run(Some(call_id)).ok_or_else(|| {
         EntityError::new(
             "step() needs an unfinished call that is not read-only, to a method in durableMethods",
         )
@@ -59,6 +59,13 @@ impl ActiveTurn<'_> {
         Ok(StepState::Pending { key: format!("{hash:032x}") })
     }
 
+    /// Follows the rollback of a savepoint in which the step began, so that the run can use `name` again.
+    pub fn forget_step(&mut self, call_id: CallId, name: &str) {
+        if let Some(run) = self.activity.find_run(Some(call_id)) {
+            run.step_names.remove(name);
+        }
+    }
+
     pub fn write_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError> {
         let run = find_run(self.activity, call_id)?;
         run.has_stored_step = true;
@@ -84,6 +91,23 @@ impl ActiveTurn<'_> {
             run.is_interrupted = true;
             run.has_caused_interruption |= !is_caused_by_other_call;
         }
+    }
+
+    /// Stores a call whose first run a rollback has cancelled, so that it is resumed, if the transaction keeps one of its
+    /// steps, or if another call's failure would otherwise become its final result.
+    pub fn store_cancelled_call(
+        &mut self,
+        call_id: CallId,
+        has_changes: bool,
+        has_unfinished_work: bool,
+    ) -> Result<(), CallError> {
+        let must_store = self.activity.find_run(Some(call_id)).is_some_and(|run| {
+            let is_failure_final = has_changes || has_unfinished_work;
+            run.is_interrupted
+                && ((has_changes && run.has_stored_step)
+                    || (is_failure_final && !run.has_caused_interruption))
+        });
+        if must_store { self.store_durable_call(call_id) } else { Ok(()) }
     }
 
     /// Deletes the durable call whose run is being answered, or else suspends it and returns true.
@@ -128,7 +152,6 @@ impl ActiveTurn<'_> {
     pub fn store_durable_call(&mut self, call_id: CallId) -> Result<(), CallError> {
         let Some(call) = self.activity.calls.get_mut(&call_id) else { return Ok(()) };
         if let Some(run) = &mut call.durable_run
-            && call.has_other_effect.is_none()
             && let Some((method, arguments)) = run.unstored_request.take()
         {
             let stored_call = StoredCall { method, arguments, call_depth: call.call_depth, resume_count: 0 };

@@ -1,0 +1,82 @@
+//! The state of WebSockets as a part of transactions, and the events of an unfinished handshake.
+
+use std::time::Duration;
+
+use pindb_protocol::EntityKey;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{ErrorCode, WebSocketFrame, WebSocketInput, WebSocketMessage, WebSocketOutput};
+use serde_json::json;
+
+use crate::support::*;
+
+/// `fetch` returns after a call of `finishHandshake`. Each `…AndFail` method applies `change` without a commit.
+fn start_room(change: &str) -> TestHost {
+    start_class(&format!(
+        "accepted = Promise.withResolvers(); handshake = Promise.withResolvers();
+         async fetch() {{
+           const [client, server] = Object.values(new WebSocketPair());
+           this.ctx.acceptWebSocket(server);
+           server.serializeAttachment('committed');
+           this.accepted.resolve();
+           await this.handshake.promise;
+           return new Response(null, {{ status: 101, webSocket: client }});
+         }}
+         waitForSocket() {{ return this.accepted.promise; }}
+         finishHandshake() {{ this.handshake.resolve(); }}
+         startTimer() {{ setTimeout(() => {{}}, 1e6); }}
+         change() {{ const [socket] = this.ctx.getWebSockets(); {change}; }}
+         changeAndFail() {{ this.change(); throw new Error('failure'); }}
+         changeInSavepoint() {{ try {{ this.ctx.storage.transactionSync(() => this.changeAndFail()); }} catch {{}} }}
+         changeWithLargeResult() {{ this.change(); return 'x'.repeat(33 << 20); }}
+         webSocketMessage(socket) {{ socket.send(socket.deserializeAttachment()); }}
+         webSocketClose(socket, code) {{ this.append(code); }}"
+    ))
+}
+
+async fn open_socket(host: &TestHost) -> (WebSocketInput, WebSocketOutput) {
+    host.runtime.open_web_socket(&EntityKey::new("Test", "a").unwrap(), "/".into(), Vec::new()).await.unwrap()
+}
+
+async fn attempt_changes(host: &TestHost) {
+    assert_contains(&call_method(host, "a", "changeAndFail").await.unwrap_err().message, "failure");
+    call_method(host, "a", "changeInSavepoint").await.unwrap();
+    assert_eq!(call_read_only(host, "a", "change").await.unwrap_err().code, ErrorCode::Forbidden);
+    assert_eq!(call_method(host, "a", "changeWithLargeResult").await.unwrap_err().code, ErrorCode::TooLarge);
+}
+
+#[tokio::test]
+async fn change_of_a_socket_that_does_not_commit_has_no_effect() {
+    for change in ["socket.send('lost')", "socket.close()", "socket.serializeAttachment('lost')"] {
+        for state in ["joining", "busy", "idle"] {
+            let host = start_room(change);
+            let ((input, mut output), ()) = tokio::join!(open_socket(&host), async {
+                call_method(&host, "a", "waitForSocket").await.unwrap();
+                if state == "joining" {
+                    attempt_changes(&host).await;
+                }
+                call_method(&host, "a", "finishHandshake").await.unwrap();
+            });
+            if state == "busy" {
+                call_method(&host, "a", "startTimer").await.unwrap();
+            }
+            attempt_changes(&host).await;
+            input.deliver_message(WebSocketMessage::Text(String::new())).await.unwrap();
+            output.close();
+            let expected = WebSocketFrame::Message(WebSocketMessage::Text("committed".into()));
+            assert_eq!(output.receive_frame().await, expected, "{state}: {change}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn socket_that_breaks_during_its_handshake_gets_its_close_event() {
+    let host = start_room("");
+    tokio::select! {
+        _ = open_socket(&host) => panic!("the handshake ended early"),
+        result = call_method(&host, "a", "waitForSocket") => drop(result.unwrap()),
+    }
+    call_method(&host, "a", "finishHandshake").await.unwrap();
+    let wait_for_close =
+        async { while call_method(&host, "a", "readLog").await.unwrap() != json!([1006]) {} };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_close).await.unwrap();
+}
