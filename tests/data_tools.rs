@@ -85,6 +85,17 @@ async fn files_are_exported_and_imported_through_any_node() {
     let script = "PRAGMA page_size = 512; PRAGMA journal_mode = WAL; \
         CREATE TABLE notes (text TEXT, padding BLOB); INSERT INTO notes VALUES ('foreign', NULL)";
     connection.execute_batch(script).unwrap();
+    // The main file now has the table and an outdated row.
+    let script =
+        "UPDATE notes SET text = 'old'; PRAGMA wal_checkpoint(TRUNCATE); UPDATE notes SET text = 'foreign'";
+    connection.execute_batch(script).unwrap();
+    for (query, expected_status) in [("", 400), ("?checkpointed=true", 200)] {
+        let path = format!("/v1/entities/Notebook/copy/database{query}");
+        let upload = cluster.build_request(&cluster.file.nodes[0].id, Method::PUT, &path);
+        let (status, body) = send_request(upload.body(std::fs::read(get_path("foreign.db")).unwrap())).await;
+        assert_eq!(status, expected_status, "{body}");
+        assert_eq!(body.to_string().contains("-wal file"), status == 400, "{body}");
+    }
     let import = ["entity", "import", "Notebook", "copy", &get_path("foreign.db"), "--replace"];
     cluster.run_command(&import[..5]).await.expect_failure("already exists");
     cluster.run_command(&import).await.expect_success();

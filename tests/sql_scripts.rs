@@ -1,5 +1,10 @@
 //! SQL scripts and dumps through `pindb sql` and `pindb entity import`.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::FromRawFd;
+use std::ptr::{null, null_mut};
+
 use pindb_test_support::{TestCluster, run_command};
 
 const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Store extends Entity {}"#;
@@ -57,4 +62,41 @@ async fn complete_dumps_load_and_truncated_scripts_change_nothing() {
     }
     let output = run_script("BEGIN; DELETE FROM holds; ROLLBACK; SELECT count(*) AS holds FROM holds").await;
     assert_eq!(output.expect_success(), "holds\n2\n");
+}
+
+/// Returns the controlling side of a new pseudoterminal, and its device.
+fn open_terminal() -> (File, File) {
+    let (mut controller, mut device) = (0, 0);
+    // SAFETY: The pointers are valid or null, and `openpty` returns two new descriptors.
+    unsafe {
+        let code = libc::openpty(&mut controller, &mut device, null_mut(), null(), null());
+        assert_eq!(code, 0, "{}", std::io::Error::last_os_error());
+        (File::from_raw_fd(controller), File::from_raw_fd(device))
+    }
+}
+
+#[tokio::test]
+async fn the_shell_commits_no_part_of_a_failed_transaction() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "4"]).await;
+    let cases = [("SELECT 1", 2), ("RELEASE missing", 0), ("ROLLBACK TO missing", 0), ("BEGIN", 0)];
+    for (name, expected_count) in cases {
+        cluster.run_command(&["sql", "Store", name, "CREATE TABLE entries (amount)"]).await.expect_success();
+        let (mut terminal, device) = open_terminal();
+        let line = format!("BEGIN; INSERT INTO entries VALUES (-1); {name}; INSERT INTO entries VALUES (1);");
+        write!(terminal, "{line}\nCOMMIT;\n.quit\n").unwrap();
+        // With a dumb terminal, the line editor keeps the input that precedes its prompt.
+        cluster
+            .create_command(&["sql", "Store", name])
+            .env("TERM", "dumb")
+            .stdin(device)
+            .output()
+            .await
+            .unwrap();
+        let query = ["sql", "Store", name, "SELECT count(*) AS count FROM entries", "--format=csv"];
+        assert_eq!(
+            cluster.run_command(&query).await.expect_success(),
+            format!("count\n{expected_count}\n"),
+            "{name}"
+        );
+    }
 }

@@ -4,4 +4,4 @@
 - **Symptom:** The import got 200, without the latest rows.
 - **Cause:** The main file does not show whether it is complete.
 - **Fix:** A file in WAL mode needs `checkpointed=true`, which the command sends. Cost: other uploaders must add it.
-- **Test:** none in the suites yet; the case `known_http_import_drops_wal_commits`.
+- **Test:** `files_are_exported_and_imported_through_any_node`; the case `known_http_import_drops_wal_commits`.

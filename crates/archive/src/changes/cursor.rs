@@ -69,8 +69,8 @@ pub(super) struct Position {
     pub next: LogPosition,
     /// Present if a page ended inside the section that holds `next`.
     pub offset: Option<SectionOffset>,
-    /// Where the retention window began, during the first visit of a cursor that starts there. A commit that began
-    /// before it may have lost its first fragments, and is then left out.
+    /// Where the retention window began, until a cursor that starts there reaches the end of the partition. A commit that
+    /// began before it may have lost its first fragments, and is then left out.
     pub origin: Option<LogPosition>,
     /// The period in which a visit last read the partition's manifest.
     pub manifest_period: u8,

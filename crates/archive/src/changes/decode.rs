@@ -160,9 +160,11 @@ impl Planner {
             }
             batch = BatchIndex(segment.first_batch.0.saturating_sub(1));
         }
-        match read.start.origin {
-            Some(origin) if (LogPosition { epoch: read.range.epoch, batch }) < origin => Ok(None),
-            _ => Err(ChangeFeedError::CursorExpired(read.partition)),
+        let position = LogPosition { epoch: read.range.epoch, batch };
+        if read.start.origin.is_some_and(|origin| position < origin) {
+            return Ok(None);
         }
+        self.check_fragment_has_expired(read, position).await?;
+        Err(ChangeFeedError::CursorExpired(read.partition))
     }
 }

@@ -32,7 +32,9 @@ impl Archive {
         leaf: &PartitionManifest,
         hole: Range<LogPosition>,
     ) -> Result<()> {
-        let earlier = (leaf.iterate_checkpoints().rfind(|checkpoint| checkpoint.replay_start <= hole.start))
+        // An incomplete commit can hold a checkpoint's start at the hole's, while its layers have commits of the hole.
+        let earlier = (leaf.iterate_checkpoints().rfind(|checkpoint| checkpoint.replay_start < hole.start))
+            .or_else(|| leaf.iterate_checkpoints().find(|checkpoint| checkpoint.replay_start == hole.start))
             .expect("the hole is inside the retention window");
         let later = (leaf.iterate_checkpoints().find(|checkpoint| checkpoint.replay_start >= hole.end))
             .unwrap_or(&leaf.checkpoint);

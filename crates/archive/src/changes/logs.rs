@@ -41,7 +41,8 @@ pub(super) struct OpenSegment {
 
 /// Batches that no stored segment holds.
 pub(super) struct Hole {
-    pub previous_segment: Option<SegmentReference>,
+    /// The stored segments before the hole, in order of first batch.
+    pub previous_segments: Vec<SegmentReference>,
     pub next_batch: BatchIndex,
 }
 
@@ -73,7 +74,8 @@ impl LogCache {
     pub async fn get_manifest(&self, log_id: LogId) -> Result<Arc<LogManifest>> {
         let load = async {
             let (path, _permit) = (format_log_path(log_id), self.feed.manifest_permits.acquire().await);
-            self.feed.archive.read_manifest(&path).await?.map(Arc::new).ok_or(ArchiveError::NotFound(path))
+            let manifest = self.feed.archive.read_checked_log_manifest(log_id).await?;
+            manifest.map(|manifest| Arc::new(manifest.body)).ok_or(ArchiveError::NotFound(path))
         };
         self.manifests.get_or_load(log_id, load).await
     }
@@ -119,7 +121,7 @@ impl LogCache {
             listing.split_at(listing.partition_point(|segment| segment.first_batch <= batch));
         let first_recorded = log.get_pruned_index().next();
         Ok(Err(Hole {
-            previous_segment: earlier.iter().rfind(|segment| segment.last_batch < batch).cloned(),
+            previous_segments: earlier.iter().filter(|segment| segment.last_batch < batch).cloned().collect(),
             next_batch: later
                 .first()
                 .map_or(first_recorded, |segment| segment.first_batch.min(first_recorded)),

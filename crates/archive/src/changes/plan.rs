@@ -11,6 +11,7 @@ use super::cursor::Position;
 use super::logs::{Hole, LogCache, OpenSegment};
 use super::{ChangeFeed, ChangeFeedError, Shard};
 use crate::error::{ArchiveError, Result};
+use crate::format::paths::SEGMENT_DIRECTORY;
 use crate::format::segment::Section;
 use crate::maintenance::garbage_collection::get_oldest_start;
 
@@ -60,6 +61,15 @@ pub(super) struct Planner {
 
 fn get_epoch_end(epoch: Epoch) -> LogPosition {
     LogPosition { epoch: epoch.next(), batch: BatchIndex(0) }
+}
+
+fn format_hole(log_id: LogId, batch: BatchIndex) -> String {
+    format!("{SEGMENT_DIRECTORY}/{log_id}/ at batch {batch}")
+}
+
+fn create_missing_segment_error(log_id: LogId, batch: BatchIndex) -> ChangeFeedError {
+    let problem = format!("the segment with batch {batch} is missing");
+    ArchiveError::from_damage(format_args!("{SEGMENT_DIRECTORY}/{log_id}/"), problem).into()
 }
 
 fn get_start_position(leaf: &PartitionManifest) -> Position {
@@ -186,7 +196,7 @@ impl Planner {
                         inputs.push((range, next, segment.clone()));
                         segment.last_batch.next()
                     }
-                    Err(hole) => self.skip_hole(partition, range.log_id, next, hole).await?,
+                    Err(hole) => self.skip_hole(partition, &range, next, hole).await?,
                 };
             }
             has_more = next.batch <= last_batch;
@@ -223,7 +233,9 @@ impl Planner {
                 }
             }
         }
-        let end = Position { manifest_period: start.manifest_period, ..next.into() };
+        // Every commit that began before the origin was archived when the origin was chosen.
+        let origin = start.origin.filter(|_| has_more);
+        let end = Position { next, offset: None, origin, ..start };
         steps.push(Step::Advance { partition, end, has_more });
         Ok(steps)
     }
@@ -235,24 +247,47 @@ impl Planner {
     async fn skip_hole(
         &self,
         partition: PartitionId,
-        log_id: LogId,
+        range: &LogRange,
         position: LogPosition,
         hole: Hole,
     ) -> Result<BatchIndex, ChangeFeedError> {
         // Garbage collection deletes no segment while it needs an earlier one of the same log.
-        if let Some(segment) = &hole.previous_segment
-            && self.feed.archive.is_segment_retained(log_id, segment).await?
-        {
-            let problem = format!("the segment with batch {} is missing", position.batch);
-            return Err(ArchiveError::from_damage(format_args!("log {log_id}"), problem).into());
+        if self.feed.archive.has_retained_segment(range.log_id, &hole.previous_segments).await? {
+            return Err(create_missing_segment_error(range.log_id, position.batch));
         }
+        let previous_end = hole.previous_segments.iter().map(|segment| segment.last_batch.next()).max();
+        let hole_start =
+            LogPosition { batch: previous_end.unwrap_or_default().max(range.first_batch), ..position };
         for leaf in self.read_leaves(partition).await? {
-            if position < get_oldest_start(&leaf) {
+            let oldest = get_oldest_start(&leaf);
+            if position < oldest {
                 return Err(ChangeFeedError::CursorExpired(partition));
             }
             let end = LogPosition { batch: hole.next_batch, ..position };
-            self.feed.archive.check_hole_is_empty(&leaf, position..end).await?;
+            // A checkpoint that starts within the hole's earlier part may already have the commits of its later part.
+            self.feed.archive.check_hole_is_empty(&leaf, hole_start.max(oldest)..end).await.map_err(
+                |error| match error {
+                    ArchiveError::Corrupt(problem) => {
+                        ArchiveError::from_damage(format_hole(range.log_id, position.batch), problem)
+                    }
+                    error => error,
+                },
+            )?;
         }
         Ok(hole.next_batch)
+    }
+
+    /// Tells expiry from damage, for a commit that began at or before `position`, which no segment holds.
+    pub async fn check_fragment_has_expired(
+        &self,
+        read: &SectionRead,
+        position: LogPosition,
+    ) -> Result<(), ChangeFeedError> {
+        // If the commit spans the oldest start, that start is a fragment of the partition, and otherwise the commit's
+        // first fragment follows it. Garbage collection keeps that fragment's segment and all later ones.
+        if self.read_leaves(read.partition).await?.iter().all(|leaf| get_oldest_start(leaf) <= position) {
+            return Err(create_missing_segment_error(read.range.log_id, position.batch));
+        }
+        Ok(())
     }
 }

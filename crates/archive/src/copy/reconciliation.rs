@@ -131,6 +131,9 @@ impl Archive {
                 self.delete_object(&format_epoch_path(partition)).await?;
             }
         }
+        if !is_ordered {
+            self.delete_progress_records().await?;
+        }
         let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves, &outdated));
         let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
         // Garbage collection would fail on the segments of a log that has no manifest.

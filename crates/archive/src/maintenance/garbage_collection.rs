@@ -40,7 +40,7 @@ pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResu
             result = result.and(collector.collect_segments(log_id, &segments).await);
         }
     }
-    Ok(result?)
+    Ok(result.and(collector.damage.map_or(Ok(()), Err))?)
 }
 
 /// The position from which the partition's records are kept.
@@ -49,24 +49,28 @@ pub(crate) fn get_oldest_start(manifest: &PartitionManifest) -> LogPosition {
 }
 
 impl Archive {
-    /// Whether `segment` exists, and holds records that garbage collection must keep.
-    pub(crate) async fn is_segment_retained(
+    /// Whether one of `segments` is readable, and holds records that garbage collection must keep.
+    pub(crate) async fn has_retained_segment(
         &self,
         log_id: LogId,
-        segment: &SegmentReference,
+        segments: &[SegmentReference],
     ) -> Result<bool> {
-        match Collector::new(self)
-            .find_unused_prefix(log_id, std::slice::from_ref(segment), get_oldest_start)
-            .await
-        {
-            Err(ArchiveError::NotFound(_)) => Ok(false),
-            unused => Ok(unused?.is_empty()),
+        let mut collector = Collector::new(self);
+        for segment in segments.iter().rev() {
+            match collector.find_segment_use(log_id, segment, get_oldest_start).await {
+                Ok(SegmentUse::Needed) => return Ok(true),
+                Ok(_) | Err(ArchiveError::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
+        Ok(false)
     }
 
     /// Removes the segments that no restore replays from the log's manifest. Their objects stay.
     pub(crate) async fn prune_log(&self, log_id: LogId) -> Result<()> {
-        Collector::new(self).prune_log(log_id).await.map(drop)
+        let mut collector = Collector::new(self);
+        collector.prune_log(log_id).await?;
+        collector.damage.map_or(Ok(()), Err)
     }
 
     /// Every stored segment of the logs `first_log..=last_log`, recorded or not, in order of first batch.
@@ -115,15 +119,26 @@ fn is_superseded(
         || manifest.segments.iter().chain(pruned_segments).any(contains_segment)
 }
 
+enum SegmentUse {
+    Needed,
+    /// The segment has records, and each precedes the start of its partition.
+    Unused,
+    Empty,
+    /// The directory is damaged or missing, so the segment's partitions are unknown.
+    Unknown(ArchiveError),
+}
+
 struct Collector<'a> {
     archive: &'a Archive,
     /// The results of `read_unchecked_leaves`. An earlier manifest only keeps more objects.
     leaves: BTreeMap<PartitionId, Vec<PartitionManifest>>,
+    /// A damaged segment that could not be collected. It is reported once the other work is done.
+    damage: Option<ArchiveError>,
 }
 
 impl<'a> Collector<'a> {
     fn new(archive: &'a Archive) -> Self {
-        Self { archive, leaves: BTreeMap::new() }
+        Self { archive, leaves: BTreeMap::new(), damage: None }
     }
 
     async fn get_leaves(&mut self, partition: PartitionId) -> Result<&[PartitionManifest]> {
@@ -155,16 +170,14 @@ impl<'a> Collector<'a> {
         let mut garbage: Vec<_> =
             segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
         pruned.retain(|segment| !garbage.contains(segment));
-        garbage.extend_from_slice(self.find_unused_prefix(log_id, &pruned, get_oldest_start).await?);
+        garbage.extend_from_slice(self.find_expired_prefix(log_id, &pruned).await?);
         self.delete_objects(garbage.iter().map(|segment| format_segment_path(log_id, segment)).collect())
             .await
     }
 
     async fn prune_log(&mut self, log_id: LogId) -> Result<LogManifest> {
         let manifest = self.archive.require_log_manifest(log_id).await?;
-        let unused = self
-            .find_unused_prefix(log_id, &manifest.segments, |manifest| manifest.checkpoint.replay_start)
-            .await?;
+        let unused = self.find_checkpointed_prefix(log_id, &manifest.segments).await?;
         let Some(through_index) = unused.last().map(|segment| segment.last_batch) else {
             return Ok(manifest);
         };
@@ -176,23 +189,62 @@ impl<'a> Collector<'a> {
         )
     }
 
-    /// The leading `segments` whose records all precede `get_start` of the partitions that they belong to.
-    async fn find_unused_prefix<'s>(
+    /// The leading `segments` that no restore of a current state replays. A damaged one ends them, since it may hold the
+    /// only copy of a commit.
+    async fn find_checkpointed_prefix<'s>(
         &mut self,
         log_id: LogId,
         segments: &'s [SegmentReference],
-        get_start: fn(&PartitionManifest) -> LogPosition,
     ) -> Result<&'s [SegmentReference]> {
         for (index, segment) in segments.iter().enumerate() {
-            for section in self.archive.read_directory(log_id, segment).await? {
-                let end = LogPosition { epoch: section.header.epoch, batch: section.header.last_batch };
-                if self.get_leaves(section.header.partition).await?.iter().any(|leaf| get_start(leaf) <= end)
-                {
-                    return Ok(&segments[..index]);
-                }
+            match self.find_segment_use(log_id, segment, |manifest| manifest.checkpoint.replay_start).await? {
+                SegmentUse::Unused | SegmentUse::Empty => continue,
+                SegmentUse::Unknown(error) => self.damage = Some(error),
+                SegmentUse::Needed => {}
             }
+            return Ok(&segments[..index]);
         }
         Ok(segments)
+    }
+
+    /// The leading `pruned_segments` that precede the retention window. Their commits are all in checkpoints, and a
+    /// damaged one is older than any later segment of its log, so it expires with the next one that has records.
+    async fn find_expired_prefix<'s>(
+        &mut self,
+        log_id: LogId,
+        pruned_segments: &'s [SegmentReference],
+    ) -> Result<&'s [SegmentReference]> {
+        let (mut expired_count, mut damage) = (0, None);
+        for (index, segment) in pruned_segments.iter().enumerate() {
+            match self.find_segment_use(log_id, segment, get_oldest_start).await? {
+                SegmentUse::Needed => break,
+                SegmentUse::Unknown(error) => damage = damage.or(Some(error)),
+                SegmentUse::Empty if damage.is_some() => {}
+                SegmentUse::Unused | SegmentUse::Empty => (expired_count, damage) = (index + 1, None),
+            }
+        }
+        self.damage = damage.or(self.damage.take());
+        Ok(&pruned_segments[..expired_count])
+    }
+
+    /// Compares the segment's records with `get_start` of the partitions that they belong to.
+    async fn find_segment_use(
+        &mut self,
+        log_id: LogId,
+        segment: &SegmentReference,
+        get_start: fn(&PartitionManifest) -> LogPosition,
+    ) -> Result<SegmentUse> {
+        let sections = match self.archive.read_directory(log_id, segment).await {
+            Err(error) if error.is_damage() => return Ok(SegmentUse::Unknown(error)),
+            result => result?,
+        };
+        for section in &sections {
+            let end = LogPosition { epoch: section.header.epoch, batch: section.header.last_batch };
+            if self.get_leaves(section.header.partition).await?.iter().any(|leaf| get_start(leaf) <= end) {
+                return Ok(SegmentUse::Needed);
+            }
+        }
+        Ok(if sections.is_empty() { SegmentUse::Empty } else { SegmentUse::Unused })
     }
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<()> {

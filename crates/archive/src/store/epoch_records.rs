@@ -5,6 +5,7 @@
 
 use pindb_protocol::partition_manifest::{LogPosition, Ownership, PartitionManifest};
 use pindb_protocol::{Epoch, PartitionId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Archive;
@@ -75,13 +76,23 @@ impl Archive {
             false if raised.is_reached_by(*current) => Ok(*current),
             false => Err(current.create_error(manifest.partition, EARLIER_VERSION)),
         };
+        self.store_record(&path, raised, raise_record).await
+    }
+
+    /// Applies `raise_record` to the record at `path`, or creates it as `raised`.
+    pub(super) async fn store_record<T: Copy + PartialEq + Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        raised: T,
+        raise_record: impl Fn(&T) -> Result<T>,
+    ) -> Result<()> {
         loop {
-            match self.update_manifest(&path, raise_record).await {
+            match self.update_manifest(path, &raise_record).await {
                 Ok(_) => return Ok(()),
                 Err(UpdateError::Archive(ArchiveError::NotFound(_))) => {}
                 Err(UpdateError::Archive(error) | UpdateError::Rejected(error)) => return Err(error),
             }
-            if self.create_manifest(&path, raised).await? == raised {
+            if self.create_manifest(path, raised).await? == raised {
                 return Ok(());
             }
         }

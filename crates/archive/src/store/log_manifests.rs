@@ -1,5 +1,7 @@
 //! Reads and changes of log manifests, and the latest version of each that this process has seen.
 
+mod records;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,6 +11,7 @@ use parking_lot::Mutex;
 use pindb_protocol::{BatchIndex, LogChange, LogId, LogManifest, LogRejection};
 use tokio::sync::Notify;
 
+use self::records::ProgressRecord;
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
@@ -51,8 +54,9 @@ impl Archive {
         Ok(created.body)
     }
 
+    /// Fails if the manifest was rolled back.
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
-        let Some(manifest) = self.read_versioned(&format_log_path(log_id)).await? else { return Ok(None) };
+        let Some(manifest) = self.read_checked_log_manifest(log_id).await? else { return Ok(None) };
         self.register_log_manifest(&manifest);
         Ok(Some(manifest.body))
     }
@@ -64,15 +68,32 @@ impl Archive {
         change: LogChange,
     ) -> Result<LogManifest, UpdateError<LogRejection>> {
         let path = format_log_path(log_id);
-        let result = self.update_versioned(&path, |manifest| change.apply(manifest)).await;
+        let known_log = self.get_known_log(log_id);
+        if known_log.is_none() {
+            self.require_log_manifest(log_id).await?;
+        }
+        // The writer's own last version is a closer bound than the record, and costs no request.
+        let local_log = known_log.filter(|log| log.is_local());
+        let bound = local_log.as_ref().map(|log| ProgressRecord::from_manifest(&log.get_manifest()));
+        let apply_change = |manifest: &LogManifest| {
+            bound.map_or(Ok(()), |bound| bound.check_manifest(manifest, "its writer"))?;
+            change.apply(manifest).map_err(UpdateError::Rejected)
+        };
+        let result = self.update_versioned(&path, apply_change).await.map_err(|error| match error {
+            UpdateError::Rejected(error) => error,
+            UpdateError::Archive(error) => error.into(),
+        });
         if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage())
-            && let Some(log) = self.get_known_log(log_id).filter(|log| log.is_local())
+            && let Some(log) = local_log
         {
             let latest = log.latest.lock().clone();
             // A log has only one owner.
             self.save_manifest_copy(&path, 0, &latest).await?;
         }
         let manifest = result?;
+        if !matches!(change, LogChange::ReplaceSegments(_) | LogChange::PruneSegments { .. }) {
+            self.spawn_progress_record_raise(&manifest.body);
+        }
         self.register_log_manifest(&manifest);
         Ok(manifest.body)
     }

@@ -268,6 +268,14 @@ impl Archive {
                         _ => Ok(PutOutcome::Superseded(current)),
                     };
                 }
+                Ok(Some(current)) if current.envelope.version < version - 1 => {
+                    let problem = format!(
+                        "the manifest is the earlier version {}, but this process has read version {}",
+                        current.envelope.version,
+                        version - 1
+                    );
+                    return Err(ArchiveError::from_damage(path, problem));
+                }
                 Ok(None) if base.is_some() => return Err(ArchiveError::NotFound(path.to_string())),
                 Ok(_) | Err(ArchiveError::Unavailable(_)) => {}
                 Err(error) => return Err(error),

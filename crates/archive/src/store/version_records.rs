@@ -42,6 +42,10 @@ impl Archive {
         self.shared.version_bounds.writes_records.store(true, Ordering::Relaxed);
     }
 
+    pub(super) fn writes_version_records(&self) -> bool {
+        self.shared.version_bounds.writes_records.load(Ordering::Relaxed)
+    }
+
     /// Like [`Self::read_manifest`], but fails if the manifest was deleted or rolled back.
     pub async fn read_checked_manifest<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
         Ok(self.read_checked_version(path).await?.map(|manifest| manifest.body))
@@ -150,7 +154,7 @@ impl Archive {
 
     async fn store_version(&self, path: &str, version: u64) -> Result<()> {
         self.raise_seen_version(path, version);
-        if !self.shared.version_bounds.writes_records.load(Ordering::Relaxed) {
+        if !self.writes_version_records() {
             return Ok(());
         }
         let record_path = format_record_path(path);

@@ -126,6 +126,14 @@ impl ConsumerGroup {
     }
 }
 
+/// Fails, or checks that a new consumer gets every commit of `model`.
+pub async fn check_all_changes(cluster: &TestCluster, model: &Model) -> Result<(), ChangeFeedError> {
+    let mut consumer = Consumer::new(cluster, Arc::default(), "0/1");
+    consumer.read_to_end(100_000).await?;
+    assert!(consumer.histories == collect_histories(model), "the feed differs from the commits");
+    Ok(())
+}
+
 /// A new consumer gets the end of each entity's history, with at least the commits of the retention window.
 pub async fn assert_retained_changes(cluster: &TestCluster, model: &Model) {
     let retention_ms = cluster.create_archive().config().retention_seconds * 1000;
@@ -300,4 +308,64 @@ async fn a_checkpoint_with_commits_after_its_replay_start_is_no_damage() {
     let mut consumer = create_root_consumer(&cluster, &host);
     consumer.read_to_end(10).await.unwrap();
     assert_eq!(consumer.histories.len(), 2);
+}
+
+/// Thresholds with which only its age starts a checkpoint, and segments are not merged.
+fn create_unmerged_config(retention_seconds: u64) -> ArchiveConfig {
+    ArchiveConfig {
+        merge_segment_count: 0,
+        checkpoint_replay_kib: 1024,
+        ..create_eager_config(retention_seconds)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_are_lost_during_a_large_commit_are_damage() {
+    // The consumer has read two segments. It next needs a small commit, or the large commit's first fragment.
+    for deleted_count in [3, 2] {
+        let cluster = TestCluster::new(FaultyStore::new(1), create_unmerged_config(1000), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(1));
+        let (mut consumer, large_key) = (Consumer::new(&cluster, Arc::default(), "0/1"), create_key(0));
+        host.append_commit(&mut model, &create_key(2), 1);
+        host.archive_tail().await;
+        host.start_commit(&mut model, &large_key, 3);
+        host.append_fragment(&mut model, &large_key, 1);
+        host.archive_tail().await;
+        consumer.read_to_end(10).await.unwrap();
+        host.append_commit(&mut model, &create_key(1), 1);
+        host.archive_tail().await;
+        sleep_seconds(100).await;
+        host.append_fragment(&mut model, &large_key, usize::MAX);
+        host.archive_tail().await;
+        sleep_seconds(100).await;
+        for path in &host.archive.list_paths("segments").await.unwrap()[..deleted_count] {
+            host.archive.delete_object(path).await.unwrap();
+        }
+        let error = consumer.read_to_end(10).await.unwrap_err();
+        let expected_message = if deleted_count == 3 { "at batch 3" } else { "batch 2 is missing" };
+        assert!(error.to_string().contains(expected_message), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_cursor_passes_a_long_commit_that_began_before_the_retention_window() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_unmerged_config(100), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(1));
+    let keys = [create_key(0), create_key(1)];
+    // The second commit stays incomplete, so every checkpoint starts at its first fragment. The first commit ends more
+    // segments after that than one visit reads.
+    keys.iter().for_each(|key| host.start_commit(&mut model, key, 3));
+    for key in [&keys[0], &keys[1]].into_iter().chain([&keys[0]; 20]) {
+        host.append_fragment(&mut model, key, 1);
+        host.archive_tail().await;
+    }
+    host.append_fragment(&mut model, &keys[0], usize::MAX);
+    host.archive_tail().await;
+    sleep_seconds(300).await;
+    assert_eq!(host.archive.list_paths("segments").await.unwrap().len(), 22);
+    host.append_commit(&mut model, &create_key(2), 1);
+    host.archive_tail().await;
+    let mut consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+    consumer.read_to_end(10).await.unwrap();
+    assert!(consumer.histories.keys().eq([&create_key(2)]));
 }

@@ -39,7 +39,7 @@ async fn sync_objects(source: &FaultyStore, target: &FaultyStore, order: CopyOrd
 }
 
 /// Closes the logs, claims every partition, and returns the state of each entity.
-async fn start_fork(cluster: &TestCluster) -> BTreeMap<EntityKey, EntityMetadata> {
+pub async fn start_fork(cluster: &TestCluster) -> BTreeMap<EntityKey, EntityMetadata> {
     let archive = cluster.create_archive();
     archive.close_copied_logs().await.unwrap();
     let mut host = cluster.start_host().await;

@@ -1,61 +1,158 @@
 //! Missing and corrupt objects are reported, and never yield wrong data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt};
 use object_store::ObjectStoreExt;
-use pindb_archive::{ArchiveConfig, RestoreTarget};
-use pindb_protocol::{PartitionSource, RestoreError};
+use object_store::path::Path;
+use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
+use pindb_protocol::{PartitionSource, RestoreError, RestoredEntity};
 use rand::RngExt;
 
+use crate::changes::check_all_changes;
+use crate::copies::start_fork;
 use crate::faulty_store::FaultyStore;
 use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
 use crate::model::{Model, create_key};
 
-/// An archive in which the current state or the retention window needs every object.
-async fn create_archive() -> (Arc<FaultyStore>, TestCluster, Model) {
+/// Earlier contents of each manifest that lack a claim, a checkpoint, a segment or the end of a log.
+type EarlierVersions = BTreeMap<Path, Vec<Bytes>>;
+
+/// An archive in which the current state or the retention window needs every object. It has a closed and an open log.
+async fn create_archive() -> (Arc<FaultyStore>, TestCluster, Model, EarlierVersions) {
     let store = FaultyStore::new(1);
-    let config = ArchiveConfig { checkpoint_age_seconds: 100, ..create_eager_config(1000) };
-    let cluster = TestCluster::new(store.clone(), config, 1);
-    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let cluster = TestCluster::new(store.clone(), create_config(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(1));
+    let mut versions = EarlierVersions::new();
     for index in 0..45 {
+        if [5, 20, 30, 44].contains(&index) {
+            let mut paths = vec![Path::from(format!("logs/{}", host.log_id))];
+            paths.extend((index <= 20).then(|| format!("partitions/{ROOT_PARTITION}").into()));
+            for path in paths {
+                versions.entry(path.clone()).or_default().push(store.read_object(&path).await);
+            }
+        }
+        if index == 20 {
+            host = cluster.fail_over(host).await;
+        }
         (0..3).for_each(|offset| host.append_commit(&mut model, &create_key((index + offset) % 5), 10));
         host.archive_tail().await;
         sleep_seconds(6).await;
     }
-    (store, cluster, model)
+    (store, cluster, model, versions)
+}
+
+fn create_config() -> ArchiveConfig {
+    ArchiveConfig { checkpoint_age_seconds: 100, ..create_eager_config(1000) }
+}
+
+/// Each of these reads fails, or checks that it has the current state of `model`. Returns the errors.
+async fn read_through_every_path(cluster: &TestCluster, model: &Model) -> Vec<String> {
+    let (archive, mut results) = (cluster.create_archive(), Vec::new());
+    // `archive export`, and the source of an entity's restore or fork.
+    for key in model.entities.keys() {
+        results.push(archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Latest).await);
+    }
+    // `archive export-all`.
+    match archive.restore_partition(ROOT_PARTITION, &|_, _| true).await {
+        Ok(entities) => {
+            let entities: Vec<_> = entities.collect().await;
+            assert!(entities.len() == model.entities.len() || entities.iter().any(Result::is_err));
+            results.extend(entities);
+        }
+        Err(error) => results.push(Err(error)),
+    }
+    match restore_on_successor(cluster, model).await {
+        Ok(entities) => results.extend(entities),
+        Err(error) => results.push(Err(error)),
+    }
+    let mut errors = Vec::new();
+    for result in results {
+        match result {
+            Ok(restored) => model.assert_current(&restored).await,
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    errors.extend(check_all_changes(cluster, model).await.err().map(|error| error.to_string()));
+    errors
+}
+
+/// Reads the partition as a node does that claims it.
+async fn restore_on_successor(
+    cluster: &TestCluster,
+    model: &Model,
+) -> Result<Vec<Result<RestoredEntity, ArchiveError>>, ArchiveError> {
+    let archive = cluster.create_archive();
+    let manifest = archive.read_checked_partition_manifest(ROOT_PARTITION).await?.unwrap();
+    let partition = archive.open_partition(&manifest, &[]).await?;
+    partition.stop();
+    let restores = model.entities.keys().map(|key| partition.restore_entity(key).map_err(ArchiveError::from));
+    Ok(futures::future::join_all(restores).await)
+}
+
+/// Backs the bucket up. If that finds no problem, it checks that a fork of the backup has the state of `model`.
+async fn back_up_and_fork(cluster: &TestCluster, model: &Model) -> Result<Vec<String>, ArchiveError> {
+    let copy = TestCluster::new(FaultyStore::new(2), create_config(), 2);
+    let target = copy.create_archive();
+    cluster.create_archive().copy_objects(&target, "", |_| {}).await?;
+    let mut problems = target.reconcile_copy(true).await?;
+    problems.extend(target.verify_contents(|_, _| {}).await?.problems);
+    if problems.is_empty() {
+        let entities = start_fork(&copy).await;
+        for (key, entity) in &model.entities {
+            assert_eq!(entities.get(key), entity.history.last(), "{key}");
+        }
+    }
+    Ok(problems)
+}
+
+/// A segment or a layer that is gone is named by the part of its path that the manifests imply.
+fn is_named(path: &Path, message: &str) -> bool {
+    let directory = path.as_ref().rsplit_once('/').unwrap().0;
+    message.contains(if path.as_ref().starts_with("segments") { directory } else { path.as_ref() })
 }
 
 #[tokio::test(start_paused = true)]
 async fn damage_to_any_object_is_reported() {
-    let (store, cluster, mut model) = create_archive().await;
+    let (store, cluster, mut model, versions) = create_archive().await;
     assert_eq!(cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+    assert_eq!(read_through_every_path(&cluster, &model).await, [""; 0]);
+    assert_eq!(back_up_and_fork(&cluster, &model).await.unwrap(), [""; 0]);
     assert!(store.list_objects("layers").await.len() > 1);
+    assert_eq!(versions.len(), 3);
     for path in store.list_objects("").await.into_iter().map(|object| object.location) {
         let original = store.read_object(&path).await;
         let mut corrupt = original.to_vec();
         // The first half of a manifest holds nonces, on which no data depends.
-        let body_bytes = if path.as_ref().starts_with("epochs") { 40 } else { 100 };
+        let is_record = path.as_ref().starts_with("epochs");
+        let body_bytes = if is_record { 40 } else { 100 };
         let first_offset = if original[0] == b'{' { original.len() - body_bytes } else { 0 };
         corrupt[model.random.random_range(first_offset..original.len())] ^= 1;
-        // Versions before 0.4.0 write no epoch records, so an absent one is no damage.
-        let is_deletable = !["partitions", "epochs"].iter().any(|prefix| path.as_ref().starts_with(prefix));
-        let truncations =
-            [original.len() - 1, original.len() / 2, 0].map(|length| original[..length].to_vec());
-        let replacements = [corrupt].into_iter().chain(truncations).map(Some);
-        for replacement in replacements.chain(is_deletable.then_some(None)) {
+        let truncations = [original.len() - 1, original.len() / 2, 0].map(|length| original.slice(..length));
+        let earlier_versions = versions.get(&path).cloned().unwrap_or_default();
+        let replacements = [corrupt.into()].into_iter().chain(truncations).chain(earlier_versions).map(Some);
+        // Versions before 0.4.0 write no records, so an absent one is no damage.
+        for (index, replacement) in replacements.chain((!is_record).then_some(None)).enumerate() {
+            let is_deleted = replacement.is_none();
             match replacement {
                 Some(content) => drop(store.objects.put(&path, content.into()).await.unwrap()),
                 None => store.objects.delete(&path).await.unwrap(),
             }
-            let archive = cluster.create_archive();
-            assert!(!archive.verify_contents(|_, _| {}).await.unwrap().problems.is_empty(), "{path}");
-            for key in model.entities.keys() {
-                if let Ok(restored) =
-                    archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Latest).await
-                {
-                    model.assert_current(&restored).await;
-                }
+            let mut errors = read_through_every_path(&cluster, &model).await;
+            // Without its only partition, the bucket is empty to these reads. The node's checks of the groups find that.
+            if !(is_deleted && path.as_ref().starts_with("partitions")) {
+                let problems = cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems;
+                assert!(!problems.is_empty(), "{path}, damage {index}");
+                let backup_problems = back_up_and_fork(&cluster, &model).await;
+                errors.extend(
+                    [problems, backup_problems.unwrap_or_else(|error| vec![error.to_string()])]
+                        .map(|problems| problems.concat()),
+                );
+            }
+            for error in errors.iter().filter(|error| !error.is_empty()) {
+                assert!(is_named(&path, error), "{path}, damage {index}: {error}");
             }
         }
         store.objects.put(&path, original.into()).await.unwrap();
@@ -97,7 +194,7 @@ async fn a_corrupt_block_fails_only_its_entity() {
 
 #[tokio::test(start_paused = true)]
 async fn damaged_indexes_are_rebuilt_and_reported() {
-    let (store, cluster, model) = create_archive().await;
+    let (store, cluster, model, _) = create_archive().await;
     for prefix in ["layers", "segments"] {
         for object in store.list_objects(prefix).await {
             let mut content = store.read_object(&object.location).await.to_vec();

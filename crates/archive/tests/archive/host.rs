@@ -83,6 +83,7 @@ impl TestCluster {
         let tasks = TaskScope::new_single_threaded();
         let (archive, log_id) =
             (self.create_archive_in(tasks.clone()), LogId(self.environment.generate_random()));
+        archive.enable_version_records();
         let writer = NodeInstance { node_id: "host".into(), boot_id: BootId(1) };
         archive.create_log_manifest(LogManifest::new(log_id, writer, Vec::new(), 750)).await.unwrap();
         Host {

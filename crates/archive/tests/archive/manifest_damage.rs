@@ -1,10 +1,13 @@
-//! A partition manifest that is missing or rolled back is an error, and never an earlier state.
+//! A manifest that is missing or rolled back is an error, and never an earlier state.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use pindb_archive::RestoreTarget;
 use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::{Generation, LogChange};
+use tokio::time::timeout;
 
 use crate::faulty_store::FaultyStore;
 use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
@@ -55,4 +58,38 @@ async fn a_manifest_from_before_a_checkpoint_failover_or_split_is_reported() {
         store.objects.put(&path, original.into()).await.unwrap();
     }
     assert_eq!(cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_manifest_that_was_rolled_back_is_neither_extended_nor_closed() {
+    // After a second the writer still has the last version cached, and after ten seconds it reads the manifest first.
+    for delay_seconds in [1, 10] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let path = format!("logs/{}", host.log_id).into();
+        let earlier_version = store.read_object(&path).await;
+        host.append_commit(&mut model, &create_key(0), 1);
+        host.archive_tail().await;
+        sleep_seconds(delay_seconds).await;
+        store.objects.put(&path, earlier_version.into()).await.unwrap();
+        host.append_commit(&mut model, &create_key(0), 1);
+        let segment = host.archive.upload_segment(host.log_id, &host.tail).await.unwrap();
+        let addition = LogChange::AddSegments(vec![segment]);
+        let closure = LogChange::Close {
+            generation: Generation(1),
+            segments: Vec::new(),
+            end_index: Default::default(),
+        };
+        for (archive, change) in [(&host.archive, addition.clone()), (&cluster.create_archive(), closure)] {
+            let change = timeout(Duration::from_secs(60), archive.change_log_manifest(host.log_id, change));
+            let error = change.await.unwrap().unwrap_err();
+            assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
+        }
+        let copy = store.read_object(&store.list_objects("manifest-copies").await[0].location).await;
+        store.objects.put(&path, copy.into()).await.unwrap();
+        host.archive.change_log_manifest(host.log_id, addition).await.unwrap();
+        host.tail.clear();
+        cluster.fail_over(host).await.assert_contents(&model).await;
+    }
 }

@@ -271,3 +271,31 @@ async fn a_restore_to_a_time_before_the_upgrade_to_cluster_time_is_refused() {
     assert!(restore_at(time_ms).await.is_err());
     model.assert_current(&restore_at(time_ms + 15_000).await.unwrap()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_that_recorded_no_time_is_inferred_from_the_boot_records() {
+    for has_boot_record in [false, true] {
+        let cluster = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1);
+        let (mut host, mut model, key) = (cluster.start_first_host(1).await, Model::new(1), create_key(0));
+        host.append_commit(&mut model, &key, 1);
+        host.archive_tail().await;
+        sleep_seconds(10).await;
+        let (archive, time_ms) = (&host.archive, model.entities[&key].history[0].commit_time_ms);
+        archive.create_manifest("identity", serde_json::json!({"protocol_version": 2})).await.unwrap();
+        if has_boot_record {
+            archive
+                .create_manifest(&format!("cluster/boots/{}", pindb_protocol::BootId(1)), 0)
+                .await
+                .unwrap();
+        }
+        let restore_at =
+            |time_ms| archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::TimeMs(time_ms));
+        assert_eq!(restore_at(time_ms).await.is_ok(), has_boot_record);
+        // These are the steps of a fork.
+        archive.record_upgrade_time().await.unwrap();
+        archive.delete_directory("cluster/boots").await.unwrap();
+        sleep_seconds(10).await;
+        assert_eq!(restore_at(time_ms).await.is_ok(), has_boot_record);
+        model.assert_current(&restore_at(time_ms + 15_000).await.unwrap()).await;
+    }
+}

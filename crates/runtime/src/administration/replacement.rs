@@ -196,7 +196,10 @@ impl EntityState {
                     Job::ContinueReplacement,
                 ));
             }
-            Err(error) => return self.send_response(slot, replacement.responder, Err(error)),
+            Err(error) => {
+                super::spawn_page_cleanup(slot);
+                return self.send_response(slot, replacement.responder, Err(error));
+            }
         }
         self.exclusive_work = Some(ExclusiveWork::Replacement(replacement));
     }

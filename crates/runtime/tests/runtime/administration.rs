@@ -421,3 +421,41 @@ async fn a_deletion_fails_a_running_export() {
     host.execute_json(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
     assert_refused(export.chunks.try_next().await.map(drop), ErrorCode::Unavailable);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_waits_during_a_failed_import_creates_a_complete_entity() {
+    let mut host = start_simulated_host(HostConfig::default());
+    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
+    let chunks = export_file(&host, "source").await;
+    let call = spawn_request(&host, create_script(json!([["sleep", 500], ["add", 1]])));
+    run_until_idle().await;
+    host.log.set_paused(true);
+    let (runtime, key) = (host.runtime.clone(), pindb_protocol::EntityKey::new("Script", "a").unwrap());
+    let chunks = stream::iter(chunks.into_iter().map(Ok));
+    let import = tokio::spawn(async move { runtime.import_database(&key, chunks, Default::default()).await });
+    wait_for_unconfirmed(&host, 4).await;
+    // The call's timer ends meanwhile, so its turn is the first job after the failure.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    import.abort();
+    run_until_idle().await;
+    host.log.set_paused(false);
+    assert_eq!(call.await.unwrap().unwrap().body, "1");
+    host.fail_over();
+    assert_eq!(host.execute_json(create_script(json!([["add", 1]]))).await.unwrap(), 2);
+}
+
+#[tokio::test]
+async fn the_pages_of_a_failed_import_leave_an_entity_that_gets_no_call() {
+    let host = start_host();
+    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let (chunks, image) = (export_file(&host, "source").await, read_archived_image(&host).await);
+    host.log.set_paused(true);
+    let import = tokio::spawn(import_file(&host, "a", chunks, ImportOptions::default()));
+    wait_for_unconfirmed(&host, 4).await;
+    import.abort();
+    import.await.unwrap_err();
+    host.log.set_paused(false);
+    wait_for_unconfirmed(&host, 0).await;
+    wait_until(async || read_archived_image(&host).await == image).await;
+}

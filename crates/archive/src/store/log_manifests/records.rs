@@ -1,0 +1,88 @@
+//! Progress records, which show that a log's manifest is an earlier version.
+//!
+//! Like an epoch record, a progress record is a lower bound that is raised after its manifest has changed, and an absent one
+//! gives no information. The stored segments cannot serve instead: an upload counts only once the manifest records it.
+
+use pindb_protocol::{BatchIndex, Generation, LogId, LogManifest};
+use serde::{Deserialize, Serialize};
+
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::paths::{EPOCH_DIRECTORY, LOG_DIRECTORY, format_log_path};
+use crate::store::manifests::Versioned;
+
+/// No change of a manifest lowers any of these fields, so the order of two records is that of their manifests.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ProgressRecord {
+    archived_index: BatchIndex,
+    generation: Generation,
+    is_closed: bool,
+}
+
+/// The records are among the epoch records, so that a backup copies them before the manifests too.
+fn format_record_path(log_id: LogId) -> String {
+    format!("{EPOCH_DIRECTORY}/{}", format_log_path(log_id))
+}
+
+impl ProgressRecord {
+    pub fn from_manifest(manifest: &LogManifest) -> Self {
+        Self {
+            archived_index: manifest.archived_index,
+            generation: manifest.ensemble.generation,
+            is_closed: manifest.is_closed(),
+        }
+    }
+
+    /// `manifest` must have been read after `source` had this record.
+    pub fn check_manifest(self, manifest: &LogManifest, source: &str) -> Result<()> {
+        if self <= Self::from_manifest(manifest) {
+            return Ok(());
+        }
+        let problem = format!(
+            "the manifest is an earlier version, which ends at batch {}, but {source} records a later state at batch {}",
+            manifest.archived_index, self.archived_index
+        );
+        Err(ArchiveError::from_damage(format_log_path(manifest.log_id), problem))
+    }
+}
+
+impl Archive {
+    /// Reads from the object store, and fails if the manifest was rolled back.
+    pub(crate) async fn read_checked_log_manifest(
+        &self,
+        log_id: LogId,
+    ) -> Result<Option<Versioned<LogManifest>>> {
+        let (path, record_path) = (format_log_path(log_id), format_record_path(log_id));
+        let reads = futures::future::try_join(self.read_manifest(&record_path), self.read_versioned(&path));
+        let (record, mut manifest): (Option<ProgressRecord>, _) = Box::pin(reads).await?;
+        let check_manifest = |manifest: &Option<Versioned<LogManifest>>| match (record, manifest) {
+            (Some(record), Some(manifest)) => record.check_manifest(&manifest.body, &record_path),
+            _ => Ok(()),
+        };
+        if check_manifest(&manifest).is_err() {
+            // The record bounds only a manifest that is read after it.
+            manifest = self.read_versioned(&path).await?;
+        }
+        check_manifest(&manifest).map(|()| manifest)
+    }
+
+    /// Neither a failover nor a move waits for the record.
+    pub(super) fn spawn_progress_record_raise(&self, manifest: &LogManifest) {
+        if !self.writes_version_records() {
+            return;
+        }
+        let (archive, log_id, raised) =
+            (self.to_background(), manifest.log_id, ProgressRecord::from_manifest(manifest));
+        self.shared.tasks.spawn(async move {
+            let raise_record = |current: &ProgressRecord| Ok(raised.max(*current));
+            if let Err(error) = archive.store_record(&format_record_path(log_id), raised, raise_record).await
+            {
+                tracing::warn!(%log_id, %error, "cannot raise a progress record");
+            }
+        });
+    }
+
+    pub(crate) async fn delete_progress_records(&self) -> Result<()> {
+        self.delete_directory(&format!("{EPOCH_DIRECTORY}/{LOG_DIRECTORY}")).await
+    }
+}
