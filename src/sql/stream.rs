@@ -91,17 +91,29 @@ pub struct Stream {
     baton: Option<String>,
     /// The pragmas with which a new stream starts, after a failed request has ended the previous one.
     setting_pragmas: Vec<String>,
+    /// Whether the stream's change counters may differ from those of a new stream.
+    has_changed_rows: bool,
 }
 
 impl Stream {
     pub fn new(client: Client, entity_path: String, options: RequestOptions) -> Self {
-        Self { client, entity_path, options, baton: None, setting_pragmas: Vec::new() }
+        Self {
+            client,
+            entity_path,
+            options,
+            baton: None,
+            setting_pragmas: Vec::new(),
+            has_changed_rows: false,
+        }
     }
 
     /// Runs `statements` until one fails, and rolls back a transaction that is then still open.
     pub async fn execute_statements(&mut self, statements: &[String]) -> anyhow::Result<SqlResponse> {
         let is_expired = |error: &pindb_client::Error| error.code.eq_ignore_ascii_case("stream_expired");
         match self.send_statements(statements).await {
+            Err(error) if self.baton.is_none() && std::mem::take(&mut self.has_changed_rows) => Err(error.context(
+                "the stream has ended, and last_insert_rowid(), changes() and total_changes() are 0 again",
+            )),
             // No statement has run, and the next request opens a new stream.
             Err(error) if error.downcast_ref().is_some_and(is_expired) => {
                 self.send_statements(statements).await
@@ -125,6 +137,16 @@ impl Stream {
         let (response, sequence) = self.send_pipeline(&body).await?;
         self.baton = response.baton;
         let BatchResult { step_results, step_errors } = response.results.0.response.result;
+        let results: Vec<_> = step_results.into_iter().skip(pragmas.len()).flatten().collect();
+        // A statement that fails may have inserted rows first.
+        self.has_changed_rows |= results.iter().any(|result| result.affected_row_count > 0)
+            || step_errors.iter().flatten().any(|error| error.code.contains("CONSTRAINT"));
+        // Several statements are a transaction. A rollback keeps its settings, but `foreign_keys` is ignored in it.
+        let is_setting = |sql: &&String| {
+            is_setting_pragma(sql)
+                && (statements.len() == 1 || !sql.to_ascii_lowercase().contains("foreign_keys"))
+        };
+        self.setting_pragmas.extend(statements.iter().take(results.len()).filter(is_setting).cloned());
         if let Some(error) = step_errors.into_iter().flatten().next().map(StreamError::into_error) {
             return Err(if statements.len() > 1 {
                 error.context("the transaction was rolled back")
@@ -132,12 +154,7 @@ impl Stream {
                 error
             });
         }
-        let results = step_results.into_iter().skip(pragmas.len()).flatten().map(convert_result);
-        if let [sql] = statements
-            && is_setting_pragma(sql)
-        {
-            self.setting_pragmas.push(sql.clone());
-        }
+        let results = results.into_iter().map(convert_result);
         Ok(SqlResponse { results: results.collect::<anyhow::Result<_>>()?, sequence })
     }
 
@@ -157,5 +174,45 @@ impl Stream {
         let sequence =
             response.headers().get("pindb-sequence").and_then(|value| value.to_str().ok()?.parse().ok());
         Ok((response.json().await?, sequence.unwrap_or_default()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+    use axum::{Json, Router};
+    use pindb_client::ClientConfig;
+
+    use super::*;
+
+    /// Expires every baton. Each statement returns the request's SQL as its column names.
+    async fn answer_pipeline(Json(body): Json<Value>) -> (StatusCode, Json<Value>) {
+        if !body["baton"].is_null() {
+            let error = json!({ "code": "stream_expired", "message": "expired", "outcome": "not_applied" });
+            return (StatusCode::BAD_REQUEST, Json(json!({ "error": error })));
+        }
+        let steps = body["requests"][0]["batch"]["steps"].as_array().unwrap();
+        let columns: Vec<_> = steps.iter().map(|step| json!({ "name": step["stmt"]["sql"] })).collect();
+        let create_result = |step: &Value| json!({ "cols": columns, "rows": [], "affected_row_count": u8::from(step["stmt"]["sql"] == "INSERT") });
+        let result =
+            json!({ "step_results": Vec::from_iter(steps.iter().map(create_result)), "step_errors": [] });
+        (StatusCode::OK, Json(json!({ "baton": "1", "results": [{ "response": { "result": result } }] })))
+    }
+
+    #[tokio::test]
+    async fn expired_stream_keeps_pragmas_and_reports_lost_counters() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer_pipeline)).into_future());
+        let client = Client::new(ClientConfig::new([url], "token")).unwrap();
+        let mut stream = Stream::new(client, "/entity".to_owned(), RequestOptions::default());
+        let transaction = ["BEGIN", "PRAGMA recursive_triggers = 1", "PRAGMA foreign_keys = 0", "COMMIT"];
+        stream.execute_statements(&transaction.map(str::to_owned)).await.unwrap();
+        let response = stream.execute_statements(&["INSERT".to_owned()]).await.unwrap();
+        assert_eq!(response.results[0].columns, [transaction[1], "INSERT", "ROLLBACK"]);
+
+        let error = stream.execute_statements(&["SELECT".to_owned()]).await.unwrap_err();
+        assert!(error.to_string().contains("last_insert_rowid()"), "{error}");
+        stream.execute_statements(&["SELECT".to_owned()]).await.unwrap();
     }
 }

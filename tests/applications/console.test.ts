@@ -221,6 +221,11 @@ test("SQL is read-only, keeps 64-bit integers exact and shows data as text", asy
   await page.locator("summary").first().click();
   await saveScreenshot(page, "entity");
 
+  const prefix = "a".repeat(1999);
+  await page.getByLabel("Statement").fill(`SELECT '${prefix}😀 and more'`);
+  await page.keyboard.press("Control+Enter");
+  assert.match(await page.locator("td", { hasText: prefix }).innerText(), /a … truncated \(2.*B\)$/);
+
   await openView(page, { view: "entity", class: "Flight", name: "." });
   await page.getByText('cannot send the name "."').waitFor();
 });
@@ -347,7 +352,9 @@ test("open pages show a host's death, its failover and the gap in the charts", a
 });
 
 test("an isolated or dead serving node is named, with links to other nodes", async (context) => {
-  const [page, listPage] = await Promise.all([0, 1].map(() => createPage(context)));
+  const [page, listPage, entityPage] = await Promise.all([0, 1, 2].map(() => createPage(context)));
+  await openView(entityPage, { view: "entity", class: "Flight", name: MARKUP });
+  await entityPage.locator("dd .badge").waitFor();
   await openView(page);
   await openView(listPage, { view: "entities" });
   await findPanel(page, "Sites").waitFor();
@@ -368,6 +375,8 @@ test("an isolated or dead serving node is named, with links to other nodes", asy
   assert.doesNotMatch(await page.locator("main").innerText(), /nodes? down|without a serving owner/);
   assert.equal(await page.locator(".square.down").count(), 0);
   await saveScreenshot(page, "isolated-node");
+  await entityPage.getByText("It may be isolated").waitFor();
+  await waitForCount(entityPage.locator("dd .badge"), 0);
 
   await cluster.destroyNode(consoleNode);
   await waitForAlert("does not answer");

@@ -13,7 +13,7 @@ import {
 } from "./dom.js";
 import { NO_VALUE, formatBytes, formatOptional, formatTime } from "./format.js";
 import { createMonitor } from "./monitor.js";
-import { fetchNodes } from "./serving-node.js";
+import { fetchNodes, isServingNodeIsolated } from "./serving-node.js";
 import { createSqlEditor } from "./sql-editor.js";
 
 /** @type {ViewFactory} */
@@ -43,10 +43,12 @@ export function createEntityView(parameters, signal) {
     };
     // The first request corrects the serving node's route, which the second one reports.
     const entity = (await fetchEntityJson(key, "", pollSignal).catch(recordProblem))?.result;
-    const [entityLocation, nodes] = await Promise.all([
+    const [reportedLocation, nodes] = await Promise.all([
       fetchEntityJson(key, "/location", pollSignal).catch(recordProblem),
       fetchNodes(pollSignal),
     ]);
+    // An isolated node does not learn that the entity has moved.
+    const entityLocation = isServingNodeIsolated() ? undefined : reportedLocation;
     const owner = nodes.find((node) => node.id === entityLocation?.owner);
     updateChildren(properties, [
       entity?.exists === false

@@ -105,8 +105,12 @@ function renderResult({ results: [{ columns, rows }], sequence }) {
 function renderValue(value) {
   if (value === null) return createElement("em", { class: "note" }, "NULL");
   if (typeof value === "string") {
-    const text = createElement("span", { class: "user-text" }, value.slice(0, MAX_TEXT_LENGTH));
-    if (value.length > MAX_TEXT_LENGTH) text.append(createElement("em", { class: "note" }, " … truncated"));
+    if (value.length <= MAX_TEXT_LENGTH) return createElement("span", { class: "user-text" }, value);
+    // The cut precedes the character that crosses the limit, which may have several UTF-16 units.
+    const prefixLength = new Intl.Segmenter().segment(value).containing(MAX_TEXT_LENGTH)?.index;
+    const text = createElement("span", { class: "user-text" }, value.slice(0, prefixLength));
+    const size = formatBytes(new TextEncoder().encode(value).length);
+    text.append(createElement("em", { class: "note" }, ` … truncated (${size})`));
     return text;
   }
   if ("$base64" in value) {

@@ -9,8 +9,8 @@
 
 import { currentSession } from "./context.ts";
 import { createError, listErrorFields } from "./errors.ts";
-import { viewBytes } from "./host.ts";
-import { convertToOptions } from "./web-idl.ts";
+import { host, viewBytes } from "./host.ts";
+import { convertToOptions, isPlatformObject } from "./web-idl.ts";
 
 const FORMAT_VERSION = 1;
 
@@ -137,7 +137,11 @@ function encodeNode(value: unknown, encoder: Encoder): Node {
   if ([Boolean, Number, String, BigInt].some((wrapperClass) => value instanceof wrapperClass))
     return rejectValue(`a boxed ${typeof value.valueOf()}`);
   // Such an object keeps its state in private slots, which a copy of its properties would lose.
-  if (Symbol.toStringTag in value) return rejectValue(`a ${String(value[Symbol.toStringTag])}`);
+  if (
+    Symbol.toStringTag in value &&
+    (host.getClassId(value) !== host.getClassId({}) || isPlatformObject(value))
+  )
+    return rejectValue(`a ${String(value[Symbol.toStringTag])}`);
   return encodeItems("Object", Object.entries(value).flat());
 }
 

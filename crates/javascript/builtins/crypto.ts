@@ -2,6 +2,7 @@
 
 import { host, viewBytes } from "./host.ts";
 import { getSession } from "./session.ts";
+import { markPlatformObject } from "./web-idl.ts";
 
 type Algorithm = string | { name: string; hash?: Algorithm; length?: number };
 
@@ -70,7 +71,7 @@ const subtle = {
       extractable: Boolean(extractable),
       usages: USAGES.filter((usage) => usages.includes(usage)),
     };
-    keyBytes.set(key, bytes);
+    keyBytes.set(markPlatformObject(key), bytes);
     return Object.freeze(Object.defineProperty(key, Symbol.toStringTag, { value: "CryptoKey" }));
   },
 

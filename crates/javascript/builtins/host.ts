@@ -108,6 +108,7 @@ export interface Host {
 
   // entity.rs
   deleteAll(): void;
+  recordRequestedWrite(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
   callEntity(className: string, name: string, method: string, json: string, callDepth: number): number;

@@ -18,8 +18,13 @@ function reviveValue(_key: string, value: unknown, context?: { source: string })
     return isDouble ? value : BigInt(context.source);
   }
   if (typeof value !== "object" || value === null) return value;
-  if ("$base64" in value && Object.keys(value).length === 1)
-    return Uint8Array.fromBase64(value.$base64 as string).buffer;
+  if ("$base64" in value && Object.keys(value).length === 1 && typeof value.$base64 === "string") {
+    try {
+      return Uint8Array.fromBase64(value.$base64).buffer;
+    } catch (error) {
+      if (!(error instanceof SyntaxError)) throw error;
+    }
+  }
   if ("$float" in value && Object.keys(value).length === 1 && NON_FINITE_NAMES.includes(value.$float))
     return Number(value.$float);
   return value;

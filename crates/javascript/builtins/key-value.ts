@@ -1,6 +1,7 @@
 // `ctx.storage.kv`: structured clones in a table that the first `put` creates.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
+import { host } from "./host.ts";
 import type { SqlStorage } from "./sql.ts";
 import { convertToOptions } from "./web-idl.ts";
 
@@ -45,10 +46,9 @@ export class KeyValueStorage {
 
   delete(key: string): boolean {
     if (arguments.length === 0) throw new TypeError("delete() requires a key");
-    return (
-      runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", `${key}`).rowsWritten > 0) ??
-      false
-    );
+    const cursor = runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", `${key}`));
+    if (cursor === undefined) host.recordRequestedWrite();
+    return cursor !== undefined && cursor.rowsWritten > 0;
   }
 
   list(listOptions?: ListOptions): Iterable<Entry> {

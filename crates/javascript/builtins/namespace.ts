@@ -1,6 +1,7 @@
 // `env.<Class>`: ids and stubs for calls to other entities.
 
 import { host, loadModule } from "./host.ts";
+import { defineTag } from "./web-idl.ts";
 import { getSession } from "./session.ts";
 
 /** A stub's arguments are a structured clone between these two strings, and its result is one too. */
@@ -23,16 +24,13 @@ export class EntityId {
 
   static {
     getClassName = (id) => id.#className;
+    defineTag(this, "DurableObjectId");
   }
 
   constructor(className: string, name: string) {
     if (typeof name !== "string") throw new TypeError(`an entity name must be a string, not ${typeof name}`);
     this.#className = className;
     this.name = name;
-  }
-
-  get [Symbol.toStringTag](): string {
-    return "DurableObjectId";
   }
 
   equals(other: EntityId): boolean {
@@ -77,7 +75,7 @@ export class EntityNamespace {
     return loadModule("stub").createStub(this.#className, id);
   }
 
-  get [Symbol.toStringTag](): string {
-    return "DurableObjectNamespace";
+  static {
+    defineTag(this, "DurableObjectNamespace");
   }
 }

@@ -12,6 +12,7 @@ import {
 } from "./namespace.ts";
 import { getSession, waitForOperation } from "./session.ts";
 import { enterTransaction } from "./transaction.ts";
+import { markPlatformObject } from "./web-idl.ts";
 
 async function callEntity(
   className: string,
@@ -79,12 +80,13 @@ function createStubPrototype(className: string): object {
     Object.defineProperty(this, "fetch", { value, configurable: true, enumerable: true, writable: true });
   }
   Object.defineProperty(members, "fetch", { get: getFetch, set: setFetch });
-  return createOpenPrototype(members, ({ id }: Stub, key) => {
+  const prototype = createOpenPrototype(members, ({ id }: Stub, key) => {
     const method = (...parameters: unknown[]): unknown =>
       allowPipelining(callEntity(className, id.name, key, parameters));
     method.then = rejectPropertyRead;
     return method;
   });
+  return markPlatformObject(prototype);
 }
 
 const stubPrototypes = Object.create(null) as Record<string, object | undefined>;

@@ -16,9 +16,23 @@ export function rejectFeature(name: string): never {
   throw new TypeError(`${name} is not supported`);
 }
 
-/** Sets `Symbol.toStringTag`, which also keeps the instances from being cloned without their private state. */
+const platformObjects = new WeakSet<object>();
+
+/** Keeps `object`, and the objects that inherit from it, from being cloned without their private state. */
+export function markPlatformObject<T extends object>(object: T): T {
+  platformObjects.add(object);
+  return object;
+}
+
+export function isPlatformObject(value: object | null): boolean {
+  while (value !== null && !platformObjects.has(value)) value = Object.getPrototypeOf(value) as object | null;
+  return value !== null;
+}
+
+/** Sets `Symbol.toStringTag`, and marks the instances as platform objects. */
 export function defineTag(target: { prototype: object; name: string }, tag = target.name): void {
   Object.defineProperty(target.prototype, Symbol.toStringTag, { value: tag, configurable: true });
+  markPlatformObject(target.prototype);
 }
 
 /** Defines each name as its index, on the class and on its instances. */

@@ -61,6 +61,13 @@ impl HeapUsage {
     pub fn begin_turn(&self, startup_bytes: usize, neighbor_bytes: usize) {
         self.startup_bytes.store(startup_bytes, Relaxed);
         self.neighbor_bytes.store(neighbor_bytes, Relaxed);
+        let own_bytes = self.get_byte_count().saturating_sub(neighbor_bytes);
+        let remaining_bytes = self.max_mib.saturating_mul(1 << 20).saturating_sub(own_bytes);
+        let context = self.context.load(Relaxed);
+        if !context.is_null() {
+            // SAFETY: see `set_context`. Only the thread that runs the isolate calls this.
+            unsafe { pindb_quickjs::JS_SetRemainingHeapBytes(context, remaining_bytes) };
+        }
     }
 
     /// Charges the host's budget with the heap's present size.

@@ -15,6 +15,9 @@ unsafe extern "C" {
     /// compiler then throws at its next token.
     pub fn JS_DeferAllocationFailure(context: *mut JSContext) -> bool;
 
+    /// Makes cycle collections more frequent as the heap's growth approaches `byte_count`.
+    pub fn JS_SetRemainingHeapBytes(context: *mut JSContext, byte_count: usize);
+
     /// Returns the current async context. It is initially `undefined`, and each job sets it to its own.
     pub fn JS_GetAsyncContext(context: *mut JSContext) -> JSValue;
 

@@ -219,6 +219,9 @@ pub trait Turn {
     /// The alarm's Unix time, also while its handler runs.
     fn get_stored_alarm_time_ms(&self) -> Option<u64>;
 
+    /// Records a deletion that found nothing to delete. Like such an SQL statement, it stores the call's idempotency key.
+    fn record_requested_write(&mut self);
+
     /// Sets or deletes the alarm, as a part of the open transaction.
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>);
 

@@ -136,6 +136,8 @@ pub(crate) struct Transaction {
     pub unstored_rows: Vec<ResultRow>,
     /// Whether the transaction creates the entity in order to store its unstored results.
     pub must_store_results: bool,
+    /// Whether application code has requested a write that may have needed no SQL statement.
+    pub has_requested_write: bool,
 }
 
 /// The part of a [`Store`] that can outlast a job.
@@ -233,7 +235,9 @@ impl<'a> Store<'a> {
     /// Whether a commit might append a record. In an entity that does not exist, a write that matched no row counts
     /// too: its idempotency key must be stored, or a late copy of the request would change rows that were added since.
     pub fn has_changes(&self) -> bool {
-        self.has_new_state() || (self.initial_database.is_some() && self.session.has_run_write_statement())
+        self.has_new_state()
+            || (self.initial_database.is_some()
+                && (self.transaction.has_requested_write || self.session.has_run_write_statement()))
     }
 
     fn has_new_state(&self) -> bool {

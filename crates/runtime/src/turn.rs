@@ -419,6 +419,11 @@ impl Turn for ActiveTurn<'_> {
 
     fn end_constructor(&mut self) {
         self.store.session.forget_write_statements();
+        self.store.transaction.has_requested_write = false;
+    }
+
+    fn record_requested_write(&mut self) {
+        self.store.transaction.has_requested_write |= self.read_only_call_id.is_none();
     }
 
     fn has_refused_effect(&mut self) -> bool {
@@ -561,6 +566,7 @@ impl Turn for ActiveTurn<'_> {
 
     fn set_alarm_time_ms(&mut self, time_ms: Option<u64>) {
         if self.check_effect("change its alarm").is_ok() {
+            self.record_requested_write();
             self.store.transaction.alarm_change = Some(time_ms.map(|time_ms| time_ms.max(RESUME_MARKER + 1)));
         }
     }

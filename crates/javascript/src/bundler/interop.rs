@@ -7,10 +7,9 @@ use crate::{BundleModule, ModuleFormat};
 /// Nothing imports this module. It makes a node prepare its imports for `import()` from CommonJS modules.
 const DYNAMIC_IMPORTS_MODULE_NAME: &str = "(dynamic imports)";
 
-const NODE_WRAPPER_SOURCE: &str = "const value = require('target');
-module.exports = value?.__esModule
-  ? Object.defineProperty({ ...value, default: value }, '__esModule', { value: true })
-  : value;";
+/// The named exports are the target's own bindings, so two `export *` paths to one of them are not ambiguous.
+const NODE_WRAPPER_SOURCE: &str = "export * from 'target'; export { value as default } from 'exports';";
+const EXPORTS_SOURCE: &str = "exports.value = require('target');";
 
 /// Records that a CommonJS module has an `import()` of the module `target`.
 pub(super) fn add_dynamic_import(modules: &mut BTreeMap<String, BundleModule>, target: &str) {
@@ -23,12 +22,16 @@ pub(super) fn apply_node_interop(modules: &mut BTreeMap<String, BundleModule>, i
     let mut imports = modules[importer].imports.clone();
     for target in imports.values_mut() {
         if modules[target].format == ModuleFormat::CommonJs {
-            let wrapper = BundleModule {
-                source: NODE_WRAPPER_SOURCE.to_owned(),
-                format: ModuleFormat::CommonJs,
+            let create_module = |source: &str, format| BundleModule {
+                source: source.to_owned(),
+                format,
                 imports: [("target".to_owned(), target.clone())].into(),
                 source_map: None,
             };
+            let exports_name = format!("{target} (exports)");
+            modules.insert(exports_name.clone(), create_module(EXPORTS_SOURCE, ModuleFormat::CommonJs));
+            let mut wrapper = create_module(NODE_WRAPPER_SOURCE, ModuleFormat::Module);
+            wrapper.imports.insert("exports".to_owned(), exports_name);
             target.push_str(" (wrapper)");
             modules.insert(target.clone(), wrapper);
         }

@@ -1,10 +1,12 @@
 //! Collects the modules that an application's main module reaches.
 
 mod analysis;
+mod constructors;
 mod interop;
 mod manifest;
 mod namespaces;
 mod transpile;
+mod tsconfig;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -76,7 +78,7 @@ pub fn bundle_application_with_inputs(
         }
         let text = read_text_file(&path, input_paths)?;
         let (mut module, imports) = transpile::convert_file(&name, &text, || {
-            read_class_fields(&import_resolver, &path, input_paths)
+            tsconfig::read_class_fields(&import_resolver, &path, input_paths)
         })?;
         if is_node_module(&import_resolver, &path) {
             node_importers.push(name.clone());
@@ -145,29 +147,6 @@ fn is_node_module(resolver: &Resolver, path: &Path) -> bool {
     let resolution = resolver.resolve(path.parent().unwrap_or(path), &path.to_string_lossy());
     path.extension().is_some_and(|extension| extension != "ts")
         && resolution.is_ok_and(|resolution| resolution.module_type() == Some(ModuleType::Module))
-}
-
-/// Reads `useDefineForClassFields`, or its default for the `target`, from the nearest tsconfig.json above `path`.
-fn read_class_fields(
-    resolver: &Resolver,
-    path: &Path,
-    input_paths: &mut Vec<PathBuf>,
-) -> Result<ClassFields, BundleError> {
-    let directories = path.ancestors().skip(1).take_while(|directory| !directory.ends_with("node_modules"));
-    let Some(config_path) =
-        directories.map(|directory| directory.join("tsconfig.json")).find(|path| path.is_file())
-    else {
-        return Ok(ClassFields::Define);
-    };
-    input_paths.push(config_path.clone());
-    let config = (resolver.resolve_tsconfig(&config_path))
-        .map_err(|error| BundleError::Manifest { path: config_path, message: error.to_string() })?;
-    let options = &config.compiler_options;
-    let edition = (options.target.as_ref())
-        .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
-    let uses_define =
-        options.use_define_for_class_fields.unwrap_or(edition.is_none_or(|edition| edition >= 2022));
-    Ok(if uses_define { ClassFields::Define } else { ClassFields::Assign })
 }
 
 fn describe_resolve_error(specifier: &str, error: &ResolveError) -> String {

@@ -3,7 +3,7 @@
 //! oxc compiles an exported member to a local variable and a copy in the namespace object. That is wrong for a mutable
 //! member, and for a member that another block of the namespace uses. Both must be accessed through the object.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
@@ -11,19 +11,20 @@ use oxc::ast::ast::{
 };
 use oxc::semantic::{NodeId, Semantic, SymbolId};
 
-use super::BundleError;
-
 /// Equal for the blocks that merge: the outermost block's symbol, and the names of the exported blocks inside it.
 type NamespaceKey<'a> = (SymbolId, Vec<&'a str>);
 
-/// Returns the source text of the module `name` with the qualifiers inserted. Line numbers do not change.
-pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<String, BundleError> {
+/// Returns the source text of the module with the qualifiers inserted. Line numbers do not change.
+pub(super) fn qualify_members(semantic: &Semantic<'_>) -> String {
     let (nodes, scoping, text) = (semantic.nodes(), semantic.scoping(), semantic.source_text());
     let mut member_names = HashMap::<NamespaceKey<'_>, HashSet<&str>>::new();
     let mut member_symbols = HashSet::new();
     for node in nodes.iter() {
         if let AstKind::TSNamespaceDeclaration(block) = node.kind() {
-            for member in list_members(block) {
+            // A namespace that contains only types is no value.
+            let is_value =
+                |member: &&BindingIdentifier<'_>| scoping.symbol_flags(member.symbol_id()).is_value();
+            for member in list_members(block).into_iter().filter(is_value) {
                 let key = get_namespace_key(semantic, node.id(), block);
                 member_names.entry(key).or_default().insert(member.name.as_str());
                 member_symbols.insert(member.symbol_id());
@@ -32,6 +33,7 @@ pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<Str
     }
 
     let mut insertions = BTreeMap::new();
+    let mut alias_getters = BTreeMap::<_, BTreeSet<String>>::new();
     for node in nodes.iter().take_while(|_| !member_names.is_empty()) {
         let AstKind::IdentifierReference(identifier) = node.kind() else { continue };
         let (reference, member) =
@@ -54,11 +56,14 @@ pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<Str
                     continue;
                 }
             }
-            let (namespace, offset) = (block.id.name, identifier.span.start);
-            if scoping.find_binding(node.scope_id(), namespace) != Some(block.id.symbol_id()) {
-                let message =
-                    format!("another declaration of {namespace} hides the namespace of {member}; rename it");
-                return Err(BundleError::at_offset(name, text, offset, message));
+            let mut namespace = block.id.name.to_string();
+            if scoping.find_binding(node.scope_id(), block.id.name) != Some(block.id.symbol_id()) {
+                // Another declaration hides the namespace's name, so a getter outside the block reads it.
+                let (offset, path) = locate_statement(semantic, ancestor.id(), block);
+                let (alias, key) = (format!("__namespace{offset}"), path.len());
+                let getters = alias_getters.entry((offset, alias.clone())).or_default();
+                getters.insert(format!("get path{key}() {{ return {path}; }},"));
+                namespace = format!("{alias}.path{key}");
             }
             let is_shorthand = match nodes.parent_kind(node.id()) {
                 AstKind::ObjectProperty(property) => property.shorthand,
@@ -68,9 +73,12 @@ pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<Str
                 _ => false,
             };
             let key = if is_shorthand { format!("{member}: ") } else { String::new() };
-            insertions.insert(offset as usize, format!("{key}{namespace}."));
+            insertions.insert(identifier.span.start as usize, format!("{key}{namespace}."));
             break;
         }
+    }
+    for ((offset, alias), getters) in alias_getters {
+        insertions.insert(offset as usize, format!("const {alias} = {{ {} }}; ", String::from_iter(getters)));
     }
 
     let (mut qualified_text, mut copied_length) = (String::new(), 0);
@@ -78,7 +86,26 @@ pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<Str
         qualified_text.extend([&text[copied_length..*offset], insertion]);
         copied_length = *offset;
     }
-    Ok(qualified_text + &text[copied_length..])
+    qualified_text + &text[copied_length..]
+}
+
+/// Returns the offset of the statement that declares `block`, and the block's dotted name in that statement.
+fn locate_statement(
+    semantic: &Semantic<'_>,
+    node_id: NodeId,
+    block: &TSNamespaceDeclaration<'_>,
+) -> (u32, String) {
+    let (mut offset, mut path) = (block.span.start, block.id.name.to_string());
+    for ancestor in semantic.nodes().ancestor_kinds(node_id) {
+        match ancestor {
+            AstKind::ExportDeclaration(export) => offset = export.span.start,
+            AstKind::TSNamespaceDeclaration(parent) => {
+                (offset, path) = (parent.span.start, format!("{}.{path}", parent.id.name));
+            }
+            _ => break,
+        }
+    }
+    (offset, path)
 }
 
 fn get_namespace_key<'a>(
@@ -101,7 +128,7 @@ fn get_namespace_key<'a>(
     (block.id.symbol_id(), names)
 }
 
-/// Lists the values that `block` exports.
+/// Lists the declarations that `block` exports, other than interfaces and type aliases.
 fn list_members<'a>(block: &'a TSNamespaceDeclaration<'a>) -> Vec<&'a BindingIdentifier<'a>> {
     let statements = match &block.body {
         TSNamespaceDeclarationBody::TSNamespaceDeclaration(inner) => return vec![&inner.id],

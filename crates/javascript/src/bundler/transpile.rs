@@ -13,6 +13,7 @@ use oxc::transformer::{TransformOptions, Transformer};
 
 use super::BundleError;
 use super::analysis::{Import, ImportKind, ModuleAnalysis};
+use super::constructors::move_assignments_after_super;
 use super::namespaces::qualify_members;
 use crate::nesting::{check_bracket_depth, check_tree_depth, run_on_stack_for_source};
 use crate::{BundleModule, ModuleFormat};
@@ -46,8 +47,18 @@ pub(super) fn convert_file(
             run_on_stack_for_source(name, text, || convert_script(name, text, SourceType::unambiguous()))
         }
         "ts" | "mts" => {
-            let class_fields = read_class_fields()?;
-            run_on_stack_for_source(name, text, || convert_typescript(name, text, class_fields))
+            let convert = |class_fields| {
+                run_on_stack_for_source(name, text, || convert_typescript(name, text, class_fields))
+            };
+            read_class_fields().map(convert).unwrap_or_else(|config_error| {
+                // An unreadable configuration matters only if the generated code depends on it.
+                let converted = convert(ClassFields::Define)?;
+                if converted.0.source == convert(ClassFields::Assign)?.0.source {
+                    Ok(converted)
+                } else {
+                    Err(config_error)
+                }
+            })
         }
         "json" => {
             serde_json::from_str::<serde::de::IgnoredAny>(text).map_err(|error| reject(error.to_string()))?;
@@ -73,7 +84,7 @@ fn convert_typescript(
     let allocator = Allocator::default();
     let program = parse_script(&allocator, name, text, source_type)?.program;
     let qualified_text =
-        qualify_members(name, &SemanticBuilder::new().with_build_nodes(true).build(&program).semantic)?;
+        qualify_members(&SemanticBuilder::new().with_build_nodes(true).build(&program).semantic);
     let module = strip_types(name, &qualified_text, class_fields)?;
     // Imports of types are gone now, and their packages need not exist.
     let (_, kept_imports) = convert_script(name, &module.source, SourceType::mjs())?;
@@ -125,6 +136,7 @@ pub(crate) fn strip_types(
     options.typescript.remove_class_fields_without_initializer = class_fields == ClassFields::Assign;
     let transformer = Transformer::new(&allocator, Path::new(name), &options);
     check_diagnostics(name, text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    move_assignments_after_super(&allocator, &mut program);
 
     let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };
     let generated = Codegen::new().with_options(options).build(&program);

@@ -19,6 +19,10 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         with_turn(&ctx, |turn| turn.delete_all()).map(|()| count_writes(1))
     })?;
 
+    host.define("recordRequestedWrite", |ctx: Ctx<'js>| {
+        use_turn(&ctx, |turn| turn.record_requested_write())
+    })?;
+
     host.define_native(c"getAlarm", get_alarm)?;
     host.define("setAlarm", |ctx: Ctx<'js>, time_ms: Option<f64>| {
         count_writes(1);

@@ -143,9 +143,13 @@ fn describe_causes(error: &(dyn Error + 'static)) -> String {
 /// Converts to the argument of `unpackResponse` in `builtins/http.ts`.
 impl<'js> IntoJs<'js> for FetchResponse {
     fn into_js(self, ctx: &Ctx<'js>) -> rquickjs::Result<Value<'js>> {
-        let headers = self.head.headers().iter().map(|(name, value)| {
-            vec![name.to_string(), String::from_utf8_lossy(value.as_bytes()).into_owned()]
-        });
+        // A value that is not UTF-8 is read as Latin-1.
+        let decode_value = |bytes: &[u8]| {
+            str::from_utf8(bytes)
+                .map_or_else(|_| encoding_rs::mem::decode_latin1(bytes).into_owned(), str::to_owned)
+        };
+        let headers = (self.head.headers().iter())
+            .map(|(name, value)| vec![name.to_string(), decode_value(value.as_bytes())]);
         let object = Object::new(ctx.clone())?;
         object.set("url", self.head.url().as_str())?;
         object.set("status", self.head.status().as_u16())?;

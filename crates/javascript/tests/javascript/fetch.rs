@@ -22,8 +22,9 @@ fn start_echo_server() -> String {
             reader.take(length.unwrap_or(0)).read_to_string(&mut request).unwrap();
             let status = if request.starts_with("GET /redirect") { "302 Found" } else { "200 OK" };
             let headers = format!("location: /\r\nconnection: close\r\ncontent-length: {}", request.len());
+            let head = format!("HTTP/1.1 {status}\r\n{headers}\r\nx-user: José\r\n");
             (&stream)
-                .write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{request}").as_bytes())
+                .write_all(&[head.as_bytes(), b"x-user: Zo\xeb\r\n\r\n", request.as_bytes()].concat())
                 .unwrap();
         }
     });
@@ -47,6 +48,15 @@ async fn content_length_is_that_of_the_body() {
 #[tokio::test]
 async fn header_value_is_sent_as_utf8() {
     assert_contains(&echo_request("/", json!({"headers": {"X-User": "José"}})).await, "x-user: José");
+}
+
+#[tokio::test]
+async fn response_header_is_read_as_utf8_or_latin1() {
+    let host = start_class("async read(url) { return (await fetch(url)).headers.get('x-user'); }");
+    assert_eq!(
+        host.call_method("Test", "a", "read", json!([start_echo_server()])).await.unwrap(),
+        "José, Zoë"
+    );
 }
 
 #[tokio::test]

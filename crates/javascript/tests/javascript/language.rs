@@ -31,6 +31,77 @@ async fn continue_begins_a_new_binding() {
 }
 
 #[tokio::test]
+async fn block_has_new_bindings_after_any_exit() {
+    for statement in [
+        "try { const x = i; add(() => x); throw 0; } catch {}",
+        "try { const x = i; add(() => x); await Promise.reject(); } catch {}",
+        "try { for (const x of [i]) { add(() => x); throw 0; } } catch {}",
+        "try { for (let x = i; ; ) { add(() => x); throw 0; } } catch {}",
+        "try { try { throw i; } catch (x) { add(() => x); throw x; } } catch {}",
+        "try { try { throw { i }; } catch ({ i: x }) { add(() => x); throw x; } } catch {}",
+        "try { const x = i; add(() => x); return; } finally { continue; }",
+        "try { switch (0) { default: const x = i; add(get); function get() { return x; } throw 0; } } catch {}",
+        "try { class A { static x = i; static { add(() => A.x); throw 0; } } } catch {}",
+        "label: try { const x = i; add(() => x); throw 0; } finally { break label; }",
+    ] {
+        let body = format!(
+            "const getters = [], add = (get) => getters.push(get);
+             await (async () => {{ for (const i of [1, 2]) {statement} }})();
+             return getters.map((get) => get());"
+        );
+        assert_eq!(evaluate_body(&body).await, json!([1, 2]), "{statement}");
+    }
+    let body = "const generator = (function* () { for (let i = 0; ; i++) try { const x = i; yield () => x; } catch {} })();
+        return [generator.next(), generator.throw(), generator.throw()].map(({ value }) => value());";
+    assert_eq!(evaluate_body(body).await, json!([0, 1, 2]));
+}
+
+#[tokio::test]
+async fn for_await_does_not_close_an_iterator_whose_next_fails() {
+    let body = "const log = [];
+        for (const next of [() => { throw 'next'; }, () => 1, () => ({ get done() { throw 'done'; } }), () => ({})]) {
+          const iterator = { next, return: () => log.push('return') };
+          try { for await (const _ of { [Symbol.asyncIterator]: () => iterator }) throw 'body'; }
+          catch (error) { log.push(error.name ?? error); }
+        }
+        return log;";
+    assert_eq!(evaluate_body(body).await, json!(["next", "TypeError", "done", "return", "body"]));
+}
+
+#[tokio::test]
+async fn regular_expression_may_follow_a_block_in_brackets() {
+    for statement in [
+        "{} /[)']/.test('');",
+        "if (0) {} else {} /[)']/.test('');",
+        "try {} catch {} /[)']/.test('');",
+        "function f() {} /[)']/.test('');",
+        "class A {} /[)']/.test('');",
+        "switch (0) { case 0: {} /[)']/.test(''); }",
+        "for await (const _ of []) /[)']/.test('');",
+        "0 + {} / 1;",
+        "0 + function () {} / 1;",
+        "[class {} / 1, { a: {} / 1 }];",
+    ] {
+        let body = format!(
+            "const get = (callback = async () => {{ {statement} }}) => 1;
+             const [value = async () => {{ {statement} }}] = [2];
+             for (let callback = async () => {{ {statement} }}; ; ) return get() + value;"
+        );
+        assert_eq!(evaluate_body(&body).await, 3, "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn tagged_object_is_cloned_unless_it_has_hidden_state() {
+    let body = "class Money { cents = 1; get [Symbol.toStringTag]() { return 'Money'; } }
+        const key = await crypto.subtle.importKey('raw', new Uint8Array(1), { name: 'HMAC', hash: 'SHA-256' }, false, ['sign']);
+        const opaque = [new URL('http://a'), Promise.resolve(), new WeakMap(), this.ctx.id, this.env.Test, this.env.Test.getByName('b'), key];
+        const isCloned = (value) => { try { structuredClone(value); return true; } catch { return false; } };
+        return [structuredClone(new Money()), opaque.findIndex(isCloned)];";
+    assert_eq!(evaluate_body(body).await, json!([{"cents": 1}, -1]));
+}
+
+#[tokio::test]
 async fn for_await_awaits_cleanup_before_it_rethrows() {
     let body = "const log = [];
         async function* generate() { try { yield 1; } finally { await scheduler.wait(1); log.push('cleanup'); throw 'ignored'; } }

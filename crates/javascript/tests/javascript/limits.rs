@@ -112,24 +112,38 @@ async fn first_use_of_a_web_api_on_a_full_stack_does_not_break_later_calls() {
     assert_eq!(call_method(&host, "a", "parseUrl").await.unwrap(), "/b");
 }
 
-/// QuickJS collects cycles only once the heap has grown by half, which this instance's limit does not allow.
+#[tokio::test]
+async fn cyclic_garbage_does_not_exceed_the_heap_limit() {
+    let config = JavaScriptConfig { max_heap_mib: 16, ..JavaScriptConfig::default() };
+    for statement in ["const item = {}; item.parent = item;", "new URL('http://a/?b').searchParams;"] {
+        let members = format!(
+            "buffer = new ArrayBuffer(12 << 20); run() {{ for (let index = 0; index < 1e5; index++) {{ {statement} }} }}"
+        );
+        call_method(&TestHost::start(load_class(&members, &config)), "a", "run").await.unwrap();
+    }
+}
+
+/// The buffer makes the threshold of the next cycle collection much higher than what the calls allocate.
 #[tokio::test]
 async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
-    let config = JavaScriptConfig { max_heap_mib: 16, ..JavaScriptConfig::default() };
     for body in [
-        "return 'x'.repeat(1e5);",
-        "return this.createText();",
-        "return await this.createText();",
-        "return Promise.all([this.createText()]);",
-        "await this.createText().then((text) => { throw text; }).then(() => 1).catch(() => {});",
-        "return Promise.resolve().then(() => this.createText()).finally(() => {});",
+        "return this.trackObject();",
+        "return this.createObject();",
+        "return await this.createObject();",
+        "return Promise.all([this.createObject()]);",
+        "await this.createObject().then((object) => { throw object; }).then(() => 1).catch(() => {});",
+        "return Promise.resolve().then(() => this.createObject()).finally(() => {});",
     ] {
         let members = format!(
-            "buffer = new ArrayBuffer(11 << 20); async createText() {{ return 'x'.repeat(1e5); }} async run() {{ {body} }}"
+            "buffer = new ArrayBuffer(11 << 20); references = [];
+             trackObject() {{ const object = {{}}; this.references.push(new WeakRef(object)); return object; }}
+             countLiveObjects() {{ return this.references.filter((reference) => reference.deref()).length; }}
+             async createObject() {{ return this.trackObject(); }} async run() {{ {body} }}"
         );
-        let host = TestHost::start(load_class(&members, &config));
+        let host = start_class(&members);
         for call_index in 0..100 {
             assert_eq!(call_method(&host, "a", "run").await.err(), None, "call {call_index} of {body}");
         }
+        assert_eq!(call_method(&host, "a", "countLiveObjects").await.unwrap(), 0, "{body}");
     }
 }

@@ -258,3 +258,55 @@ async fn class_fields_follow_tsconfig() {
         assert_eq!(&compute_value(&files).await, expected, "{config}");
     }
 }
+
+#[tokio::test]
+async fn namespace_names_do_not_hide_values() {
+    let source = "const Seat = 5;
+        namespace Api { export namespace Seat { export type Id = string; } export const price = Seat; }
+        namespace Money { export interface Money {} export let count = 1; count++; }
+        export namespace A.Fare { export let count = 2; export class Fare { value = ++count; } export let fare = new Fare(); }
+        namespace B { export namespace C { export let count = 3; export const get = (C: number) => count + C; } }
+        export const compute = () => [Api.price, Money.count, A.Fare.count, B.C.get(1)];";
+    assert_eq!(compute_value(&[("a.ts", source)]).await, json!([5, 2, 3, 4]));
+}
+
+#[tokio::test]
+async fn commonjs_export_is_one_binding_for_all_importer_types() {
+    let files = [
+        ("a.js", "import * as all from './b.mjs'; export const compute = () => all.price;"),
+        ("b.mjs", "export * from './d.cjs'; export * from './c.js';"),
+        ("c.js", "export * from './d.cjs';"),
+        ("d.cjs", "exports.price = 5;"),
+    ];
+    assert_eq!(compute_value(&files).await, 5);
+}
+
+#[tokio::test]
+async fn fields_are_assigned_after_a_nested_super_call() {
+    let source = "class Fare extends Object {
+          total = this.size * 2;
+          constructor(public size: number) { try { if (size) super(); else super(); } finally {} this.total++; }
+        }
+        export const compute = () => new Fare(3);";
+    let config = r#"{"compilerOptions": {"target": "esnext", "target": "es2020"}}"#;
+    assert_eq!(
+        compute_value(&[("a.ts", source), ("tsconfig.json", config)]).await,
+        json!({"size": 3, "total": 7})
+    );
+}
+
+#[test]
+fn missing_tsconfig_base_is_an_error_if_the_code_depends_on_it() {
+    let without_fields = format!("{ENTITY_IMPORT} export class Test extends Entity {{}}");
+    let with_fields = format_main_module("", "");
+    let load = |source: &str, config: &str| {
+        let base = r#"{"compilerOptions": {"target": "es2020"}}"#;
+        let files =
+            [("index.ts", source), ("tsconfig.json", config), ("node_modules/base/tsconfig.json", base)];
+        load_files(&files, &JavaScriptConfig::default()).err()
+    };
+    assert_contains(&load(&with_fields, r#"{"extends": "./absent.json"}"#).unwrap(), "absent.json");
+    assert_contains(&load(&with_fields, r#"{"extends": "./tsconfig"}"#).unwrap(), "circular");
+    assert_eq!(load(&without_fields, r#"{"extends": "./absent.json"}"#), None);
+    assert_eq!(load(&with_fields, r#"{"extends": ["base", "base/tsconfig"]}"#), None);
+}

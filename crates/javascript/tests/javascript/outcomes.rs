@@ -53,11 +53,22 @@ async fn a_retry_gets_the_error_that_ended_the_instance() {
 }
 
 #[tokio::test]
+async fn a_keyed_deletion_on_a_new_name_stores_its_key() {
+    for deletion in ["kv.delete('a')", "delete(['a'])", "deleteAlarm()"] {
+        let host = start_class(&format!(
+            "constructor(ctx, env) {{ super(ctx, env); this.clear(); }} clear() {{ this.ctx.storage.{deletion}; }}"
+        ));
+        assert_eq!(call_method(&host, "a", "clear").await.unwrap(), json!(null));
+        assert_eq!(call_with_key(&host, "clear").await.unwrap().sequence.0, 1, "{deletion}");
+    }
+}
+
+#[tokio::test]
 async fn a_constructor_whose_delete_matches_nothing_creates_no_entity() {
     for statement in ["cleanUp()", "this.ctx.blockConcurrencyWhile(async () => cleanUp())"] {
         let members = format!(
             "constructor(ctx, env) {{ super(ctx, env); const cleanUp = () => this.clear(); {statement}; }}
-             clear() {{ this.sql.exec('DELETE FROM log'); }}"
+             clear() {{ this.sql.exec('DELETE FROM log'); this.ctx.storage.kv.delete('a'); }}"
         );
         for start_host in [start_class, start_durable_object] {
             assert_eq!(call_with_key(&start_host(&members), "readLog").await.unwrap().sequence.0, 0);

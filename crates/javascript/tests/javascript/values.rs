@@ -29,6 +29,8 @@ async fn only_an_object_whose_single_key_is_base64_is_a_blob() {
         (long_blob.clone(), json!([true, long_blob])),
         (json!({"$base64": "AP8"}), json!([true, {"$base64": "AP8="}])),
         (other_object.clone(), json!([false, other_object])),
+        (json!({"$base64": "!"}), json!([false, {"$base64": "!"}])),
+        (json!({"$base64": 5}), json!([false, {"$base64": 5}])),
     ] {
         let request = create_call_request("Test", "a", "echo", &json!([argument]));
         assert_eq!(host.execute_json(request).await.unwrap(), expected);

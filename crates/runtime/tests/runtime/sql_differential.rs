@@ -378,6 +378,17 @@ async fn a_rebuild_that_is_split_over_migrations_keeps_child_rows() {
 }
 
 #[tokio::test]
+async fn a_finished_rebuild_does_not_affect_a_later_pending_migration() {
+    let host = start_host_with_tables();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let rebuild = format!("PRAGMA foreign_keys = OFF; {REBUILD}; PRAGMA foreign_keys = ON");
+    let class = create_counter_class().with_migration(TABLES).with_migration(&rebuild);
+    host.runtime.set_application(create_application(class.with_migration(REBUILD)));
+    call_counter(&host, "get", json!([])).await.unwrap();
+    assert_eq!(count_child_rows(&host).await, 0);
+}
+
+#[tokio::test]
 async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
     let host = start_host();
     for (script, is_accepted) in [

@@ -50,9 +50,10 @@ impl Session {
     }
 
     /// Restores the default settings. The transaction's later `DROP TABLE` statements still protect child rows if
-    /// foreign keys have been off.
+    /// a migration has ended without turning foreign keys on again.
     pub fn reset_settings(&self) {
         self.connection_state.update(|state| ConnectionState { settings: Settings::default(), ..state });
+        self.foreign_key_scope.update(|scope| scope.begin_migration());
     }
 
     pub(super) fn is_enabled(&self, setting: Setting) -> bool {

@@ -24,6 +24,18 @@ pub(super) struct ForeignKeyScope {
     is_in_declared_transaction: bool,
     /// Whether SQL has asked for foreign keys to be off, or has run while they were.
     was_disabled: bool,
+    /// Whether the latest pragma asked for foreign keys to be off.
+    is_off_requested: bool,
+    /// Whether a migration has ended with `is_off_requested`, so that later ones may continue its table rebuild.
+    spans_migrations: bool,
+}
+
+impl ForeignKeyScope {
+    /// A migration that has turned foreign keys off and on again does not affect the next one.
+    pub(super) fn begin_migration(self) -> Self {
+        let spans_migrations = self.spans_migrations || self.is_off_requested;
+        Self { was_disabled: spans_migrations, spans_migrations, ..self }
+    }
 }
 
 impl Session {
@@ -69,6 +81,7 @@ impl Session {
         if setting == Setting::ForeignKeys {
             let mut scope = self.foreign_key_scope.get();
             scope.was_disabled |= !is_enabled || !self.enforces_foreign_keys();
+            scope.is_off_requested = !is_enabled;
             self.foreign_key_scope.set(scope);
             if scope.is_in_declared_transaction || scope.savepoint_depth > 0 {
                 return Ok(());

@@ -33,9 +33,28 @@ fn is_name(token: &str, name: &str) -> bool {
     (name.len()..=name.len() + 2).contains(&token.len()) && unquote_name(token).eq_ignore_ascii_case(name)
 }
 
+/// Rewrites the first `pragma_table_list()` without its parentheses, if there is one.
+fn remove_empty_arguments(statement: &str) -> Option<String> {
+    let mut tokens = tokenize_sql(statement);
+    loop {
+        tokens.find(|token| is_name(token, "pragma_table_list"))?;
+        let mut arguments = tokens.clone();
+        if arguments.next() == Some("(") && arguments.next() == Some(")") {
+            return Some(format!(
+                "{} {}",
+                &statement[..tokens.get_offset()],
+                &statement[arguments.get_offset()..]
+            ));
+        }
+    }
+}
+
 fn filter_catalog(statement: &str, has_rowid: bool) -> Option<String> {
     if is_bare_pragma(statement, "table_list") {
         return filter_catalog("SELECT * FROM pragma_table_list", has_rowid);
+    }
+    if let Some(statement) = remove_empty_arguments(statement) {
+        return filter_catalog(&statement, has_rowid);
     }
     let mut tokens = tokenize_sql(statement);
     let (prefix, separator, query) = match tokens.next()?.to_ascii_lowercase().as_str() {
@@ -46,6 +65,13 @@ fn filter_catalog(statement: &str, has_rowid: bool) -> Option<String> {
             }
             let (prefix, query) = statement.split_at(tokens.get_offset());
             (prefix, ",", query)
+        }
+        "create" if tokens.next()?.eq_ignore_ascii_case("table") => {
+            tokens
+                .find(|token| *token == "(" || token.eq_ignore_ascii_case("as"))
+                .filter(|token| *token != "(")?;
+            let (prefix, query) = statement.split_at(tokens.get_offset());
+            return Some(format!("{prefix} {}", filter_catalog(query, has_rowid)?));
         }
         _ => return None,
     };

@@ -221,6 +221,22 @@ fn ordinary_schema_work_is_allowed_beside_internal_tables() {
 }
 
 #[test]
+fn copies_of_the_catalog_omit_internal_tables() {
+    for query in
+        ["SELECT * FROM sqlite_master", "WITH a AS (SELECT 1) SELECT name FROM pragma_table_list ( ), a"]
+    {
+        let entity = create_entity();
+        entity.execute(&format!("CREATE TABLE IF NOT EXISTS copy AS {query}")).unwrap();
+        let session = entity.begin();
+        let count_rows = |pattern: &str| -> u32 {
+            let mut statement = session.prepare("SELECT count(*) FROM copy WHERE name GLOB ?").unwrap();
+            statement.query_row([pattern], |row| row.get(0)).unwrap()
+        };
+        assert_eq!((count_rows("t"), count_rows("_pindb_*")), (1, 0), "{query}");
+    }
+}
+
+#[test]
 fn permissions_apply_to_cached_statements() {
     let entity = create_entity();
     let session = entity.begin();

@@ -1,0 +1,74 @@
+//! Reads the options of tsconfig.json that affect the generated code.
+
+use std::path::{Path, PathBuf};
+
+use oxc_resolver::{ResolveOptions, Resolver};
+use serde_json::{Map, Value};
+
+use super::{BundleError, ClassFields, read_text_file};
+
+const MAX_EXTENDS_DEPTH: usize = 32;
+
+/// Reads `useDefineForClassFields`, or its default for the `target`, from the nearest tsconfig.json above `path`.
+pub(super) fn read_class_fields(
+    resolver: &Resolver,
+    path: &Path,
+    input_paths: &mut Vec<PathBuf>,
+) -> Result<ClassFields, BundleError> {
+    let directories = path.ancestors().skip(1).take_while(|directory| !directory.ends_with("node_modules"));
+    let Some(config_path) =
+        directories.map(|directory| directory.join("tsconfig.json")).find(|path| path.is_file())
+    else {
+        return Ok(ClassFields::Define);
+    };
+    let resolver = resolver.clone_with_options(ResolveOptions {
+        condition_names: ["node", "require", "types"].map(str::to_owned).into(),
+        extensions: vec![".json".to_owned()],
+        main_fields: vec!["tsconfig".to_owned()],
+        main_files: vec!["tsconfig".to_owned()],
+        ..ResolveOptions::default()
+    });
+    let mut options = Map::new();
+    add_compiler_options(&resolver, &config_path, 0, &mut options, input_paths)?;
+    let edition = (options.get("target").and_then(Value::as_str))
+        .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
+    let uses_define = get_explicit_setting(&options).unwrap_or(edition.is_none_or(|edition| edition >= 2022));
+    Ok(if uses_define { ClassFields::Define } else { ClassFields::Assign })
+}
+
+fn get_explicit_setting(options: &Map<String, Value>) -> Option<bool> {
+    options.get("useDefineForClassFields")?.as_bool()
+}
+
+/// Adds the options that `options` lacks from the file at `path`, and then from the files that it extends.
+fn add_compiler_options(
+    resolver: &Resolver,
+    path: &Path,
+    depth: usize,
+    options: &mut Map<String, Value>,
+    input_paths: &mut Vec<PathBuf>,
+) -> Result<(), BundleError> {
+    let reject = |message: String| BundleError::Manifest { path: path.to_owned(), message };
+    if depth > MAX_EXTENDS_DEPTH {
+        return Err(reject(format!("`extends` is circular, or more than {MAX_EXTENDS_DEPTH} files deep")));
+    }
+    let mut text = read_text_file(path, input_paths)?;
+    json_strip_comments::strip(&mut text).map_err(|error| reject(error.to_string()))?;
+    if text.trim().is_empty() {
+        return Ok(());
+    }
+    // As in TypeScript, the last of two equal keys applies.
+    let config: Value = serde_json::from_str(&text).map_err(|error| reject(error.to_string()))?;
+    for (name, value) in config["compilerOptions"].as_object().into_iter().flatten() {
+        options.entry(name).or_insert_with(|| value.clone());
+    }
+    let bases = config["extends"].as_array().map_or(std::slice::from_ref(&config["extends"]), Vec::as_slice);
+    for specifier in bases.iter().rev().filter_map(Value::as_str) {
+        if get_explicit_setting(options).is_none() {
+            let base = (resolver.resolve(path.parent().unwrap_or(path), specifier))
+                .map_err(|error| reject(format!("cannot resolve {specifier:?} in `extends`: {error}")))?;
+            add_compiler_options(resolver, base.path(), depth + 1, options, input_paths)?;
+        }
+    }
+    Ok(())
+}
