@@ -139,6 +139,14 @@ fn get_time_zone_name(ctx: Ctx<'_>, name: String) -> Result<Option<String>> {
     Ok(find_time_zone(&ctx, &name)?.iana_name().map(str::to_owned))
 }
 
+/// The English zone names that differ between ICU4X's data (CLDR 49) and V8's (CLDR 48).
+const RENAMED_ZONES: [(&str, &str); 4] = [
+    ("American Samoa Time", "American Samoa Standard Time"),
+    ("French Southern Territories Time", "French Southern & Antarctic Time"),
+    ("Hawaii Time", "Hawaii-Aleutian Standard Time"),
+    ("West Samoa Standard Time", "Samoa Standard Time"),
+];
+
 /// Formats a UTS 35 time zone field, such as `z`.
 fn format_time_zone(
     ctx: Ctx<'_>,
@@ -153,9 +161,18 @@ fn format_time_zone(
         .with_zone_name_timestamp(ZoneNameTimestamp::from_epoch_seconds(time_ms / 1000));
     let preferences = parse_locale(&ctx, &tag)?.into();
     let mut names = check(&ctx, FixedCalendarDateTimeNames::<Gregorian, ZoneFieldSet>::try_new(preferences))?;
-    let pattern: DateTimePattern = check(&ctx, field.parse())?;
-    let formatted = check(&ctx, names.include_for_pattern(&pattern))?.format(&zone);
-    Ok(check(&ctx, formatted.try_write_to_string())?.into_owned())
+    let mut format_field = |field: &str| -> Result<String> {
+        let pattern: DateTimePattern = check(&ctx, field.parse())?;
+        let formatted = check(&ctx, names.include_for_pattern(&pattern))?.format(&zone);
+        Ok(check(&ctx, formatted.try_write_to_string())?.into_owned())
+    };
+    let name = format_field(&field)?;
+    // ICU4X finds no abbreviation for the zones of the British Isles, which have their own summer names.
+    if name == "GMT+0" && format_field("zzzz")? == "Greenwich Mean Time" {
+        return Ok("GMT".to_owned());
+    }
+    let renamed_zone = RENAMED_ZONES.iter().find(|(icu_name, _)| *icu_name == name);
+    Ok(renamed_zone.map_or(name, |(_, v8_name)| (*v8_name).to_owned()))
 }
 
 fn get_offset_seconds(ctx: Ctx<'_>, time_zone: String, time_ms: i64) -> Result<i32> {

@@ -151,3 +151,13 @@ async fn locale_methods_accept_unpaired_surrogates_and_late_dates() {
         new Date('9999-12-31').toLocaleDateString()];";
     assert_eq!(evaluate_body(body).await, json!([-1, true, "12/31/9999"]));
 }
+
+#[tokio::test]
+async fn time_zone_names_are_those_of_v8() {
+    let body = r#"
+        const getName = (timeZone, timeZoneName) =>
+          new Intl.DateTimeFormat("en-US", { timeZone, timeZoneName }).formatToParts(Date.UTC(2027, 0, 15)).at(-1).value;
+        return [getName("Pacific/Honolulu", "long"), getName("Pacific/Apia", "long"), getName("Europe/London", "short")];"#;
+    let expected = json!(["Hawaii-Aleutian Standard Time", "Samoa Standard Time", "GMT"]);
+    assert_eq!(evaluate_body(body).await, expected);
+}
