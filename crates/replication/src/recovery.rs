@@ -91,7 +91,7 @@ pub(crate) async fn run_recovery(
         return Ok(manifest);
     }
     let (log_id, get_time) = (manifest.log_id, || context.environment.get_monotonic_time());
-    let (start_time, _guard) = (get_time(), archive.expedite_requests());
+    let (start_time, mut expedite_guard) = (get_time(), None);
     let writer = manifest.writer.node_id.clone();
     tracing::info!(%log_id, %writer, "recovering a log");
     let mut decisions = OperatorDecisions::default();
@@ -103,6 +103,11 @@ pub(crate) async fn run_recovery(
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
         while let Some(action) = recovery.poll_action(get_time()) {
+            // Not before the log is sealed: in an overload that takes seconds, and the process would duplicate all
+            // of its requests meanwhile.
+            if matches!(action, RecoveryAction::UploadSegment { .. } | RecoveryAction::ChangeManifest(_)) {
+                expedite_guard.get_or_insert_with(|| archive.expedite_requests());
+            }
             match action {
                 RecoveryAction::ReadManifest => match known_manifest.take() {
                     Some(manifest) => recovery.handle_manifest(get_time(), manifest),

@@ -53,6 +53,25 @@ impl Archive {
             self.read_partition_manifest(partition),
         );
         let (record, manifest) = Box::pin(reads).await?;
+        self.compare_with_record(partition, record, manifest).await
+    }
+
+    /// Returns `manifest` if it reaches the partition's record, and otherwise the current version.
+    /// Fails if the manifest was deleted or rolled back.
+    pub async fn check_partition_manifest(
+        &self,
+        partition: PartitionId,
+        manifest: Option<PartitionManifest>,
+    ) -> Result<Option<PartitionManifest>> {
+        self.compare_with_record(partition, self.read_epoch_record(partition).await?, manifest).await
+    }
+
+    async fn compare_with_record(
+        &self,
+        partition: PartitionId,
+        record: Option<EpochRecord>,
+        manifest: Option<PartitionManifest>,
+    ) -> Result<Option<PartitionManifest>> {
         let Some(record) = record else { return Ok(manifest) };
         let is_current =
             |manifest: &PartitionManifest| record.is_reached_by(EpochRecord::from_manifest(manifest));

@@ -239,12 +239,7 @@ impl ClaimBatch {
                 }
                 Ownership::Owned { node_id, log_id } => {
                     let Some(end_index) = self.find_range_end(*log_id, manifest.epoch).await else {
-                        // The owner appears to be alive. This makes it publish its route again.
-                        let claim = Claim::new(vec![partition]);
-                        if node_id != cluster.membership.node_id() && self.requester.as_ref() != Some(node_id)
-                        {
-                            send_message(&cluster.membership.context, node_id, claim);
-                        }
+                        self.request_route(partition, node_id);
                         return Ok(None);
                     };
                     Some(end_index)
@@ -257,6 +252,14 @@ impl ClaimBatch {
                 Err(UpdateError::Rejected(_)) => {}
                 Err(UpdateError::Archive(error)) => return Err(error),
             }
+        }
+    }
+
+    /// Makes `owner`, which appears to be alive, publish its route again.
+    fn request_route(&self, partition: PartitionId, owner: &NodeId) {
+        let membership = &self.cluster.membership;
+        if owner != membership.node_id() && self.requester.as_ref() != Some(owner) {
+            send_message(&membership.context, owner, Claim::new(vec![partition]));
         }
     }
 
@@ -303,7 +306,8 @@ impl ClaimBatch {
         self.recovered_logs.lock()[&log_id].end_index
     }
 
-    /// Returns `None` if `partition` is a range of the routing table that turns out not to be a partition.
+    /// Returns `None` if `partition` is a range of the routing table that turns out not to be a partition, or if its
+    /// owner appears to be alive.
     async fn load_manifest(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
         let archive = &self.cluster.archive;
         if let Some(child) = self.split_children.iter().find(|child| child.partition == partition) {
@@ -322,7 +326,17 @@ impl ClaimBatch {
         if partition == root && !has_route && !self.is_group_initialized(partition.group).await? {
             return self.create_claimed(&PartitionManifest::new(partition)).await.map(Some);
         }
-        if let Some(manifest) = archive.read_checked_partition_manifest(partition).await? {
+        let manifest = archive.read_partition_manifest(partition).await?;
+        // Most claims during an overload end here. They change nothing, and so need not read the epoch record.
+        if let Some(PartitionManifest { ownership: Ownership::Owned { node_id, log_id }, epoch, .. }) =
+            &manifest
+            && *log_id != self.owned.log_id()
+            && self.find_range_end(*log_id, *epoch).await.is_none()
+        {
+            self.request_route(partition, node_id);
+            return Ok(None);
+        }
+        if let Some(manifest) = archive.check_partition_manifest(partition, manifest).await? {
             return Ok(Some(manifest));
         }
         let leaf = self.descend_splits(root, partition.first_hash).await?;

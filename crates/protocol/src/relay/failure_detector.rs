@@ -244,7 +244,10 @@ impl FailureDetector {
         }
         // A former member takes no part in a recovery, so its read is not urgent.
         let is_former_member = self.description.is_some() && own_index.is_none();
-        let needs_manifest = if is_former_member { self.is_abandoned(now) } else { is_suspected };
+        let needs_manifest = match is_former_member {
+            true => self.is_abandoned(now),
+            false => is_suspected && !self.can_defer_read(now, own_index, config),
+        };
         if (needs_manifest || self.successful_read_count.is_some())
             && self.manifest_read_time.take_if(|time| *time <= now).is_some()
         {
@@ -257,6 +260,18 @@ impl FailureDetector {
             None if is_suspected => now + CHECK_INTERVAL,
             None => self.heard_time + self.allowance + self.get_suspicion_delay(),
         }
+    }
+
+    /// An overloaded writer is suspected again and again, each time briefly and by few members. Only the first member
+    /// reads the manifest for such a suspicion, since it alone would start the recovery at once.
+    fn can_defer_read(&self, now: Duration, own_index: Option<usize>, config: &RelayCoreConfig) -> bool {
+        let lacks_quorum =
+            |description: &LogDescription| self.votes.len() + 1 < description.ensemble.get_seal_quorum();
+        own_index.is_some_and(|index| index > 0)
+            && !self.is_port_closed
+            && !self.is_sealed
+            && self.get_silence(now) < Duration::from_millis(config.manifest_poll_interval_ms)
+            && self.description.as_ref().is_some_and(lacks_quorum)
     }
 
     fn pursue_suspicion(

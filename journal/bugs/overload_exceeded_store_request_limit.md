@@ -1,0 +1,11 @@
+# An overload of all nodes sent too many requests to the object store
+
+- **Found by:** the fleet simulation, after epoch records had added a read and a put to each claim.
+- **Symptom:** `cluster_recovers_after_an_overload_of_all_nodes` counted about 15,400 requests, against its limit of 14,400. Version 0.3.0
+  had 13,000, with single runs at 13,900. Each figure is the mean of seven to nine runs.
+- **Cause:** Three kinds of request served no purpose. A claim read the epoch record although the owner was alive. Every relay read the log's
+  manifest at each brief suspicion. A recovery that waited for seals kept its process duplicating all requests.
+- **Fix:** A claim reads the record once it knows that it will write (14,500), which costs a claim without a warm manifest one more round trip.
+  Relays other than the first read the manifest once a quorum suspects the writer (13,400). A recovery expedites requests from its first put on
+  (12,100). Two guesses changed nothing and were dropped: caching closed logs, and skipping probes while `is_congested`, which polls that time out do not set.
+- **Test:** that scenario, unchanged.
