@@ -51,7 +51,11 @@ fn read_value() -> anyhow::Result<String> {
         eprintln!("Type the value, then Enter and Ctrl-D:");
     }
     let text = std::io::read_to_string(std::io::stdin()).context("cannot read standard input as UTF-8")?;
-    parse_value(&text).map(String::from)
+    let value = parse_value(&text)?;
+    if let Some(warning) = describe_likely_mistake(value) {
+        eprintln!("warning: {warning}");
+    }
+    Ok(value.into())
 }
 
 fn parse_value(text: &str) -> anyhow::Result<&str> {
@@ -60,12 +64,30 @@ fn parse_value(text: &str) -> anyhow::Result<&str> {
         "standard input has a NUL character, as UTF-16 text has; expected UTF-8 text"
     );
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text))
+    Ok(text.strip_suffix("\r\n").or(text.strip_suffix(['\n', '\r'])).unwrap_or(text))
+}
+
+/// Such a value may be intended, so it is stored as it is.
+fn describe_likely_mistake(value: &str) -> Option<&'static str> {
+    if value.is_empty() {
+        return Some("the value is empty");
+    }
+    (value.trim() != value)
+        .then_some("the value starts or ends with white space or a blank line, which is part of the secret")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_empty_or_padded_value_is_pointed_out() {
+        for (text, expected) in
+            [("key\r", false), ("a\nb\n", false), ("key \n", true), ("key\n\n", true), ("", true)]
+        {
+            assert_eq!(describe_likely_mistake(parse_value(text).unwrap()).is_some(), expected, "{text:?}");
+        }
+    }
 
     #[test]
     fn a_value_has_no_byte_order_mark_and_is_not_utf_16() {

@@ -28,6 +28,15 @@ pub trait Application: Send + Sync + 'static {
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
 }
 
+/// How deployments have changed the existing migrations of a class.
+#[derive(Default)]
+pub struct MigrationEdits {
+    /// Earlier versions of the migrations that an operator has declared equivalent to the current ones.
+    pub replaced_hashes: BTreeSet<u64>,
+    /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
+    pub has_unconfirmed_edit: bool,
+}
+
 /// One class of one deployment.
 pub(crate) struct Class {
     pub definition: ClassDefinition,
@@ -35,8 +44,7 @@ pub(crate) struct Class {
     /// Set once the migrations are known to give every entity the same database.
     pub initial_image: OnceLock<Arc<InitialImage>>,
     pub migration_hashes: Vec<u64>,
-    /// Earlier versions of the migrations that an operator has declared equivalent to the current ones.
-    replaced_hashes: BTreeSet<u64>,
+    pub edits: MigrationEdits,
     /// A hash of `migration_hashes`.
     pub migration_digest: u64,
 }
@@ -45,7 +53,7 @@ impl Class {
     /// Fails if a database has applied another migration than this class has at the same index.
     pub fn check_applied_migrations(&self, applied_hashes: &[u64]) -> Result<(), CallError> {
         let index = applied_hashes.iter().zip(&self.migration_hashes).position(|(applied, expected)| {
-            applied != expected && *applied != UNKNOWN_HASH && !self.replaced_hashes.contains(applied)
+            applied != expected && *applied != UNKNOWN_HASH && !self.edits.replaced_hashes.contains(applied)
         });
         let Some(index) = index else { return Ok(()) };
         let message = format!(
@@ -69,17 +77,14 @@ impl Class {
 pub(crate) struct Deployment(BTreeMap<String, Arc<Class>>);
 
 impl Deployment {
-    pub fn new(
-        application: &Arc<dyn Application>,
-        get_replaced_hashes: impl Fn(&str) -> BTreeSet<u64>,
-    ) -> Self {
+    pub fn new(application: &Arc<dyn Application>, get_edits: impl Fn(&str) -> MigrationEdits) -> Self {
         let classes = application.list_classes().iter().map(|definition| {
             let migration_hashes = hash_migrations(&definition.migrations);
             let class = Class {
                 definition: definition.clone(),
                 application: application.clone(),
                 initial_image: OnceLock::new(),
-                replaced_hashes: get_replaced_hashes(&definition.name),
+                edits: get_edits(&definition.name),
                 migration_digest: migration_hashes.iter().fold(0, |digest, hash| digest ^ hash),
                 migration_hashes,
             };

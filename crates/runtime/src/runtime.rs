@@ -1,6 +1,6 @@
 //! The runtime's public entry points.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use pindb_protocol::{
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
 
-use crate::application::Deployment;
+use crate::application::{Deployment, MigrationEdits};
 use crate::gate::ReadPolicy;
 use crate::host::Host;
 use crate::host_metrics::HostMetrics;
@@ -110,17 +110,17 @@ impl Runtime {
 
     /// Deploys `application`. Calls that have started finish on the code that they started with.
     pub fn set_application(&self, application: Arc<dyn Application>) {
-        self.set_edited_application(application, |_| BTreeSet::new());
+        self.set_edited_application(application, |_| MigrationEdits::default());
     }
 
     /// Like [`Self::set_application`], but also serves the entities of a class that have applied one of the migrations
-    /// in `get_replaced_hashes(class)` instead of its current version.
+    /// that `get_edits(class)` has replaced instead of its current version.
     pub fn set_edited_application(
         &self,
         application: Arc<dyn Application>,
-        get_replaced_hashes: impl Fn(&str) -> BTreeSet<u64>,
+        get_edits: impl Fn(&str) -> MigrationEdits,
     ) {
-        self.host.deployment.store(Some(Arc::new(Deployment::new(&application, get_replaced_hashes))));
+        self.host.deployment.store(Some(Arc::new(Deployment::new(&application, get_edits))));
     }
 
     /// Refuses all new work until the next [`Self::set_application`]. Calls that have started finish.

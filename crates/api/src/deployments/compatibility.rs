@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
@@ -12,11 +13,18 @@ use super::migration_history::{ClassMigrations, MigrationHistory};
 use super::{Deployment, DeploymentManifest, Deployments, HoldClasses};
 use crate::node::Node;
 use crate::routes::find_first_entity;
+use crate::shared_manifest::convert_read_error;
 
 /// A listing fails while a partition has no owner, as during a failover or right after the cluster's start.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTING_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_BUNDLE_LOADS: usize = 4;
+/// An empty object marks each deployment that is forced while a node of version 0.2.0 can still drop the history.
+const MARKER_DIRECTORY: &str = "application/forced";
+
+fn format_marker_path(deployment_id: u64) -> String {
+    format!("{MARKER_DIRECTORY}/{deployment_id}")
+}
 
 pub(super) fn hash_classes(application: &dyn Application) -> ClassMigrations {
     application
@@ -93,7 +101,11 @@ impl Deployments {
             None => self.rebuild_migration_history(manifest, is_forced).await?.0,
         };
         if is_forced {
-            history.accept_discarded_hashes();
+            history.accept_edits();
+            if self.context.network.accepted_peers().get_cluster_version() == ProtocolVersion::V1 {
+                let marker_path = format_marker_path(manifest.get_next_id());
+                self.archive.put_object(&marker_path, Vec::new()).await.map_err(convert_read_error)?;
+            }
         } else if let Some(current) = manifest.deployments.last() {
             let conflicts = history.list_conflicts(&current.classes, classes);
             if !conflicts.is_empty() {
@@ -113,7 +125,9 @@ impl Deployments {
         is_forced: bool,
     ) -> Result<(MigrationHistory, bool), CallError> {
         let mut deployments: Vec<_> = manifest.deployments.iter().collect();
-        deployments.dedup_by_key(|deployment| deployment.bundle_hash.clone());
+        let marker_paths = self.archive.list_paths(MARKER_DIRECTORY).await.map_err(convert_read_error)?;
+        let was_forced = |deployment: &Deployment| marker_paths.contains(&format_marker_path(deployment.id));
+        deployments.dedup_by(|later, earlier| later.bundle_hash == earlier.bundle_hash && !was_forced(later));
         let loads: Vec<_> =
             deployments.iter().map(|deployment| self.hash_deployment(deployment, manifest)).collect();
         let results: Vec<_> = stream::iter(loads).buffered(MAX_CONCURRENT_BUNDLE_LOADS).collect().await;
@@ -121,7 +135,12 @@ impl Deployments {
             (MigrationHistory::default(), results.last().is_some_and(Result::is_ok));
         for (index, result) in results.into_iter().enumerate() {
             match result {
-                Ok(classes) => history.record_deployment(&classes),
+                Ok(classes) => {
+                    history.record_unchecked_deployment(&classes);
+                    if was_forced(deployments[index]) {
+                        history.accept_edits();
+                    }
+                }
                 // An old bundle may need a secret that has since been deleted.
                 Err(error)
                     if error.code != ErrorCode::Unavailable

@@ -97,7 +97,7 @@ impl Deployments {
             }
             if let Some((runtime, (application, bundle_json))) = self.runtime.as_ref().zip(loaded) {
                 let history = manifest.migration_history.clone().unwrap_or_default();
-                runtime.set_edited_application(application, |class| history.get_replaced_hashes(class));
+                runtime.set_edited_application(application, |class| history.get_edits(class));
                 state.bundle = Some((deployment.bundle_hash, bundle_json));
             }
             (state.version, state.is_suspended) = (version, false);

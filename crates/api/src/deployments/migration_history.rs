@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pindb_runtime::MigrationEdits;
 use serde::{Deserialize, Serialize};
 
 const MAX_DISCARDED_HASHES: usize = 256;
@@ -18,6 +19,9 @@ struct ClassHistory {
     /// The latest migrations that were replaced while the class seemed to have no entity.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     discarded_hashes: Vec<u64>,
+    /// See [`MigrationEdits::has_unconfirmed_edit`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_unconfirmed_edit: bool,
 }
 
 /// It keeps a class that was removed by force, because its entities return with it.
@@ -25,23 +29,37 @@ struct ClassHistory {
 pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
 
 impl MigrationHistory {
-    pub fn get_replaced_hashes(&self, class: &str) -> BTreeSet<u64> {
-        self.0.get(class).map(|history| history.replaced_hashes.clone()).unwrap_or_default()
+    pub fn get_edits(&self, class: &str) -> MigrationEdits {
+        let ClassHistory { replaced_hashes, has_unconfirmed_edit, .. } =
+            self.0.get(class).cloned().unwrap_or_default();
+        MigrationEdits { replaced_hashes, has_unconfirmed_edit }
     }
 
     /// For a class that has no entity.
     pub fn discard_class(&mut self, class: &str) {
-        let Some(ClassHistory { hashes, replaced_hashes, discarded_hashes }) = self.0.get_mut(class) else {
-            return;
-        };
+        let Some(history) = self.0.get_mut(class) else { return };
+        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit } = history;
+        *has_unconfirmed_edit = false;
         discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
         discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
     }
 
-    pub fn accept_discarded_hashes(&mut self) {
+    /// For a forced deployment.
+    pub fn accept_edits(&mut self) {
         for history in self.0.values_mut() {
+            history.has_unconfirmed_edit = false;
             history.replaced_hashes.extend(history.discarded_hashes.drain(..));
         }
+    }
+
+    /// For a deployment that may have been made without a check of its migrations.
+    pub fn record_unchecked_deployment(&mut self, classes: &ClassMigrations) {
+        for (class, hashes) in classes {
+            let history = self.0.entry(class.clone()).or_default();
+            history.has_unconfirmed_edit |=
+                hashes.iter().zip(&history.hashes).any(|(new, applied)| new != applied);
+        }
+        self.record_deployment(classes);
     }
 
     pub fn record_deployment(&mut self, classes: &ClassMigrations) {
@@ -91,13 +109,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_unchecked_edit_is_unconfirmed_until_a_forced_deployment() {
+        let mut history = MigrationHistory::default();
+        for (hashes, expected) in
+            [(vec![1], false), (vec![1, 2], false), (vec![1, 3], true), (vec![1, 3, 4], true)]
+        {
+            history.record_unchecked_deployment(&[("Flight".into(), hashes)].into());
+            assert_eq!(history.get_edits("Flight").has_unconfirmed_edit, expected);
+        }
+        history.accept_edits();
+        assert!(!history.get_edits("Flight").has_unconfirmed_edit);
+    }
+
+    #[test]
     fn only_a_forced_deployment_accepts_the_migrations_of_a_class_that_seemed_empty() {
         let mut history = MigrationHistory::default();
         history.record_deployment(&[("Flight".into(), vec![1])].into());
         history.discard_class("Flight");
         history.record_deployment(&[("Flight".into(), vec![2])].into());
-        assert_eq!(history.get_replaced_hashes("Flight"), [].into());
-        history.accept_discarded_hashes();
-        assert_eq!(history.get_replaced_hashes("Flight"), [1].into());
+        assert_eq!(history.get_edits("Flight").replaced_hashes, [].into());
+        history.accept_edits();
+        assert_eq!(history.get_edits("Flight").replaced_hashes, [1].into());
     }
 }

@@ -16,6 +16,7 @@ pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
 pub(crate) use listing::ListedAlarm;
 pub use listing::{EntityListing, ListQuery};
+pub(crate) use migration_inference::find_missing_element;
 use pindb_storage::PreparedCommit;
 pub(crate) use replacement::Replacement;
 use serde_json::json;

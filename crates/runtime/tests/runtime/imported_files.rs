@@ -136,3 +136,25 @@ async fn a_file_needs_every_clause_of_a_table_in_any_spelling() {
     let error = import_scripts(&host, &[FILE, "CREATE TABLE t (id INT PRIMARY KEY, a, b)"], None).await;
     assert!(error.unwrap_err().message.contains("integer primary key t.id"));
 }
+
+#[tokio::test]
+async fn a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit() {
+    let plain_index = UNIQUE_INDEX.replace("UNIQUE ", "");
+    for has_unconfirmed_edit in [false, true] {
+        let host = start_with_migrations(&[&plain_index]);
+        import_scripts(&host, &[FILE, &plain_index, RELEASED_TABLE], None).await.unwrap();
+        let edited = create_application(create_counter_class().with_migration(UNIQUE_INDEX));
+        let get_edits =
+            |_: &str| pindb_runtime::MigrationEdits { has_unconfirmed_edit, ..Default::default() };
+        host.runtime.set_edited_application(edited, get_edits);
+        if has_unconfirmed_edit {
+            let message =
+                assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
+            assert!(message.contains("unique index"), "{message}");
+            for sql in ["DROP INDEX one", UNIQUE_INDEX] {
+                host.run_sql("Counter", "a", sql).await.unwrap();
+            }
+        }
+        assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 5);
+    }
+}
