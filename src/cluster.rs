@@ -31,12 +31,12 @@ pub enum Command {
     /// Copy a cluster's bucket to an empty bucket or prefix, and verify the copy
     ///
     /// The cluster may be running. After an interruption, run the command again. The copy's credentials are read from
-    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and default to the original's.
+    /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, and default to the original's.
     Backup(copies::CopyArguments),
     /// Turn a backup or any other copy of a bucket into a separate cluster, with a new secret and new tokens
     ///
     /// The copy is changed in place. After an interruption, run the command again. The copy's credentials are read from
-    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and default to the original's.
+    /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, and default to the original's.
     Fork(copies::ForkArguments),
 }
 
@@ -86,6 +86,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+fn read_session_token() -> Option<String> {
+    std::env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty())
+}
+
 async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     let credentials = toml::Value::from(arguments.credentials).try_into()?;
     let read_variable = |name| match credentials {
@@ -104,7 +108,13 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
         credentials,
         access_key_id: read_variable("AWS_ACCESS_KEY_ID")?,
         secret_access_key: read_variable("AWS_SECRET_ACCESS_KEY")?,
+        session_token: None,
     };
+    anyhow::ensure!(
+        credentials != CredentialSource::Static || read_session_token().is_none(),
+        "AWS_SESSION_TOKEN is set, but nodes cannot renew the temporary keys that go with it; use permanent keys, or \
+         --credentials with another source"
+    );
     let files = ClusterFiles::new(arguments.output_directory);
     files.create_directory()?;
 

@@ -74,6 +74,7 @@ impl CopyArguments {
                 .map_or(original.credentials, |_| CredentialSource::Static),
             access_key_id: std::env::var("AWS_ACCESS_KEY_ID").unwrap_or(original.access_key_id),
             secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY").unwrap_or(original.secret_access_key),
+            session_token: std::env::var_os("AWS_ACCESS_KEY_ID").and_then(|_| super::read_session_token()),
         };
         Ok((config, copy))
     }
@@ -152,6 +153,12 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
     );
     print!("{copy_url} is a separate cluster, whose nodes need empty data directories. ");
     files.print_instructions("pindb status");
+    if copy_store.session_token.is_some() {
+        println!(
+            "\nThe keys that go with AWS_SESSION_TOKEN expire, so node.toml has none. Before a node starts, set \
+             object_store.credentials or permanent keys in it."
+        );
+    }
     Ok(())
 }
 
@@ -191,6 +198,11 @@ fn create_fork_config(
         }
         config.insert(section_name.into(), section.into());
     }
-    config.insert("object_store".into(), toml::Value::try_from(copy_store)?);
+    let mut store = copy_store.clone();
+    if store.session_token.is_some() {
+        // Nodes could not renew temporary keys.
+        (store.access_key_id, store.secret_access_key) = Default::default();
+    }
+    config.insert("object_store".into(), toml::Value::try_from(store)?);
     Ok(config)
 }

@@ -244,3 +244,28 @@ async fn commands_report_each_kind_of_damaged_object() {
     };
     futures::future::join_all(replacements.into_iter().enumerate().map(check_commands)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_sends_the_session_token() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let directory = tempfile::tempdir().unwrap();
+    let endpoint = start_object_store(directory.path());
+    initialize_cluster(directory.path(), &endpoint, "first", "first").await.expect_success();
+    let destination = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let script = format!(
+        "export AWS_ACCESS_KEY_ID=temporary AWS_SECRET_ACCESS_KEY=key AWS_SESSION_TOKEN=session; \
+         exec pindb cluster backup --config first/node.toml --bucket copy --endpoint http://{}",
+        destination.local_addr().unwrap()
+    );
+    let mut backup = create_shell_command(directory.path(), &script).spawn().unwrap();
+    let (connection, _) = tokio::select! {
+        connection = destination.accept() => connection.unwrap(),
+        status = backup.wait() => panic!("the backup ended with {status:?} before its first request"),
+    };
+    let (mut lines, mut headers) = (BufReader::new(connection).lines(), Vec::new());
+    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+        headers.push(line);
+    }
+    assert!(headers.iter().any(|header| header == "x-amz-security-token: session"), "{headers:?}");
+}

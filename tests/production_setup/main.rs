@@ -34,6 +34,7 @@ async fn initialize_cluster(
         create_command(&["cluster", "init", "--bucket", "bookings", "--hosts", "4", "--sites", "4"]);
     command.args(["--endpoint", endpoint, "--prefix", prefix, "--output-directory", output_directory]);
     command.env("AWS_ACCESS_KEY_ID", "access").env("AWS_SECRET_ACCESS_KEY", "secret");
+    command.env_remove("AWS_SESSION_TOKEN");
     run_command(command.current_dir(directory), "").await
 }
 

@@ -10,7 +10,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
-use super::credentials::CredentialSource;
+use super::credentials::{CredentialSource, RetainingProvider};
 use super::listing_check::ListingCheckConnector;
 use crate::error::{ArchiveError, Result};
 
@@ -32,6 +32,9 @@ pub struct ObjectStoreConfig {
     pub access_key_id: String,
     /// The secret of the access key.
     pub secret_access_key: String,
+    /// The token of temporary keys that a command has taken from its environment. It is never stored.
+    #[serde(skip)]
+    pub session_token: Option<String>,
 }
 
 impl Default for ObjectStoreConfig {
@@ -44,6 +47,7 @@ impl Default for ObjectStoreConfig {
             credentials: CredentialSource::Static,
             access_key_id: String::new(),
             secret_access_key: String::new(),
+            session_token: None,
         }
     }
 }
@@ -102,14 +106,23 @@ impl ObjectStoreConfig {
             builder = builder
                 .with_access_key_id(&self.access_key_id)
                 .with_secret_access_key(&self.secret_access_key);
+            if let Some(token) = &self.session_token {
+                builder = builder.with_token(token);
+            }
         }
         self.credentials.apply_variables(builder)
     }
 
     /// Builds the client and confines it to `prefix`.
-    pub fn connect_with(&self, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
-        let client = builder.build().map_err(|error| ArchiveError::Invalid(error.to_string()))?;
-        Ok(Arc::new(PrefixStore::new(client, self.prefix.as_str())))
+    pub fn connect_with(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
+        let build_client = |builder: AmazonS3Builder| {
+            builder.build().map_err(|error| ArchiveError::Invalid(error.to_string()))
+        };
+        if self.credentials != CredentialSource::Static {
+            let source = build_client(builder.clone())?.credentials().clone();
+            builder = builder.with_credentials(Arc::new(RetainingProvider::new(source)));
+        }
+        Ok(Arc::new(PrefixStore::new(build_client(builder)?, self.prefix.as_str())))
     }
 }
 

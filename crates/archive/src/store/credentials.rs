@@ -1,8 +1,11 @@
 //! The sources of the object store's credentials.
 
+mod retaining_provider;
+
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::retaining_provider::RetainingProvider;
 use crate::error::{ArchiveError, Result};
 
 /// Every source but `Static` gives temporary credentials, which the client renews before they expire.
