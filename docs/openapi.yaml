@@ -211,6 +211,7 @@ paths:
           description: The database at one confirmed commit
           headers:
             Pindb-Sequence: { schema: { type: integer } }
+            Pindb-Alarm-Time-Ms: { schema: { type: integer }, description: "The alarm, or 0 if the file has unfinished durable calls." }
           content:
             application/vnd.sqlite3: {}
         default: { $ref: "#/components/responses/Error" }
@@ -222,6 +223,8 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
         - { name: checkpointed, in: query, schema: { type: boolean }, description: "States that a file in WAL mode has all its commits. Otherwise it is refused." }
+        - { name: alarm_time_ms, in: query, schema: { type: integer, minimum: 1 }, description: "Sets the alarm. By default the entity keeps its own." }
+        - { name: resume_durable_calls, in: query, schema: { type: boolean }, description: "Resumes the file's unfinished durable calls, with their alarm." }
         - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred, and an ambiguous file is refused." }
       requestBody:
         required: true

@@ -62,6 +62,12 @@ enum Command {
         /// How many of the class's migrations the file already has [default: inferred from its schema]
         #[arg(long, value_name = "COUNT")]
         applied_migrations: Option<u32>,
+        /// Set the alarm to this Unix time, which the export printed [default: the entity keeps its alarm]
+        #[arg(long, value_name = "MILLISECONDS")]
+        alarm_time_ms: Option<std::num::NonZeroU64>,
+        /// Resume the unfinished durable calls in an export, and take the alarm that it stores with them
+        #[arg(long)]
+        resume_durable_calls: bool,
     },
     /// Return an entity to an earlier commit. The restore is a new commit, so it can be undone
     #[command(mut_group("PointInTime", |group| group.required(true)))]
@@ -143,7 +149,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Export { entity, file } => {
             export_database(&client, &entity, &std::path::absolute(file)?).await
         }
-        Command::Import { entity, file, replace, applied_migrations } => {
+        Command::Import {
+            entity,
+            file,
+            replace,
+            applied_migrations,
+            alarm_time_ms,
+            resume_durable_calls,
+        } => {
             let path = entity.format_path(&format!("/database?if_absent={}", !replace))?;
             let describe_failure = || format!("cannot import {}", file.display());
             let upload_file = crate::sql::dump::convert_dump(&file)
@@ -156,6 +169,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 let checkpointed = is_in_wal_mode(database_path)?.then_some(true);
                 let request =
                     client.build_request(Method::PUT, &path).query(&[("checkpointed", checkpointed)]);
+                let request = (request.query(&[("alarm_time_ms", alarm_time_ms)]))
+                    .query(&[("resume_durable_calls", resume_durable_calls.then_some(true))]);
                 anyhow::Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
             };
             report_replacement(client.send_until_accepted(build_request).await?).await
@@ -250,7 +265,22 @@ async fn export_database(client: &Client, entity: &EntityArguments, path: &Path)
     let sequence =
         response.headers().get("pindb-sequence").context("the response has no sequence")?.to_str()?;
     println!("Exported sequence {sequence} ({}).", HumanBytes(progress.position()));
+    let alarm_header = response.headers().get("pindb-alarm-time-ms");
+    print_import_options(alarm_header.and_then(|value| value.to_str().ok()?.parse().ok()));
     Ok(())
+}
+
+/// `alarm_time_ms` is from the exported commit's metadata, where 0 stands for unfinished durable calls.
+pub fn print_import_options(alarm_time_ms: Option<u64>) {
+    match alarm_time_ms {
+        None => {}
+        Some(0) => println!(
+            "To keep its unfinished durable calls and its alarm, import with --resume-durable-calls."
+        ),
+        Some(time_ms) => {
+            println!("To keep its alarm after a deletion, import with --alarm-time-ms {time_ms}.")
+        }
+    }
 }
 
 fn is_in_wal_mode(path: &Path) -> std::io::Result<bool> {

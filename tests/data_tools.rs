@@ -25,7 +25,11 @@ export class Notebook extends Entity {
   }
 }
 
-export class Diary extends Entity {}
+export class Diary extends Entity {
+  setAlarm(timeMs) { return this.ctx.storage.setAlarm(timeMs); }
+  getAlarm() { return this.ctx.storage.getAlarm(); }
+  alarm() {}
+}
 "#;
 const CLUSTER_ARGUMENTS: [&str; 4] = ["--nodes", "5", "--sites", "5"];
 
@@ -303,4 +307,19 @@ async fn a_listing_fails_while_a_home_site_has_no_reachable_owner() {
     let (status, body) = send_request(cluster.build_request(&asked.id, Method::GET, "/v1/entities")).await;
     // The partition may have moved to a reachable host.
     assert!(status == 503 || body["entities"][0]["name"] == name, "{status} {body}");
+}
+
+#[tokio::test]
+async fn the_repair_by_export_deletion_and_import_keeps_the_alarm() {
+    const ALARM_TIME_MS: u64 = 4_000_000_000_000;
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let (diary, directory) = (cluster.get_entity("Diary", "a"), tempfile::tempdir().unwrap());
+    let path = directory.path().join("diary.sqlite").to_str().unwrap().to_owned();
+    diary.call::<Value>("setAlarm", [ALARM_TIME_MS]).await.unwrap();
+    let output = cluster.run_command(&["entity", "export", "Diary", "a", &path]).await.expect_success();
+    let options = output.split_once("import with ").unwrap().1.trim().trim_end_matches('.').split(' ');
+    cluster.run_command(&["entity", "delete", "Diary", "a"]).await.expect_success();
+    let import = Vec::from_iter(["entity", "import", "Diary", "a", &path].into_iter().chain(options));
+    cluster.run_command(&import).await.expect_success();
+    assert_eq!(diary.read::<u64>("getAlarm", json!([])).await.unwrap(), ALARM_TIME_MS);
 }

@@ -73,7 +73,7 @@ def load_entity(client: Client, database: sqlite3.Connection, class_name: str, n
         " ON CONFLICT DO UPDATE SET loaded_sequence = excluded.loaded_sequence",
         (class_name, name, response.sequence),
     )
-    return response.sequence
+    return int(response.sequence)
 
 
 def apply_change(client: Client, database: sqlite3.Connection, change: Change) -> None:

@@ -40,9 +40,9 @@ pub(crate) fn create_internal_tables(session: &Session, applied_hashes: &[u64]) 
     idempotency::create_table(session)
 }
 
+/// Drops the tables that [`create_internal_tables`] creates.
 pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_schema")?.execute([])?;
-    crate::durable::drop_tables(session)?;
     idempotency::drop_table(session)
 }
 

@@ -1,5 +1,6 @@
 //! Export, import, point-in-time restore and fork.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +44,9 @@ async fn export_database(State(node): State<Arc<Node>>, target: EntityTarget) ->
         ("content-length", export.size_bytes.to_string()),
         ("pindb-sequence", export.metadata.sequence.to_string()),
     ];
-    Ok((headers, Body::from_stream(export.chunks)).into_response())
+    let alarm_header =
+        export.metadata.alarm_time_ms.map(|time_ms| [("pindb-alarm-time-ms", time_ms.to_string())]);
+    Ok((headers, alarm_header, Body::from_stream(export.chunks)).into_response())
 }
 
 /// A hash of `description` is stored, so its form must not change.
@@ -61,6 +64,9 @@ struct ImportParameters {
     /// States that a file in WAL mode has no commits in a `-wal` file.
     #[serde(default)]
     checkpointed: bool,
+    alarm_time_ms: Option<NonZeroU64>,
+    #[serde(default)]
+    resume_durable_calls: bool,
 }
 
 /// Fails if `chunk`, at `offset` of an upload, has the header field of a SQLite file in WAL mode.
@@ -96,13 +102,17 @@ async fn import_database(
         offset += chunk.len();
         std::future::ready(result.map(|()| chunk))
     });
+    let mut description =
+        vec![json!("import"), json!(parameters.applied_migrations), json!(parameters.if_absent)];
+    if parameters.alarm_time_ms.is_some() || parameters.resume_durable_calls {
+        description.extend([json!(parameters.alarm_time_ms), json!(parameters.resume_durable_calls)]);
+    }
     let options = ImportOptions {
+        alarm_change: parameters.alarm_time_ms.map(|time_ms| Some(time_ms.get())),
+        resumes_durable_calls: parameters.resume_durable_calls,
         applied_migration_count: parameters.applied_migrations,
         requires_new_entity: parameters.if_absent,
-        fingerprint: compute_fingerprint(
-            &target,
-            json!(["import", parameters.applied_migrations, parameters.if_absent]),
-        )?,
+        fingerprint: compute_fingerprint(&target, description.into())?,
         ..ImportOptions::default()
     };
     Ok(encode_response(

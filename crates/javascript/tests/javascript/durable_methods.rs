@@ -213,6 +213,23 @@ async fn an_import_ends_the_calls_and_keeps_the_alarm() {
 }
 
 #[tokio::test]
+async fn an_import_can_resume_the_calls_of_a_deleted_entity() {
+    let host = start_host(BOOKING);
+    let (_first_call, request) = (spawn_call(&host), create_keyed_request("run"));
+    let step_key = wait_for_log(&host, 2).await.remove(1);
+    host.call_method("Test", "a", "setAlarm", json!([1_u64 << 50])).await.unwrap();
+    let export = host.runtime.export_database(&request).await.unwrap();
+    let chunks: Vec<_> = futures::StreamExt::collect(export.chunks).await;
+    host.execute_json(Request::new(request.key.clone(), Operation::Delete)).await.unwrap();
+    let options = pindb_runtime::ImportOptions { resumes_durable_calls: true, ..Default::default() };
+    host.runtime.import_database(&request.key, futures::stream::iter(chunks), options).await.unwrap();
+    assert_eq!(wait_for_log(&host, 3).await[2], step_key);
+    append_value(&host, "go").await;
+    assert_eq!(wait_for_log(&host, 5).await[4], "done");
+    assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), 1_u64 << 50);
+}
+
+#[tokio::test]
 async fn steps_retry_and_enforce_their_limits() {
     for (body, expected_message) in [
         (

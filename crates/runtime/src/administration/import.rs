@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::migration_inference::{check_schema, infer_migration_count};
 use crate::application::Class;
 use crate::migration_hash::UNKNOWN_HASH;
-use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, migrations};
+use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, durable, migrations};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ImportOptions {
@@ -24,6 +24,8 @@ pub struct ImportOptions {
     pub alarm_change: Option<Option<u64>>,
     /// Keeps the file's idempotency keys. It is only for a file from the same entity's own archive.
     pub keeps_idempotency_keys: bool,
+    /// Resumes an uploaded file's unfinished durable calls. If it has any, the alarm is by default the file's.
+    pub resumes_durable_calls: bool,
     /// Refuses to replace an entity that exists.
     pub requires_new_entity: bool,
     /// The request's idempotency key, which is stored in the new database.
@@ -71,11 +73,17 @@ fn prepare_upload(
     storage: &Storage,
     session: &Session,
     class: &Class,
-    options: ImportOptions,
+    options: &mut ImportOptions,
 ) -> Result<(), CallError> {
     let hashes = find_applied_hashes(storage, session, class, options.applied_migration_count)?;
     migrations::drop_internal_tables(session)?;
-    if let Some(name) = list_internal_tables(session)?.first() {
+    if options.resumes_durable_calls && durable::adopt_calls(session, options.alarm_change)? {
+        options.alarm_change = Some(Some(durable::RESUME_MARKER));
+    } else {
+        durable::drop_tables(session)?;
+    }
+    let is_unknown = |name: &&String| !durable::TABLE_NAMES.contains(&name.as_str());
+    if let Some(name) = list_internal_tables(session)?.iter().find(is_unknown) {
         return Err(CallError::bad_request(format!(
             "the file's table {name} has a reserved name, so no SQL could read it"
         )));
@@ -93,6 +101,7 @@ fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptio
     class.check_applied_migrations(&hashes)?;
     if !options.keeps_idempotency_keys {
         migrations::drop_internal_tables(session)?;
+        durable::drop_tables(session)?;
         migrations::create_internal_tables(session, &hashes)?;
     }
     Ok(())
@@ -133,7 +142,7 @@ impl Runtime {
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
         let timeout = Duration::from_millis(self.host.config.max_migration_cpu_ms);
-        let load_database = move |storage: &Storage, class: &Class| {
+        let load_database = move |storage: &Storage, class: &Class, options: &mut ImportOptions| {
             edit_database(storage, import.finish()?, |session| {
                 let start_time = Instant::now();
                 session.set_interrupt_check(Some(Box::new(move || start_time.elapsed() > timeout)));
@@ -150,7 +159,7 @@ impl Runtime {
         restored: RestoredEntity,
         options: ImportOptions,
     ) -> Result<Response, CallError> {
-        let load_database = move |storage: &Storage, class: &Class| {
+        let load_database = move |storage: &Storage, class: &Class, _: &mut ImportOptions| {
             let database = storage.install(&restored)?;
             if storage.open(&database)?.create_snapshot()?.get_size_bytes() == 0 {
                 let message = format!(
@@ -172,18 +181,21 @@ impl Runtime {
         error: CallError,
         options: ImportOptions,
     ) -> Result<Response, CallError> {
-        self.replace_database(key, options, |_, _| Err(error)).await
+        self.replace_database(key, options, |_, _, _| Err(error)).await
     }
 
     async fn replace_database(
         &self,
         key: &EntityKey,
-        options: ImportOptions,
-        load_database: impl FnOnce(&Storage, &Class) -> Result<Database, CallError> + Send + 'static,
+        mut options: ImportOptions,
+        load_database: impl FnOnce(&Storage, &Class, &mut ImportOptions) -> Result<Database, CallError>
+        + Send
+        + 'static,
     ) -> Result<Response, CallError> {
         let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
-        let prepare = move || load_database(&storage, &class);
-        let source = match self.host.scheduler.run_closure(prepare).await {
+        let prepare = move || (load_database(&storage, &class, &mut options), options);
+        let (source, options) = self.host.scheduler.run_closure(prepare).await;
+        let source = match source {
             Err(error) if options.fingerprint.is_none() => return Err(error),
             source => source,
         };

@@ -9,6 +9,8 @@ use crate::Fingerprint;
 /// This row of `_pindb_durable_calls` is no call. Its `due_time_ms` is the entity's own alarm.
 const ALARM_ROW_ID: i64 = 0;
 
+pub(crate) const TABLE_NAMES: [&str; 2] = ["_pindb_durable_calls", "_pindb_durable_steps"];
+
 pub(super) struct StoredCall {
     pub method: String,
     pub arguments: String,
@@ -30,6 +32,16 @@ pub(super) fn create_tables(session: &Session) -> Result<()> {
 pub(crate) fn drop_tables(session: &Session) -> Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_durable_calls")?.execute([])?;
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_durable_steps")?.execute([]).map(drop)
+}
+
+/// Prepares the calls of an uploaded file for their resumption, and returns whether it has any.
+pub(crate) fn adopt_calls(session: &Session, alarm_change: Option<Option<u64>>) -> Result<bool> {
+    if read_state(session)?.is_none_or(|state| state.stored_call_count == 0) {
+        return Ok(false);
+    }
+    create_tables(session)?;
+    alarm_change.map_or(Ok(()), |time_ms| write_alarm_time(session, time_ms))?;
+    Ok(true)
 }
 
 /// Lists every call as suspended. Returns `None` without the tables: a Rust entity of version 0.2.0 could set its
