@@ -165,10 +165,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let database_path = upload_file.path();
             let build_request = || {
                 let body = open_upload(database_path).with_context(describe_failure)?;
-                // The copy includes the -wal file. Nodes before 0.4.0 refuse the parameter, so other files omit it.
-                let checkpointed = is_in_wal_mode(database_path)?.then_some(true);
-                let request =
-                    client.build_request(Method::PUT, &path).query(&[("checkpointed", checkpointed)]);
+                let request = client.build_request(Method::PUT, &path);
                 let request = (request.query(&[("alarm_time_ms", alarm_time_ms)]))
                     .query(&[("resume_durable_calls", resume_durable_calls.then_some(true))]);
                 anyhow::Ok(request.query(&[("applied_migrations", applied_migrations)]).body(body))
@@ -281,12 +278,6 @@ pub fn print_import_options(alarm_time_ms: Option<u64>) {
             println!("To keep its alarm after a deletion, import with --alarm-time-ms {time_ms}.")
         }
     }
-}
-
-fn is_in_wal_mode(path: &Path) -> std::io::Result<bool> {
-    let mut write_version = [0];
-    std::os::unix::fs::FileExt::read_at(&std::fs::File::open(path)?, &mut write_version, 18)?;
-    Ok(write_version == [2])
 }
 
 fn open_upload(path: &Path) -> anyhow::Result<reqwest::Body> {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use pindb_client::Method;
-use pindb_test_support::{TestCluster, send_request, wait_until};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
 
 async fn execute_sql(cluster: &TestCluster, name: &str, sql: &str) -> u64 {
@@ -76,7 +76,7 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
 #[tokio::test]
 async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
     let cluster =
-        TestCluster::start(&["--nodes", "4", "--sites", "4", "--set", "object_store.prefix=source"]).await;
+        TestCluster::start(&["--nodes", "8", "--sites", "4", "--set", "object_store.prefix=source"]).await;
     let [config_path, export_path] =
         ["source.toml", "export"].map(|name| cluster.get_data_directory().join(name).display().to_string());
     let node_config =
@@ -88,6 +88,10 @@ async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
     let output =
         cluster.run_command(&["archive", "export-all", &export_path, "--config", &config_path]).await;
     assert!(output.expect_success().contains("Exported 1 entities"));
+    let site = &cluster.get_node("node-8").site;
+    for node in cluster.file.nodes.iter().filter(|node| node.site == *site) {
+        cluster.send_signal(&node.id, Signal::STOP);
+    }
     execute_sql(&cluster, "b", "CREATE TABLE notes (note)").await;
     let arguments =
         ["cluster", "backup", "--config", &config_path, "--bucket", "pindb", "--prefix", "backup"];

@@ -1,5 +1,7 @@
 //! Copies one commit of a SQLite file that another program may be writing, for `pindb entity import`.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,7 +27,16 @@ pub(super) fn copy_database(path: &Path) -> anyhow::Result<NamedTempFile> {
         }
         Err(error) => return Err(error.into()),
     }
+    clear_wal_mode(copy.as_file())?;
     Ok(copy)
+}
+
+/// The copy has no `-wal` file. Its header says so in a form that the nodes of every version accept.
+fn clear_wal_mode(file: &File) -> std::io::Result<()> {
+    const FORMAT_VERSIONS_OFFSET: u64 = 18;
+    let mut versions = [0; 2];
+    file.read_at(&mut versions, FORMAT_VERSIONS_OFFSET)?;
+    if versions == [2, 2] { file.write_all_at(&[1, 1], FORMAT_VERSIONS_OFFSET) } else { Ok(()) }
 }
 
 fn copy_locked_database(source: &Connection, source_path: &Path, copy_path: &Path) -> anyhow::Result<()> {
@@ -48,7 +59,7 @@ fn copy_locked_database(source: &Connection, source_path: &Path, copy_path: &Pat
 /// `-wal` file beside it, and changes its modification time with each checkpoint.
 fn copy_unused_database(source_path: &Path, copy_path: &Path) -> anyhow::Result<()> {
     let modification_time = source_path.metadata()?.modified()?;
-    std::io::copy(&mut std::fs::File::open(source_path)?, &mut std::fs::File::create(copy_path)?)?;
+    std::io::copy(&mut File::open(source_path)?, &mut File::create(copy_path)?)?;
     for suffix in ["-wal", "-journal"] {
         let path = format!("{}{suffix}", source_path.display());
         ensure!(!std::fs::metadata(&path).is_ok_and(|file| file.len() > 0), "SQLite cannot apply {path}");
@@ -85,6 +96,7 @@ mod tests {
                 copy_database(&path).unwrap()
             });
             Connection::open(&path).unwrap().execute_batch("DELETE FROM accounts").unwrap();
+            assert_eq!(std::fs::read(copy.path()).unwrap()[18..20], [1, 1], "{journal_mode}");
             let select = "SELECT sum(balance) FROM accounts";
             let total = Connection::open(copy.path()).unwrap().query_row(select, [], |row| row.get(0));
             assert_eq!(total, Ok(400), "{journal_mode}");

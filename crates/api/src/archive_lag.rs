@@ -1,9 +1,10 @@
 //! Tells a command that reads the bucket how far the archive is behind the hosts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::NodeId;
+use pindb_protocol::{LogId, NodeId};
 use pindb_runtime::CallError;
 use pindb_transport::Network;
 use serde::{Deserialize, Serialize};
@@ -11,13 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::node::Node;
 use crate::node_queries::{NodeQuery, query_node};
 
-#[derive(Serialize, Deserialize)]
-pub struct ArchiveLag {
-    /// The age of the oldest unarchived write of the nodes that answered.
-    pub max_age: Duration,
-    /// Whether every running node answered, and every partition has a running owner.
-    pub is_complete: bool,
-}
+/// A running host's log, and the age of its oldest unarchived commit.
+pub type ArchiveLag = (LogId, Duration);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HostLagQuery;
@@ -25,9 +21,9 @@ pub(crate) struct HostLagQuery;
 impl NodeQuery for HostLagQuery {
     const NAME: &str = "host-archive-lag";
     const TIMEOUT: Duration = Duration::from_secs(2);
-    type Reply = Duration;
+    type Reply = Option<ArchiveLag>;
 
-    async fn answer(self, node: Arc<Node>) -> Result<Duration, CallError> {
+    async fn answer(self, node: Arc<Node>) -> Result<Self::Reply, CallError> {
         Ok(node.cluster.get_archive_lag())
     }
 }
@@ -37,20 +33,25 @@ pub(crate) struct ClusterLagQuery;
 
 impl NodeQuery for ClusterLagQuery {
     const NAME: &str = "cluster-archive-lag";
-    type Reply = ArchiveLag;
+    /// It covers a silent delegate of a site, followed by the site's other silent nodes.
+    const TIMEOUT: Duration = HostLagQuery::TIMEOUT.saturating_mul(4);
+    type Reply = Vec<ArchiveLag>;
 
-    async fn answer(self, node: Arc<Node>) -> Result<ArchiveLag, CallError> {
-        let result = node.query_all_nodes(&HostLagQuery).await;
-        let has_silent_node = (node.cluster.list_nodes().iter())
-            .any(|status| status.state.is_running() && result.failures.contains_key(&status.id));
-        Ok(ArchiveLag {
-            max_age: result.replies.into_values().max().unwrap_or_default(),
-            is_complete: !has_silent_node && node.cluster.count_unowned_partitions() == 0,
-        })
+    async fn answer(self, node: Arc<Node>) -> Result<Self::Reply, CallError> {
+        let statuses = node.cluster.list_nodes().into_iter();
+        let absent_ids: BTreeSet<NodeId> = statuses
+            .filter(|status| !status.state.is_running() && status.partition_count == 0)
+            .map(|status| status.id)
+            .collect();
+        let groups = node.group_nodes_by_site(|node_id| !absent_ids.contains(node_id));
+        Ok(node.query_groups(&HostLagQuery, groups).await.replies.into_values().flatten().collect())
     }
 }
 
-/// Has `node_id` ask every node of its cluster.
-pub async fn query_archive_lag(network: &dyn Network, node_id: &NodeId) -> Result<ArchiveLag, CallError> {
+/// Has `node_id` ask the hosts that it knows. The result omits those that do not answer.
+pub async fn query_archive_lag(
+    network: &dyn Network,
+    node_id: &NodeId,
+) -> Result<Vec<ArchiveLag>, CallError> {
     query_node(network, node_id, &ClusterLagQuery).await
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pindb_protocol::{NodeId, ProtocolVersion, SiteId};
+use pindb_protocol::{CommitLog, LogId, NodeId, ProtocolVersion, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::fact::FailoverEvent;
@@ -64,9 +64,9 @@ impl Cluster {
         self.membership.read_directory().site_view().round_trips.clone()
     }
 
-    /// The age of this host's oldest unarchived write.
-    pub fn get_archive_lag(&self) -> Duration {
-        self.get_owned_log().map_or(Duration::ZERO, |owned| owned.log.get_archive_lag())
+    /// This host's log, and the age of its oldest unarchived commit.
+    pub fn get_archive_lag(&self) -> Option<(LogId, Duration)> {
+        self.get_owned_log().map(|owned| (owned.log.log_id(), owned.log.get_archive_lag()))
     }
 
     pub fn count_partitions(&self) -> usize {

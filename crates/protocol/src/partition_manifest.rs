@@ -182,6 +182,14 @@ impl PartitionManifest {
         self.restore_points.iter().map(|point| &point.checkpoint).chain([&self.checkpoint])
     }
 
+    /// Whether this version lacks a claim or a layer of `other`, a version of the same partition's manifest.
+    pub fn precedes(&self, other: &Self) -> bool {
+        let lacks_layer = self.checkpoint_count < other.checkpoint_count
+            || self.compaction_count < other.compaction_count
+            || self.checkpoint.replay_start < other.checkpoint.replay_start;
+        self.epoch < other.epoch || lacks_layer && !matches!(self.ownership, Ownership::Split { .. })
+    }
+
     /// The name for the next layer of `kind`.
     pub fn create_layer_id(&self, kind: LayerKind, nonce: u64) -> LayerId {
         let count = match kind {

@@ -40,9 +40,9 @@ impl Drop for SampledBatch {
 }
 
 impl HostLog {
-    /// The present age of the oldest unarchived write. `WriterStatus` has its age at the last heartbeat round.
+    /// The present age of the oldest unarchived commit, which may still be queued.
     pub fn get_archive_lag(&self) -> Duration {
-        self.writer.lock().get_archive_lag(self.context.environment.get_monotonic_time())
+        self.writer.lock().get_oldest_commit_age(self.context.environment.get_monotonic_time())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Copies of a bucket whose cluster may be running, so that each object is of another instant.
 
 pub mod fence;
+mod newer_layers;
 mod reconciliation;
 mod transfer;
 

@@ -25,21 +25,15 @@ struct RequiredBatches {
     first: BatchIndex,
     /// The last batch that a release or a checkpoint shows to have been archived.
     last: BatchIndex,
-    /// Like `first`, for the partitions that have layers from after their manifests. Those layers may hold the commits
-    /// of pruned segments.
-    first_of_outdated: BatchIndex,
 }
 
 impl Default for RequiredBatches {
     fn default() -> Self {
-        Self { first: BatchIndex(u64::MAX), last: BatchIndex(0), first_of_outdated: BatchIndex(u64::MAX) }
+        Self { first: BatchIndex(u64::MAX), last: BatchIndex(0) }
     }
 }
 
-fn find_required_batches(
-    leaves: &[PartitionManifest],
-    outdated: &BTreeSet<PartitionId>,
-) -> BTreeMap<LogId, RequiredBatches> {
+fn find_required_batches(leaves: &[PartitionManifest]) -> BTreeMap<LogId, RequiredBatches> {
     let mut logs: BTreeMap<LogId, RequiredBatches> = BTreeMap::new();
     for leaf in leaves {
         let start = leaf.checkpoint.replay_start;
@@ -55,9 +49,6 @@ fn find_required_batches(
         {
             let required = logs.entry(range.log_id).or_default();
             required.first = required.first.min(range.first_batch);
-            if outdated.contains(&leaf.partition) {
-                required.first_of_outdated = required.first_of_outdated.min(range.first_batch);
-            }
         }
     }
     logs
@@ -112,6 +103,14 @@ fn find_outdated_leaf(leaves: &[PartitionManifest], path: &str) -> Option<Partit
         .then_some(leaf.partition)
 }
 
+/// Converts damage into a problem. Any other error says nothing about the copy.
+fn describe_damage(result: Result<()>) -> Result<Vec<String>> {
+    match result {
+        Err(error) if !error.is_damage() => Err(error),
+        result => Ok(Vec::from_iter(result.err().map(|error| error.to_string()))),
+    }
+}
+
 impl Archive {
     /// Returns the problems that remain and that `verify_contents` cannot see. It can be repeated.
     /// `is_ordered` says that `copy_objects` made the copy, so that no log is pruned past a partition's checkpoint.
@@ -122,9 +121,7 @@ impl Archive {
             .try_concat()
             .await?;
         leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
-        let layer_paths = self.list_paths(LAYER_DIRECTORY).await?;
-        let outdated = layer_paths.iter().filter_map(|path| find_outdated_leaf(&leaves, path)).collect();
-        let (partitions, mut problems) = self.delete_orphans(&leaves).await?;
+        let partitions = self.delete_orphans(&leaves, PARTITION_DIRECTORY, parse_partition_path).await?;
         // Another program may have copied an epoch record after its manifest. The fork's claims write new records.
         for partition in self.list_recorded_partitions().await? {
             if !is_ordered && (partitions.contains(&partition) || is_orphan(&leaves, partition)) {
@@ -134,52 +131,80 @@ impl Archive {
         if !is_ordered {
             self.delete_progress_records().await?;
         }
-        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves, &outdated));
+        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
         let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
+        let reconcile_log = async |log_id: LogId| {
+            let stored = segments.get(&log_id).map_or(&[][..], Vec::as_slice);
+            let required = required.get(&log_id).copied().unwrap_or_default();
+            describe_damage(self.reconcile_log(log_id, stored, required, is_ordered, &partitions).await)
+        };
+        let log_problems = stream::iter(log_ids.clone()).map(reconcile_log).buffered(CONCURRENT_REQUESTS);
+        let mut problems = log_problems.try_concat().await?;
+        if !is_ordered {
+            problems.extend(self.find_outdated_leaves(&leaves, &segments).await?);
+        }
+        // A rerun needs the layers and segments below to find the same problems.
+        if !problems.is_empty() {
+            return Ok(problems);
+        }
         // Garbage collection would fail on the segments of a log that has no manifest.
         for log_id in
             segments.keys().filter(|&log_id| !log_ids.contains(log_id) && !required.contains_key(log_id))
         {
             self.delete_directory(&format!("{SEGMENT_DIRECTORY}/{log_id}")).await?;
         }
-        let reconcile_log = async |log_id: LogId| {
-            let stored = segments.get(&log_id).map_or(&[][..], Vec::as_slice);
-            let required = required.get(&log_id).copied().unwrap_or_default();
-            match self.reconcile_log(log_id, stored, required, is_ordered, &partitions).await {
-                Err(error) if !error.is_damage() => Err(error),
-                result => Ok(Vec::from_iter(result.err().map(|error| error.to_string()))),
-            }
-        };
-        problems.extend(
-            stream::iter(log_ids).map(reconcile_log).buffered(CONCURRENT_REQUESTS).try_concat().await?,
-        );
-        Ok(problems)
+        let parse_path = |path: &str| Some(parse_layer_path(path)?.partition);
+        let layered = self.delete_orphans(&leaves, LAYER_DIRECTORY, parse_path).await?;
+        let describe_partition = |partition| format!("partition {partition} has layers but no manifest");
+        Ok(layered.difference(&partitions).map(describe_partition).collect())
     }
 
-    /// Deletes the manifests and layers of orphans, which a later split of their ancestor would adopt. Returns the
-    /// partitions that have a manifest, and a problem for each other one that has layers.
+    /// Deletes the orphans' objects in `directory`, which a later split of their ancestor would adopt. Returns the
+    /// partitions of the other objects.
     async fn delete_orphans(
         &self,
         leaves: &[PartitionManifest],
-    ) -> Result<(BTreeSet<PartitionId>, Vec<String>)> {
-        let list_partitions = async |directory: &str, parse_path: fn(&str) -> Option<PartitionId>| {
-            let mut partitions = BTreeSet::new();
-            for path in self.list_paths(directory).await? {
-                match parse_path(&path) {
-                    Some(partition) if is_orphan(leaves, partition) => self.delete_object(&path).await?,
-                    partition => partitions.extend(partition),
+        directory: &str,
+        parse_path: fn(&str) -> Option<PartitionId>,
+    ) -> Result<BTreeSet<PartitionId>> {
+        let mut partitions = BTreeSet::new();
+        for path in self.list_paths(directory).await? {
+            match parse_path(&path) {
+                Some(partition) if is_orphan(leaves, partition) => self.delete_object(&path).await?,
+                partition => partitions.extend(partition),
+            }
+        }
+        Ok(partitions)
+    }
+
+    /// Describes each leaf whose manifest was copied so early that its commits have been pruned from the copied logs.
+    async fn find_outdated_leaves(
+        &self,
+        leaves: &[PartitionManifest],
+        segments: &BTreeMap<LogId, Vec<SegmentReference>>,
+    ) -> Result<Vec<String>> {
+        let layer_paths = self.list_paths(LAYER_DIRECTORY).await?;
+        let mut newer_layers = BTreeMap::<PartitionId, Vec<&str>>::new();
+        for path in &layer_paths {
+            if let Some(partition) = find_outdated_leaf(leaves, path) {
+                newer_layers.entry(partition).or_default().push(path);
+            }
+        }
+        let check_leaf = async |leaf: &PartitionManifest, paths: &[&str]| {
+            for (log_id, required) in find_required_batches(std::slice::from_ref(leaf)) {
+                if required.first <= self.require_log_manifest(log_id).await?.get_pruned_index() {
+                    return self.check_newer_layers(leaf, paths, segments).await;
                 }
             }
-            Ok::<_, ArchiveError>(partitions)
+            Ok(())
         };
-        let partitions = list_partitions(PARTITION_DIRECTORY, parse_partition_path).await?;
-        let layered =
-            list_partitions(LAYER_DIRECTORY, |path| Some(parse_layer_path(path)?.partition)).await?;
-        let problems = layered
-            .difference(&partitions)
-            .map(|partition| format!("partition {partition} has layers but no manifest"))
-            .collect();
-        Ok((partitions, problems))
+        let mut problems = Vec::new();
+        for leaf in leaves {
+            if let Some(paths) = newer_layers.get(&leaf.partition) {
+                problems.extend(describe_damage(check_leaf(leaf, paths).await)?);
+            }
+        }
+        Ok(problems)
     }
 
     async fn reconcile_log(
@@ -210,7 +235,7 @@ impl Archive {
         let pruned_index = log.get_pruned_index();
         let has_gap = required.first <= pruned_index
             && stored.first().is_some_and(|first| first.first_batch <= pruned_index);
-        if !is_ordered && (has_gap || required.first_of_outdated <= pruned_index) {
+        if !is_ordered && has_gap {
             return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
         }
         let written_partitions = self.list_written_partitions(&log).await?;

@@ -208,7 +208,8 @@ impl Archive {
 impl PartitionReader {
     /// Applies `change` to the partition manifest, and advances the view to the result.
     pub async fn record_change(&self, change: PartitionChange) -> MaintenanceResult {
-        let result = self.archive.change_versioned_partition(self.partition, &change).await;
+        let known = self.get_view().manifest.body.clone();
+        let result = self.archive.change_versioned_partition(self.partition, &change, Some(&known)).await;
         if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage()) {
             let (path, view) = (format_partition_path(self.partition), self.get_view());
             self.archive.save_manifest_copy(&path, view.manifest.body.epoch.0, &view.manifest).await?;

@@ -35,7 +35,7 @@ impl Archive {
         partition: PartitionId,
         change: PartitionChange,
     ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
-        Ok(self.change_versioned_partition(partition, &change).await?.body)
+        Ok(self.change_versioned_partition(partition, &change, None).await?.body)
     }
 
     /// Reads every partition manifest, tombstones included, with one request for each.
@@ -69,13 +69,24 @@ impl Archive {
         Ok(partitions)
     }
 
+    /// Fails with damage if the stored manifest precedes `known`. A change would hide that it was rolled back.
     pub(crate) async fn change_versioned_partition(
         &self,
         partition: PartitionId,
         change: &PartitionChange,
+        known: Option<&PartitionManifest>,
     ) -> Result<Versioned<PartitionManifest>, UpdateError<PartitionRejection>> {
         let path = format_partition_path(partition);
-        let manifest = self.update_versioned(&path, |manifest| change.apply(manifest)).await?;
+        let apply_change = |manifest: &PartitionManifest| {
+            if known.is_some_and(|known| manifest.precedes(known)) {
+                return Err(ArchiveError::from_damage(&path, "the manifest is an earlier version").into());
+            }
+            change.apply(manifest).map_err(UpdateError::Rejected)
+        };
+        let manifest = self.update_versioned(&path, apply_change).await.map_err(|error| match error {
+            UpdateError::Rejected(error) => error,
+            UpdateError::Archive(error) => error.into(),
+        })?;
         match change {
             PartitionChange::Split { .. } => Box::pin(self.raise_epoch_record(&manifest.body)).await?,
             // The checkpoint has taken effect, so the owner's view must not wait for the record.

@@ -228,6 +228,43 @@ async fn a_copy_whose_partition_manifest_precedes_the_retention_window_is_refuse
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_ordered_copy_is_intact_if_an_idle_partition_gets_a_checkpoint_during_it() {
+    for has_failover in [false, true] {
+        let (store, mut model) = (FaultyStore::new(1), Model::new(1));
+        let cluster = TestCluster::new(store.clone(), create_eager_config(30), 1);
+        let mut host = cluster.start_first_host(2).await;
+        let is_in_first_half = |key: &EntityKey| key.partition_hash() < 1 << 63;
+        let [idle_key, busy_key] = [true, false]
+            .map(|half| (0..).map(create_key).find(|key| is_in_first_half(key) == half).unwrap());
+        for key in [&idle_key, &busy_key] {
+            host.append_commit(&mut model, key, 1);
+            host.archive_tail().await;
+            sleep_seconds(100).await;
+        }
+        assert_eq!(store.list_objects("segments").await, []);
+        let copy_store = std::sync::Arc::new(store.objects.fork());
+        if has_failover {
+            host = cluster.fail_over(host).await;
+        }
+        host.append_commit(&mut model, &idle_key, 2);
+        host.archive_tail().await;
+        sleep_seconds(20).await;
+        for directory in ["layers", "segments"] {
+            for object in store.list_objects(directory).await {
+                copy_store
+                    .put(&object.location, store.read_object(&object.location).await.into())
+                    .await
+                    .unwrap();
+            }
+        }
+        let copy = TestCluster::new(copy_store, create_eager_config(30), 2).create_archive();
+        for _ in 0..2 {
+            assert!(has_no_problems(&copy, CopyOrder::Ascending).await, "has_failover={has_failover}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_has_no_history_beyond_its_state_if_a_log_is_created_during_it() {
     let (store, mut model) = (FaultyStore::new(1), Model::new(1));
     let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);

@@ -206,6 +206,22 @@ async fn owner_saves_a_copy_that_replaces_a_damaged_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_saves_a_copy_of_a_rolled_back_manifest_and_never_changes_that() {
+    let mut scenario = Scenario::start(SMALL_PAGE_COUNT).await;
+    let path = scenario.find_object("partitions").await;
+    let early_manifest = scenario.store.read_object(&path).await;
+    scenario.write_healthy_entity(2).await;
+    scenario.store.objects.put(&path, early_manifest.clone().into()).await.unwrap();
+    scenario.write_healthy_entity(1).await;
+    assert_eq!(scenario.store.read_object(&path).await, early_manifest);
+    let copy_path = scenario.find_object(&format!("manifest-copies/{path}")).await;
+    let copy = scenario.store.read_object(&copy_path).await;
+    scenario.store.objects.put(&path, copy.into()).await.unwrap();
+    scenario.write_healthy_entity(6).await;
+    scenario.assert_repaired().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn later_owner_saves_its_own_copy_of_a_damaged_manifest() {
     let mut scenario = Scenario::start(SMALL_PAGE_COUNT).await;
     let path = scenario.find_object("partitions").await;

@@ -58,6 +58,7 @@ impl<T> LogWriter<T> {
         let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
         let throttled_bytes = entity_bytes - if is_small { held_bytes.fragments } else { 0 };
         self.queue.push_record(
+            now,
             record,
             token,
             self.tail.get_last_index().next(),
@@ -72,7 +73,13 @@ impl<T> LogWriter<T> {
         tail_bytes + self.queue.get_queued_bytes()
     }
 
-    pub fn get_archive_lag(&self, now: Duration) -> Duration {
+    /// The age of the oldest commit that is not archived yet. It includes the commit's time in the queue.
+    pub fn get_oldest_commit_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.queue.find_oldest_append_time().unwrap_or(now))
+    }
+
+    /// The age of the oldest unarchived batch.
+    pub(super) fn get_archive_lag(&self, now: Duration) -> Duration {
         now.saturating_sub(self.tail.get_creation_time(self.tail.get_archived_index().next()).unwrap_or(now))
     }
 

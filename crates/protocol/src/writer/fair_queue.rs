@@ -1,6 +1,7 @@
 //! Deficit round robin over entities, and each entity's share of the unarchived bytes.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use crate::{Batch, BatchBuilder, BatchIndex, EntityKey, LogRecord};
 
@@ -15,7 +16,8 @@ const MAX_STARTED_BULK_RECORDS: usize = 8;
 #[derive(Clone, Debug)]
 struct Account<T> {
     key: EntityKey,
-    records: VecDeque<(LogRecord, T)>,
+    /// Each record with its token and the time of its append.
+    records: VecDeque<(LogRecord, T, Duration)>,
     /// How many bytes of the first record's deltas are already in batches.
     sent_bytes: usize,
     deficit_bytes: u64,
@@ -48,7 +50,7 @@ pub(super) struct FairQueue<T> {
     accounts: Vec<Account<T>>,
     free_account_indexes: Vec<usize>,
     /// Allocations of emptied record queues, for reuse.
-    spare_queues: Vec<VecDeque<(LogRecord, T)>>,
+    spare_queues: Vec<VecDeque<(LogRecord, T, Duration)>>,
     /// The accounts whose first record fits in one entry.
     small_round: VecDeque<usize>,
     /// The accounts whose first record is sent as fragments.
@@ -64,6 +66,8 @@ pub(super) struct FairQueue<T> {
     queued_bytes: u64,
     unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
     confirmed_charges: VecDeque<Charge>,
+    /// The earliest append time among the entries of an unarchived batch and of all later ones. Both fields ascend.
+    batch_append_times: VecDeque<(BatchIndex, Duration)>,
 }
 
 impl<T> FairQueue<T> {
@@ -86,6 +90,7 @@ impl<T> FairQueue<T> {
             queued_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
             confirmed_charges: VecDeque::new(),
+            batch_append_times: VecDeque::new(),
         }
     }
 
@@ -107,8 +112,29 @@ impl<T> FairQueue<T> {
         self.account_indexes.get(key).map(|&index| self.accounts[index].unarchived_bytes).unwrap_or_default()
     }
 
+    /// When the oldest record was appended that is queued, or has an entry in an unarchived batch.
+    pub fn find_oldest_append_time(&self) -> Option<Duration> {
+        let scheduled = self.small_round.iter().chain(&self.large_round).chain(&self.waiting_bulk_accounts);
+        let queued_times = scheduled.filter_map(|&index| Some(self.accounts[index].records.front()?.2));
+        queued_times.chain(self.batch_append_times.front().map(|&(_, time)| time)).min()
+    }
+
+    fn record_append_time(&mut self, batch_index: BatchIndex, append_time: Duration) {
+        while self.batch_append_times.pop_back_if(|(_, time)| *time >= append_time).is_some() {}
+        if self.batch_append_times.back().is_none_or(|&(index, _)| index < batch_index) {
+            self.batch_append_times.push_back((batch_index, append_time));
+        }
+    }
+
     /// The next batch has `batch_index`, and a budget of at least `budget_bytes`.
-    pub fn push_record(&mut self, record: LogRecord, token: T, batch_index: BatchIndex, budget_bytes: u64) {
+    pub fn push_record(
+        &mut self,
+        now: Duration,
+        record: LogRecord,
+        token: T,
+        batch_index: BatchIndex,
+        budget_bytes: u64,
+    ) {
         let bytes = self.compute_record_bytes(&record);
         let account_index = self.open_account(&record.key);
         let account = &mut self.accounts[account_index];
@@ -128,6 +154,7 @@ impl<T> FairQueue<T> {
         {
             self.builder.push_record(&record);
             self.encoded_bytes += bytes;
+            self.record_append_time(batch_index, now);
             return self
                 .unconfirmed_charges
                 .push_back((Charge { batch_index, account_index, bytes, is_fragment: false }, Some(token)));
@@ -135,7 +162,7 @@ impl<T> FairQueue<T> {
         if was_idle {
             account.records = self.spare_queues.pop().unwrap_or_default();
         }
-        account.records.push_back((record, token));
+        account.records.push_back((record, token, now));
         if was_idle {
             self.schedule_account(account_index);
         }
@@ -165,10 +192,10 @@ impl<T> FairQueue<T> {
     fn schedule_account(&mut self, account_index: usize) {
         let account = &mut self.accounts[account_index];
         match account.records.front() {
-            Some((record, _)) if record.deltas.len() <= self.fragment_bytes => {
+            Some((record, ..)) if record.deltas.len() <= self.fragment_bytes => {
                 return self.small_round.push_back(account_index);
             }
-            Some((record, _)) if account.sent_bytes == 0 && record.deltas.len() >= MIN_BULK_RECORD_BYTES => {
+            Some((record, ..)) if account.sent_bytes == 0 && record.deltas.len() >= MIN_BULK_RECORD_BYTES => {
                 self.waiting_bulk_accounts.push_back(account_index);
             }
             Some(_) => self.large_round.push_back(account_index),
@@ -206,7 +233,7 @@ impl<T> FairQueue<T> {
             && let Some(account_index) = self.small_round.pop_front()
         {
             let mut deficit_bytes = self.accounts[account_index].deficit_bytes + self.fragment_bytes as u64;
-            while let Some((record, _)) = self.accounts[account_index].records.front()
+            while let Some((record, ..)) = self.accounts[account_index].records.front()
                 && record.deltas.len() <= self.fragment_bytes
                 && compute_entry_bytes(&record.key, record.deltas.len()) <= deficit_bytes
             {
@@ -235,7 +262,8 @@ impl<T> FairQueue<T> {
 
     fn add_entry(&mut self, batch_index: BatchIndex, account_index: usize) -> u64 {
         let account = &mut self.accounts[account_index];
-        let (record, _) = account.records.front().expect("a scheduled account has a record");
+        let &(ref record, _, append_time) =
+            account.records.front().expect("a scheduled account has a record");
         let range = account.sent_bytes..record.deltas.len().min(account.sent_bytes + self.fragment_bytes);
         let is_fragment = record.deltas.len() > self.fragment_bytes;
         let is_last = range.end == record.deltas.len();
@@ -243,7 +271,8 @@ impl<T> FairQueue<T> {
         account.sent_bytes = if is_last { 0 } else { range.end };
         self.started_bulk_count -= usize::from(is_last && record.deltas.len() >= MIN_BULK_RECORD_BYTES);
         self.builder.push_fragment(record, range);
-        let token = account.records.pop_front_if(|_| is_last).map(|(_, token)| token);
+        let token = account.records.pop_front_if(|_| is_last).map(|(_, token, _)| token);
+        self.record_append_time(batch_index, append_time);
         self.unconfirmed_charges
             .push_back((Charge { batch_index, account_index, bytes, is_fragment }, token));
         bytes
@@ -271,6 +300,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn release_archived(&mut self, archived_index: BatchIndex) {
+        while self.batch_append_times.pop_front_if(|(index, _)| *index <= archived_index).is_some() {}
         while let Some(charge) =
             self.confirmed_charges.pop_front_if(|charge| charge.batch_index <= archived_index)
         {
@@ -288,9 +318,10 @@ impl<T> FairQueue<T> {
 
     /// Empties the queue, and returns the tokens of all unconfirmed records, each entity's in order.
     pub fn drain_tokens(&mut self) -> impl Iterator<Item = T> + use<T> {
-        let Self { unconfirmed_charges, accounts, .. } =
+        let Self { unconfirmed_charges, accounts, batch_append_times, .. } =
             std::mem::replace(self, Self::new(self.fragment_bytes));
-        let queued = accounts.into_iter().flat_map(|account| account.records).map(|(_, token)| token);
+        self.batch_append_times = batch_append_times;
+        let queued = accounts.into_iter().flat_map(|account| account.records).map(|(_, token, _)| token);
         unconfirmed_charges.into_iter().filter_map(|(_, token)| token).chain(queued)
     }
 }

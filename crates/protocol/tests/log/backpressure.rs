@@ -121,3 +121,17 @@ fn small_commit_is_throttled_only_for_a_backlog_of_small_commits() {
         assert_eq!(!append(100).is_zero(), is_throttled);
     }
 }
+
+#[test]
+fn the_age_of_a_commit_includes_its_time_in_the_queue() {
+    let config = LogWriterConfig { segment_kib: 256, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    let (start_time, index) = (harness.now, harness.try_append("large", 20 << 20).unwrap());
+    while harness.appends[index].outcome.is_none() {
+        assert_eq!(harness.writer.get_oldest_commit_age(harness.now), harness.now - start_time);
+        harness.run_for(ms(1));
+    }
+    assert!(harness.manifest.archived_index > BatchIndex(0), "no fragment was archived before the last");
+    harness.run_for(ms(20_000));
+    assert_eq!(harness.writer.get_oldest_commit_age(harness.now), ms(0));
+}

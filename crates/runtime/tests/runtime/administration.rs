@@ -459,3 +459,18 @@ async fn the_pages_of_a_failed_import_leave_an_entity_that_gets_no_call() {
     wait_for_unconfirmed(&host, 0).await;
     wait_until(async || read_archived_image(&host).await == image).await;
 }
+
+#[tokio::test]
+async fn an_export_survives_a_move_unless_the_entity_changes_afterwards() {
+    for is_deleted in [false, true] {
+        let mut host = start_host();
+        host.run_sql("Counter", "a", CREATE_LARGE_TABLE).await.unwrap();
+        let export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
+        host.fail_over();
+        if is_deleted {
+            host.execute_json(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+        }
+        let result = export.chunks.try_collect::<Vec<_>>().await.map(drop).map_err(|error| error.code);
+        assert_eq!(result, if is_deleted { Err(ErrorCode::Unavailable) } else { Ok(()) });
+    }
+}

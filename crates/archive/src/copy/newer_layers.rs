@@ -1,0 +1,87 @@
+//! Tells whether the segments that a copy lacks held commits of a partition.
+//!
+//! The log of an idle partition is pruned past its `replay_start` without any loss. A segment with one of its commits
+//! is pruned only after a checkpoint, so a lost commit shows in a layer that is newer than the copied manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::{DecodeError, EntityKey, LogId, SegmentReference, Sequence};
+
+use super::CONCURRENT_REQUESTS;
+use crate::Archive;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::decode_block;
+use crate::format::frame::take_frame;
+use crate::format::paths::format_segment_path;
+use crate::format::run::RunIndex;
+use crate::restore::reader::PartitionReader;
+use crate::restore::view::LogSource;
+
+/// The entity and the sequence of each piece in `frames`, which are blocks that an index may follow.
+fn list_commits(mut frames: &[u8]) -> Result<BTreeSet<(EntityKey, Sequence)>, DecodeError> {
+    let mut commits = BTreeSet::new();
+    while !frames.is_empty() {
+        let frame = take_frame(&mut frames)?;
+        match decode_block(frame) {
+            Err(_) if frames.is_empty() && RunIndex::decode(frame).is_ok() => {}
+            pieces => commits.extend(pieces?.into_iter().map(|piece| (piece.key, piece.metadata.sequence))),
+        }
+    }
+    Ok(commits)
+}
+
+impl Archive {
+    /// Fails if an entity of `leaf` has a later commit in one of `layer_paths`, but none of `segments` holds the
+    /// successor of the last commit that `leaf` reaches. Otherwise those layers only postdate the copy of the logs.
+    pub(super) async fn check_newer_layers(
+        &self,
+        leaf: &PartitionManifest,
+        layer_paths: &[&str],
+        segments: &BTreeMap<LogId, Vec<SegmentReference>>,
+    ) -> Result<()> {
+        let reader = PartitionReader::open(self, leaf, LogSource::ObjectStore).await?;
+        let mut missing_commits = BTreeSet::new();
+        for path in layer_paths {
+            let commits = list_commits(&self.get_object(path).await?);
+            for (key, sequence) in commits.map_err(|error| ArchiveError::from_damage(path, error))? {
+                let reached_sequence = reader.state.read().get_entity(&key).metadata.sequence;
+                if leaf.partition.contains(&key) && reached_sequence < sequence {
+                    missing_commits.insert((key, reached_sequence.next()));
+                }
+            }
+        }
+        let references =
+            segments.iter().flat_map(|(&log_id, log)| log.iter().map(move |entry| (log_id, entry)));
+        let mut reads = stream::iter(references.rev())
+            .map(|(log_id, segment)| self.read_segment_commits(leaf, log_id, segment))
+            .buffered(CONCURRENT_REQUESTS);
+        while let Some((key, sequence)) = missing_commits.first() {
+            let Some(commits) = reads.try_next().await? else {
+                let problem = format!("the copy lacks the segment with sequence {sequence} of {key}");
+                return Err(ArchiveError::from_damage(leaf.partition, problem));
+            };
+            missing_commits.retain(|commit| !commits.contains(commit));
+        }
+        Ok(())
+    }
+
+    /// The commits in `segment` of `leaf` and of its later owners and children.
+    async fn read_segment_commits(
+        &self,
+        leaf: &PartitionManifest,
+        log_id: LogId,
+        segment: &SegmentReference,
+    ) -> Result<BTreeSet<(EntityKey, Sequence)>> {
+        let (path, mut commits) = (format_segment_path(log_id, segment), BTreeSet::new());
+        for section in self.read_directory(log_id, segment).await? {
+            if section.header.partition.overlaps(&leaf.partition) && section.header.epoch >= leaf.epoch {
+                let blocks = self.get_object_range(&path, section.blocks).await?;
+                commits
+                    .extend(list_commits(&blocks).map_err(|error| ArchiveError::from_damage(&path, error))?);
+            }
+        }
+        Ok(commits)
+    }
+}
