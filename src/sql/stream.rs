@@ -160,16 +160,17 @@ impl Stream {
 
     /// Returns the response and the entity's sequence.
     async fn send_pipeline(&self, body: &Value) -> anyhow::Result<(PipelineResponse, u64)> {
-        let mut request =
-            self.client.build_request(Method::POST, &format!("{}/v3/pipeline", self.entity_path));
-        if let Some(timeout) = self.options.timeout {
-            request = request.header("pindb-timeout-ms", timeout.as_millis() as u64).timeout(2 * timeout);
-        }
-        if self.options.is_quorum_read {
-            request = request.header("pindb-read", "quorum");
-        }
-        let request = request.json(body);
-        let build_request = || request.try_clone().context("cannot build the request");
+        let path = format!("{}/v3/pipeline", self.entity_path);
+        let build_request = || {
+            let mut request = self.client.build_request(Method::POST, &path);
+            if let Some(timeout) = self.options.timeout {
+                request = request.header("pindb-timeout-ms", timeout.as_millis() as u64).timeout(2 * timeout);
+            }
+            if self.options.is_quorum_read {
+                request = request.header("pindb-read", "quorum");
+            }
+            anyhow::Ok(request.json(body))
+        };
         let response = self.client.send_until_accepted(build_request).await?;
         let sequence =
             response.headers().get("pindb-sequence").and_then(|value| value.to_str().ok()?.parse().ok());

@@ -44,10 +44,11 @@ class ScriptedNode:
     url: str
     calls: list[Call] = field(default_factory=list)
     route_table: object = None
+    location: object = None
     is_silent: bool = False
 
     def create_client(self, **options: Any) -> AsyncClient:
-        return AsyncClient(self.url, "token", attempt_timeout_seconds=60, **options)
+        return AsyncClient(self.url, "token", **{"attempt_timeout_seconds": 60, **options})
 
 
 def echo_arguments(call: Call) -> None:
@@ -74,8 +75,8 @@ async def start_node(handle_call: Handler, stream_limit: int = 1000) -> AsyncIte
             node.calls.append(call)
             handle_call(call)
         else:
-            has_table = node.route_table and call.headers[":path"].startswith("/v1/routes")
-            call.send_response(200 if has_table else 404, node.route_table)
+            body = node.route_table if call.headers[":path"].startswith("/v1/routes") else node.location
+            call.send_response(200 if body else 404, body)
 
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         connection = H2Connection(H2Configuration(client_side=False, header_encoding="ascii"))
@@ -213,3 +214,57 @@ async def test_the_retry_budget_bounds_the_attempts_of_failing_calls() -> None:
             isinstance(error, PindbError) for error in await asyncio.gather(*calls, return_exceptions=True)
         )
     assert 200 < len(node.calls) <= 200 + 100 + 20 + 20
+
+
+@run_in_event_loop
+async def test_a_lookup_leaves_an_isolated_site_that_has_every_configured_url() -> None:
+    async with (
+        start_node(lambda _: None) as owner,
+        start_node(lambda _: None) as standby,
+        start_node(echo_arguments) as successor,
+        AsyncClient([owner.url, standby.url], "token", attempt_timeout_seconds=60) as client,
+    ):
+        urls, partitions = [owner.url, standby.url, successor.url], [["0" * 16, 0, 1], ["f" * 16, 2, None]]
+        owner.route_table = standby.route_table = {"urls": urls, "partitions": partitions}
+        successor.location = {"url": successor.url, "partition": f"0-0-{'f' * 16}", "epoch": 2}
+        options = RequestOptions(timeout_seconds=600)
+        await client.get_entity("Flight", "a").call_with_options("hold", [], options)
+    assert len(successor.calls) == 1
+
+
+@pytest.mark.parametrize("fail_call", [lambda _: None, refuse_with(503)])
+@run_in_event_loop
+async def test_a_call_leaves_the_connection_to_an_isolated_node(fail_call: Handler) -> None:
+    def fail_on_first_connection(call: Call) -> None:
+        (fail_call if call.connection is node.calls[0].connection else echo_arguments)(call)
+
+    async with (
+        start_node(fail_on_first_connection) as node,
+        node.create_client(attempt_timeout_seconds=0.5) as client,
+    ):
+        assert await client.get_entity("Flight", "a").call("echo", 1) == [1]
+
+
+@run_in_event_loop
+async def test_further_copies_do_not_cancel_a_running_one() -> None:
+    def answer_second_attempt(_call: Call) -> None:
+        if len(node.calls) == 3:
+            echo_arguments(node.calls[1])
+
+    async with (
+        start_node(answer_second_attempt) as node,
+        node.create_client(attempt_timeout_seconds=0.1) as client,
+    ):
+        assert await client.get_entity("Flight", "a").read("echo", 1) == [1]
+
+
+@run_in_event_loop
+async def test_a_backlog_of_bodies_does_not_delay_another_entity() -> None:
+    async with (
+        start_node(lambda call: call.send_response(200, {"result": 7, "sequence": 1})) as node,
+        node.create_client(use_direct_routing=False) as client,
+    ):
+        await client.get_entity("Flight", "a").call("connect")
+        backlog = [client.get_entity("Flight", "a").call("upload", "x" * 30_000) for _ in range(100)]
+        await asyncio.gather(*backlog, client.get_entity("Flight", "b").call("small", 1))
+    assert [call.headers[":path"].split("/")[-1] for call in node.calls].index("small") < 20

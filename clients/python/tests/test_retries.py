@@ -30,6 +30,7 @@ class ScriptedNode:
     url: str
     entity: Entity
     requests: list[BaseHTTPRequestHandler]
+    get_paths: list[str]
 
 
 TRUNCATED = Reply(headers={"content-length": "1000"})
@@ -43,9 +44,11 @@ def fail_with(status: int, outcome: Outcome) -> Reply:
 def start_node(*replies: Reply, owner_url: str | None = None) -> Iterator[ScriptedNode]:
     """Start a node that sends ``replies`` in order, and then repeats the last."""
     requests: list[BaseHTTPRequestHandler] = []
+    get_paths: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            get_paths.append(self.path)
             self.send_response_only(200 if owner_url and self.path.endswith("/location") else 404)
             self.end_headers()
             partition = "default-0000000000000000-ffffffffffffffff"
@@ -68,7 +71,7 @@ def start_node(*replies: Reply, owner_url: str | None = None) -> Iterator[Script
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         url = f"http://127.0.0.1:{server.server_port}"
         with Client(url, "token") as client:
-            yield ScriptedNode(url, client.get_entity("Flight", "a/b ü?"), requests)
+            yield ScriptedNode(url, client.get_entity("Flight", "a/b ü?"), requests, get_paths)
         server.shutdown()
 
 
@@ -174,3 +177,9 @@ threading.Thread(target=lambda: (threading.main_thread().join(), print(entity.ca
     with start_node(Reply()) as node:
         command = [sys.executable, "-c", program, node.url.replace("127.0.0.1", "localhost")]
         assert subprocess.check_output(command) == b"7\n"
+
+
+def test_no_probe_precedes_a_copy_to_the_only_url() -> None:
+    with start_node(Reply(stalls=True), Reply()) as node:
+        assert node.entity.call("hold") == 7
+    assert node.get_paths.count("/healthz") == 1

@@ -131,7 +131,9 @@ impl Client {
 
     /// Starts an authenticated request for [`Client::send_request`], for bodies that are streamed.
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let node = self.shared.routes.read().select_configured_node();
+        let routes = self.shared.routes.read();
+        let probed_node = routes.probed_node.clone().filter(|node| node.is_usable());
+        let node = probed_node.unwrap_or_else(|| routes.select_configured_node());
         self.shared.network.http.request(method, format_url(&node.url, path))
     }
 
@@ -147,7 +149,8 @@ impl Client {
     }
 
     /// Like [`Client::send_request`], but builds and sends the request again after a transient failure that had
-    /// no effect, until [`ClientConfig::timeout`] has passed.
+    /// no effect, until [`ClientConfig::timeout`] has passed. `build_request` must call [`Client::build_request`], which
+    /// then selects a host that has just answered.
     pub async fn send_until_accepted<E: From<Error>>(
         &self,
         build_request: impl Fn() -> Result<RequestBuilder, E>,
@@ -155,6 +158,7 @@ impl Client {
         let config = self.get_config();
         let mut retries = Retries::new(config, Instant::now(), config.timeout, false);
         loop {
+            self.probe_configured_nodes().await;
             let error = match self.send_request(build_request()?).await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,

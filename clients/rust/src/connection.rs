@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use h2::{Ping, PingPong, Reason};
+use h2::{Ping, PingPong, Reason, SendStream};
 use http::{Request, Response};
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use crate::socket::{Activity, ByteStream, Socket};
@@ -30,6 +31,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Connection {
+    pub open_time: Instant,
     sender: SendRequest<Bytes>,
     activity: Arc<Mutex<Activity>>,
 }
@@ -65,7 +67,7 @@ pub(crate) async fn open_connection(
         result = ping_pong.ping(Ping::opaque()) => result?,
     };
     let monitor = Monitor { activity: activity.clone(), ping_pong, round_trip: start_time.elapsed() };
-    Ok((Connection { sender, activity }, Driver(connection), monitor))
+    Ok((Connection { open_time: Instant::now(), sender, activity }, Driver(connection), monitor))
 }
 
 /// Counts a request as open until it is dropped.
@@ -87,20 +89,51 @@ fn convert_stream_error(error: h2::Error) -> Error {
     if error.is_reset() { Error { code: STREAM_RESET_CODE.to_owned(), ..converted } } else { converted }
 }
 
+/// Holds `_permit` until the flow control windows have taken all of `body`, or the stream has ended.
+async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: OwnedSemaphorePermit) {
+    while !body.is_empty() {
+        stream.reserve_capacity(body.len());
+        if stream.capacity() == 0
+            && !matches!(poll_fn(|context| stream.poll_capacity(context)).await, Some(Ok(_)))
+        {
+            return;
+        }
+        let chunk = body.split_to(stream.capacity().min(body.len()));
+        if stream.send_data(chunk, body.is_empty()).is_err() {
+            return;
+        }
+    }
+}
+
 impl Connection {
     /// Fails with the outcome `not_applied` if the server has stopped accepting streams.
-    pub async fn send_request(mut self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+    pub async fn send_request(
+        mut self,
+        request: Request<Bytes>,
+        upload_permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Response<Bytes>, Error> {
         let ((head, body), start_time) = (request.into_parts(), Instant::now());
         self.activity.lock().record_request_start(start_time);
         let mut open_request = OpenRequest { activity: &self.activity, latency: None };
-        let (response, mut stream) = (self.sender)
+        let (mut response, mut stream) = (self.sender)
             .send_request(Request::from_parts(head, ()), body.is_empty())
             .map_err(|error| Error::from_transport(&error, true))?;
-        if !body.is_empty() {
-            // This fails only if the stream has ended, in which case `response` has the reason.
+        // Sending fails only if the stream has ended, in which case `response` has the reason.
+        let mut early_result = None;
+        if let Some(permit) = upload_permit {
+            tokio::select! {
+                biased;
+                () = Box::pin(upload_body(&mut stream, body, permit)) => {}
+                result = &mut response => early_result = Some(result),
+            }
+        } else if !body.is_empty() {
             _ = stream.send_data(body, true);
         }
-        let (head, mut body) = response.await.map_err(convert_stream_error)?.into_parts();
+        let result = match early_result {
+            Some(result) => result,
+            None => response.await,
+        };
+        let (head, mut body) = result.map_err(convert_stream_error)?.into_parts();
         let convert_error = |error| Error { outcome: Outcome::Unknown, ..convert_stream_error(error) };
         let mut bytes = body.data().await.transpose().map_err(convert_error)?.unwrap_or_default();
         if !body.is_end_stream() {

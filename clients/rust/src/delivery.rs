@@ -24,6 +24,8 @@ use crate::{Client, Entity, Error, ErrorKind, Outcome};
 /// The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
 const FIRST_LOOKUP_AGE: Duration = Duration::from_millis(500);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
+/// The standby learns of a failover first. After this age it may be isolated together with the owner.
+const MAX_STANDBY_LOOKUP_AGE: Duration = Duration::from_secs(2);
 
 type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
@@ -43,11 +45,23 @@ impl Attempt<'_> {
         self.send_time.get().is_some()
     }
 
+    /// Leaves the connection on which this attempt failed, if a TCP load balancer may have chosen its node.
+    fn replace_connection(&self) {
+        if let Some(&send_time) = self.send_time.get().filter(|_| self.node.is_configured && !self.is_direct)
+        {
+            self.node.replace_connection(send_time);
+        }
+    }
+
     /// Whether the attempt's node is silent, or has been replaced as the owner.
     fn is_stalled(&self, route: Option<&Route>) -> bool {
         let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
         !self.node.is_usable() || (self.is_direct && route.is_some_and(is_replaced))
     }
+}
+
+fn suggests_isolation(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout)
 }
 
 enum Event<'a> {
@@ -63,7 +77,7 @@ struct Delivery<'a> {
     routed_entity: Option<&'a Entity>,
     start_time: Instant,
     retries: Retries<'a>,
-    /// At most two: the oldest that still runs, and its latest copy.
+    /// The attempts that still run, oldest first. Only the last can be unsent.
     attempts: Vec<Attempt<'a>>,
     /// The wait for the backoff and the retry budget. No attempt starts during it.
     retry_wait: Option<BoxFuture<'a, ()>>,
@@ -111,7 +125,7 @@ impl Client {
                 .map_err(Error::invalid_response)
         });
         result.map_err(|error| {
-            delivery.cancel_attempts(0);
+            delivery.cancel_attempts(0, |_| true);
             // An earlier request with the caller's key may still be in transit, whatever this one has found.
             let outcome = if request.has_caller_key {
                 Outcome::Unknown
@@ -184,8 +198,7 @@ impl<'a> Delivery<'a> {
         let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
         // An overloaded owner is not avoided, since forwarding would spread its overload.
-        let failed_node = (self.last_failure.as_ref())
-            .filter(|(_, error)| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout));
+        let failed_node = self.last_failure.as_ref().filter(|(_, error)| suggests_isolation(error));
         let is_avoided = |node: &Arc<Node>| {
             self.has_attempt_on(node)
                 || failed_node.is_some_and(|(failed_node, _)| Arc::ptr_eq(failed_node, node))
@@ -212,13 +225,17 @@ impl<'a> Delivery<'a> {
 
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
         self.attempts.retain(Attempt::is_sent);
-        self.cancel_attempts(1);
+        // Any other attempt may be about to finish a long call.
+        self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
         let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
         let send_time = Arc::new(OnceLock::new());
         let response = Box::pin({
             let (node, send_time) = (node.clone(), send_time.clone());
             let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
-            async move { node.send_request(entity_hash, start_time..deadline, build_request, &send_time).await }
+            async move {
+                let (lifetime, body_bytes) = (start_time..deadline, request.body.len());
+                node.send_request(entity_hash, lifetime, body_bytes, build_request, &send_time).await
+            }
         });
         let is_direct = route.is_some_and(|route| route.is_owner(&node));
         self.attempts.push(Attempt { node, is_direct, is_overdue: false, send_time, response });
@@ -229,12 +246,14 @@ impl<'a> Delivery<'a> {
         self.copy_time = send_time.checked_add(self.attempt_timeout).unwrap_or(self.retries.deadline);
     }
 
-    /// Cancels all attempts but the first `kept_count`. One that was sent may still take effect.
-    fn cancel_attempts(&mut self, kept_count: usize) {
-        if self.attempts.iter().skip(kept_count).any(Attempt::is_sent) {
-            self.retries.outcome = Outcome::Unknown;
+    /// Cancels the selected attempts after the first `kept_count`. One that was sent may still take effect.
+    fn cancel_attempts(&mut self, kept_count: usize, is_selected: impl Fn(&Attempt<'a>) -> bool) {
+        let start_index = kept_count.min(self.attempts.len());
+        for attempt in self.attempts.extract_if(start_index.., |attempt| is_selected(attempt)) {
+            if attempt.is_sent() {
+                self.retries.outcome = Outcome::Unknown;
+            }
         }
-        self.attempts.truncate(kept_count);
     }
 
     /// Returns the body of a successful response, the request's final error, or `None` if the request goes on.
@@ -256,6 +275,9 @@ impl<'a> Delivery<'a> {
         });
         match result {
             Err(error) if error.kind.is_transient() => {
+                if suggests_isolation(&error) {
+                    attempt.replace_connection();
+                }
                 self.handle_failure(attempt.node, error).map(|()| None)
             }
             result => {
@@ -304,7 +326,8 @@ impl<'a> Delivery<'a> {
         }
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
-            self.routed_entity.inspect(|entity| entity.look_for_successor());
+            let prefers_standby = now - self.start_time < MAX_STANDBY_LOOKUP_AGE;
+            self.routed_entity.inspect(|entity| entity.look_for_successor(prefers_standby));
         }
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);
@@ -320,7 +343,12 @@ impl<'a> Delivery<'a> {
             return self.schedule_copy(send_time);
         }
         attempt.is_overdue = true;
-        attempt.node.record_timeout();
+        attempt.replace_connection();
+        // The probe would hold back every call to the only usable URL, although that may be a load balancer.
+        if self.shared.routes.read().find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some()
+        {
+            attempt.node.record_timeout();
+        }
         if self.request.is_repeatable
             && self.retry_wait.is_none()
             && self.shared.retry_budget.try_take_token()

@@ -20,6 +20,7 @@ mod entity;
 mod error;
 mod network;
 mod node;
+mod readiness;
 mod request;
 mod retries;
 mod route_discovery;

@@ -27,6 +27,10 @@ const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// Applies until the server has sent its limit. HTTP/2 recommends that servers allow at least this many.
 const INITIAL_STREAM_LIMIT: usize = 100;
 const MAX_HTTP1_CONNECTIONS: usize = 4096;
+/// Failed attempts replace a connection at most this often.
+const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// Bodies up to this size need no upload permit, since those of all of an entity's streams fit a connection's window.
+const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 enum Transport {
@@ -143,6 +147,18 @@ impl Node {
         }
     }
 
+    /// Lets the open requests finish, and sends further ones on a new HTTP/2 connection, unless the present one has
+    /// opened after `send_time`.
+    pub fn replace_connection(&self, send_time: Instant) {
+        let transport = self.state.borrow().get_transport();
+        if let Some((Transport::Http2(connection), generation)) = transport
+            && connection.open_time <= send_time
+            && connection.open_time.elapsed() >= MIN_CONNECTION_AGE
+        {
+            self.update_state(generation, State::close_link);
+        }
+    }
+
     /// The error of a request that was not sent because of this node's failure.
     pub fn create_connection_error(&self) -> Error {
         let state = self.state.borrow();
@@ -157,10 +173,15 @@ impl Node {
         self: &Arc<Self>,
         entity_hash: u64,
         lifetime: Range<Instant>,
+        body_bytes: usize,
         build_request: impl FnOnce(Instant) -> Request<Bytes>,
         send_time: &OnceLock<Instant>,
     ) -> Result<Response<Bytes>, Error> {
         let mut permit = self.queue.acquire_permit(entity_hash, lifetime).await;
+        let upload_permit = match body_bytes > MAX_SMALL_BODY_BYTES {
+            true => Some(Box::pin(permit.acquire_upload_permit()).await),
+            false => None,
+        };
         let open_transport = self.state.borrow().get_transport();
         let (transport, generation) = match open_transport {
             Some(transport) => transport,
@@ -169,8 +190,11 @@ impl Node {
         let mut request = build_request(*send_time.get_or_init(Instant::now));
         *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
         let result = match transport {
-            Transport::Http2(connection) => connection.send_request(request).await,
-            Transport::Http1 => Box::pin(self.send_over_http1(request)).await,
+            Transport::Http2(connection) => connection.send_request(request, upload_permit).await,
+            Transport::Http1 => {
+                drop(upload_permit);
+                Box::pin(self.send_over_http1(request)).await
+            }
         };
         match &result {
             Ok(response) => {

@@ -110,12 +110,14 @@ impl Entity {
     }
 
     /// Asks a node other than the owner whether the entity has a new one.
-    pub(crate) fn look_for_successor(&self) {
+    pub(crate) fn look_for_successor(&self, prefers_standby: bool) {
         self.start_lookup(|routes| {
             let route = routes.get_route(Some(&self.key))?;
-            // The standby learns of a failover first, but it can be cut off together with the owner.
-            let preferred_route = Some(route).filter(|_| rand::random_ratio(3, 4));
-            routes.find_usable_node(preferred_route, |node| route.is_owner(node))
+            let is_owner = |node: &Arc<Node>| route.is_owner(node);
+            // The standby and all configured nodes can be isolated together with the owner.
+            let is_random = !prefers_standby || route.standby.is_none() || rand::random_ratio(1, 4);
+            let random_node = is_random.then(|| routes.find_random_node(is_owner)).flatten();
+            random_node.or_else(|| routes.find_usable_node(Some(route), is_owner))
         });
     }
 
@@ -136,7 +138,7 @@ impl Entity {
         let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
         let send_time = Default::default();
         let lifetime = Instant::now()..Instant::now() + LOOKUP_TIMEOUT;
-        let response = node.send_request(NO_ENTITY_HASH, lifetime, build_request, &send_time);
+        let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &send_time);
         serde_json::from_slice(tokio::time::timeout_at(deadline, response).await.ok()?.ok()?.body()).ok()
     }
 

@@ -72,10 +72,16 @@ impl RouteTable {
 
     /// Replaces all routes, unless `routes` is missing, empty or out of order.
     pub fn finish_load(&mut self, routes: Option<Vec<Route>>) {
-        if let Some(routes) = routes
+        if let Some(mut routes) = routes
             && routes.first().is_some_and(|route| route.first_hash == 0)
             && routes.is_sorted_by_key(|route| route.first_hash)
         {
+            // A route without an owner keeps its nodes, since the table may come from an isolated node.
+            for route in routes.iter_mut().filter(|route| route.owner.is_none()) {
+                let previous = self.get_route(route.first_hash);
+                route.owner = previous.owner.clone();
+                route.standby = route.standby.take().or_else(|| previous.standby.clone());
+            }
             self.routes = routes;
         }
         self.is_initialized = true;

@@ -41,6 +41,8 @@ pub(crate) struct Routes {
     configured_nodes: Vec<Arc<Node>>,
     nodes: HashMap<Uri, Arc<Node>>,
     tables: FxHashMap<Option<Arc<str>>, RouteTable>,
+    /// The configured node that the latest readiness probe selected, for requests with streamed bodies.
+    pub probed_node: Option<Arc<Node>>,
 }
 
 impl Routes {
@@ -52,6 +54,7 @@ impl Routes {
             configured_nodes: nodes.values().cloned().collect(),
             nodes,
             tables: FxHashMap::default(),
+            probed_node: None,
         }
     }
 
@@ -110,29 +113,27 @@ impl Routes {
             is_usable && !is_excluded(node)
         };
         let mut route_nodes = route.into_iter().flat_map(|route| route.owner.iter().chain(&route.standby));
-        let find_other_node = || {
-            let nodes = self.nodes.values().take_while(|_| !self.network.is_direct_access_failing());
-            nodes
-                .filter(|node| node.is_usable() && !is_excluded(node))
-                .take(MAX_FALLBACK_NODES)
-                .choose(&mut rand::rng())
-        };
-        route_nodes
-            .find(check_node)
-            .or_else(|| self.iter_configured_nodes().find(check_node))
-            .or_else(find_other_node)
-            .cloned()
+        let node = route_nodes.find(check_node).or_else(|| self.iter_configured_nodes().find(check_node));
+        node.cloned().or_else(|| self.find_random_node(&is_excluded))
+    }
+
+    /// Returns any usable node that `is_excluded` does not name, unless only the configured ones are reachable.
+    pub fn find_random_node(&self, is_excluded: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
+        let nodes = self.nodes.values().take_while(|_| !self.network.is_direct_access_failing());
+        let nodes = nodes.filter(|node| node.is_usable() && !is_excluded(node));
+        nodes.take(MAX_FALLBACK_NODES).choose(&mut rand::rng()).cloned()
+    }
+
+    /// The configured nodes in random rotation, with those that have failed last.
+    pub fn list_configured_nodes(&self) -> Vec<Arc<Node>> {
+        let mut nodes = Vec::from_iter(self.iter_configured_nodes().cloned());
+        nodes.sort_by_cached_key(|node| node.get_failure_time());
+        nodes
     }
 
     /// Returns a random configured node that has not failed, or else the one that failed longest ago.
     pub fn select_configured_node(&self) -> Arc<Node> {
-        let mut oldest_failure: Option<(_, &Arc<Node>)> = None;
-        for node in self.iter_configured_nodes() {
-            let Some(time) = node.get_failure_time() else { return node.clone() };
-            oldest_failure =
-                oldest_failure.filter(|(oldest_time, _)| *oldest_time < time).or(Some((time, node)));
-        }
-        oldest_failure.expect("configured_nodes is not empty").1.clone()
+        self.list_configured_nodes().swap_remove(0)
     }
 }
 

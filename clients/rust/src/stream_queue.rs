@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 /// A slower response suggests that the server's queue is at least half full.
@@ -16,6 +17,9 @@ const WINDOW_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Orders the waiting entities: by their open streams, then by the time of their last turn. The last field is the entity's hash.
 type Turn = (usize, u64, u64);
+
+/// h2 gives a connection's flow control window to bodies in their order of arrival, so another entity waits for these.
+const MAX_UPLOADS_PER_ENTITY: usize = 4;
 
 /// A window shrinks by one per refusal, so it settles where the server refuses about one call in 33.
 fn compute_window_growth(latency: Duration, remaining_time: Duration) -> f64 {
@@ -43,6 +47,7 @@ struct EntityQueue {
     waiters: VecDeque<Waiter>,
     /// The entity's element of `State::turns`.
     turn: Option<Turn>,
+    upload_permits: Option<Arc<Semaphore>>,
 }
 
 impl EntityQueue {
@@ -172,6 +177,19 @@ impl StreamQueue {
             }
             (permit.grant, permit.grant_time) = (None, Instant::now());
         }
+        permit
+    }
+}
+
+impl StreamPermit<'_> {
+    /// Waits until the entity may hand another large body to the connection.
+    pub async fn acquire_upload_permit(&mut self) -> OwnedSemaphorePermit {
+        let create_permits = || Arc::new(Semaphore::new(MAX_UPLOADS_PER_ENTITY));
+        let permits = (self.queue.0.lock()).update_entity(self.entity_hash, |entity| {
+            entity.upload_permits.get_or_insert_with(create_permits).clone()
+        });
+        let permit = permits.acquire_owned().await.expect("the semaphore is never closed");
+        self.grant_time = Instant::now();
         permit
     }
 }

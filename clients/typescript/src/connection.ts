@@ -16,6 +16,8 @@ export interface Connection {
   sendRequest(request: Request, remainingMs: number, handleResult: ResultHandler): () => void;
   /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
   recordTimeout?(): void;
+  /** Lets the open requests finish, and sends further ones on a new connection. */
+  drain?(): void;
 }
 
 export interface ConnectionListener {

@@ -15,10 +15,16 @@ const MAX_TABLE_WAIT_MS = 1000;
 /** The age at which a request first asks whether its owner has been replaced. No failover ends sooner. */
 const FIRST_LOOKUP_AGE_MS = 500;
 const MIN_LOOKUP_INTERVAL_MS = 250;
+/** The standby learns of a failover first. After this age it may be isolated together with the owner. */
+const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
 
 /** Whether the attempt's node is silent, or has been replaced as the owner. */
 function isStalled({ node, isDirect }: Attempt, route: Route | undefined): boolean {
   return !node.isUsable || (isDirect && route?.owner !== undefined && route.owner !== node);
+}
+
+function suggestsIsolation(error: PindbError | undefined): boolean {
+  return error?.kind === "unavailable" || error?.kind === "timeout";
 }
 
 export class Delivery {
@@ -41,7 +47,7 @@ export class Delivery {
   /** When the latest attempt becomes overdue, if it was sent at once. */
   #copyTime = Infinity;
   #timer: Timer | undefined;
-  /** At most two: the oldest that still runs, and its latest copy. */
+  /** The attempts that still run, oldest first. Only the last can be unsent. */
   readonly #attempts: Attempt[] = [];
   #attemptTimeoutMs: number;
   #backoffMs = INITIAL_BACKOFF_MS;
@@ -116,8 +122,7 @@ export class Delivery {
     const { routes } = this.#transport;
     const route = this.#findRoute();
     // An overloaded owner is not avoided, since forwarding would spread its overload.
-    const kind = this.#lastFailure?.error.kind;
-    const failedNode = kind === "unavailable" || kind === "timeout" ? this.#lastFailure?.node : undefined;
+    const failedNode = suggestsIsolation(this.#lastFailure?.error) ? this.#lastFailure?.node : undefined;
     const node =
       routes.findUsableNode(route, (node) => node === failedNode || this.#hasAttemptOn(node)) ??
       routes.findUsableNode(route) ??
@@ -139,7 +144,8 @@ export class Delivery {
   }
 
   #startAttempt(node: Node, route: Route | undefined): void {
-    this.#cancelAttempts(this.#attempts[0]?.isSent ? 1 : 0);
+    // Any other attempt may be about to finish a long call.
+    this.#cancelAttempts((attempt, index) => !attempt.isSent || (index > 0 && isStalled(attempt, route)));
     const attempt: Attempt = new Attempt(node, this.#request, (result) =>
       this.#handleResult(attempt, result),
     );
@@ -148,10 +154,11 @@ export class Delivery {
     this.#copyTime = (attempt.sendTime ?? performance.now()) + this.#attemptTimeoutMs;
   }
 
-  /** Cancels all attempts but the first `keptCount`. One that was sent may still take effect. */
-  #cancelAttempts(keptCount: number): void {
-    if (this.#attempts.length <= keptCount) return;
-    for (const attempt of this.#attempts.splice(keptCount)) {
+  /** An attempt that was sent may still take effect. */
+  #cancelAttempts(isSelected: (attempt: Attempt, index: number) => boolean): void {
+    for (let index = this.#attempts.length - 1; index >= 0; index--) {
+      if (!isSelected(this.#attempts[index], index)) continue;
+      const [attempt] = this.#attempts.splice(index, 1);
       this.#isOutcomeUnknown ||= attempt.isSent;
       attempt.cancel();
     }
@@ -167,6 +174,7 @@ export class Delivery {
       bodyOrError = result.status >= 200 && result.status < 300 ? result.body : decodeError(result);
     }
     if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
+      if (suggestsIsolation(bodyOrError)) attempt.node.replaceConnection(attempt);
       this.#handleFailure(attempt.node, bodyOrError);
       this.#bypassStalledAttempts();
       return this.#scheduleTimer(performance.now());
@@ -200,7 +208,9 @@ export class Delivery {
       if (now >= this.#resumeTime) this.#resumeSending();
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
-        if (this.#table) this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target);
+        const prefersStandby = now - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
+        if (this.#table)
+          this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target, prefersStandby);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
       this.#bypassStalledAttempts();
@@ -231,7 +241,10 @@ export class Delivery {
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
     attempt.isOverdue = true;
-    attempt.node.recordTimeout();
+    attempt.node.replaceConnection(attempt);
+    // The probe would hold back every call to the only usable URL, although that may be a load balancer.
+    if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))
+      attempt.node.recordTimeout();
     if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();
@@ -260,7 +273,7 @@ export class Delivery {
     this.#state = "ended";
     clearTimeout(this.#timer);
     this.#cancelRetry();
-    this.#cancelAttempts(0);
+    this.#cancelAttempts(() => true);
     const lastDelivery = this.#transport.deliveries.pop();
     if (lastDelivery && lastDelivery !== this) {
       lastDelivery.#index = this.#index;

@@ -41,6 +41,7 @@ const EMPTY_BUFFER: Buffer = Buffer.alloc(0);
 
 interface Stream {
   id: number;
+  entityPath: string;
   /** Absent once the stream has ended. */
   handleResult: ResultHandler | undefined;
   unsentBody: Buffer;
@@ -66,8 +67,8 @@ class Http2Connection implements Connection {
   readonly #encoder: HeaderEncoder;
   readonly #decoder = new HeaderDecoder();
   readonly #streams = new Map<number, Stream>();
-  /** The streams whose body waits for a flow control window. */
-  readonly #blockedStreams = new Set<Stream>();
+  /** The streams whose body waits for a flow control window, by entity in the order of their turns. No set is empty. */
+  readonly #blockedStreams = new Map<string, Set<Stream>>();
   #state: "connecting" | "awaiting_settings" | "open" | "draining" | "closed" = "connecting";
   #nextStreamId = 1;
   #sendWindow = DEFAULT_WINDOW_BYTES;
@@ -115,6 +116,7 @@ class Http2Connection implements Connection {
     const body = request.body ? Buffer.from(request.body) : EMPTY_BUFFER;
     const stream: Stream = {
       id,
+      entityPath: request.target.path,
       handleResult,
       unsentBody: body,
       windowOffset: 0,
@@ -129,7 +131,7 @@ class Http2Connection implements Connection {
     );
     this.#sendBody(stream);
     this.#nextStreamId += 2;
-    if (this.#nextStreamId > MAX_STREAM_ID) this.#drain();
+    if (this.#nextStreamId > MAX_STREAM_ID) this.drain();
     return () => this.#removeStream(stream, true);
   }
 
@@ -154,7 +156,7 @@ class Http2Connection implements Connection {
     for (let body = stream.unsentBody; body.length > 0; body = stream.unsentBody) {
       const streamWindow = this.#initialStreamWindow + stream.windowOffset;
       const length = Math.min(body.length, MAX_PAYLOAD_BYTES, this.#sendWindow, streamWindow);
-      if (length <= 0) return void this.#blockedStreams.add(stream);
+      if (length <= 0) return this.#blockStream(stream);
       const isLast = length === body.length;
       const payload = isLast ? body : body.subarray(0, length);
       this.#writer.writeFrame(FrameType.DATA, isLast ? Flag.END_STREAM : 0, stream.id, payload);
@@ -164,13 +166,28 @@ class Http2Connection implements Connection {
     }
   }
 
-  /** A stream that blocks again moves to the end, so that a large body does not starve the others. */
+  #blockStream(stream: Stream): void {
+    const streams = this.#blockedStreams.get(stream.entityPath) ?? new Set();
+    this.#blockedStreams.set(stream.entityPath, streams.add(stream));
+  }
+
+  #unblockStream(stream: Stream): void {
+    const streams = this.#blockedStreams.get(stream.entityPath);
+    if (streams?.delete(stream) && streams.size === 0) this.#blockedStreams.delete(stream.entityPath);
+  }
+
+  /** Entities take turns, so that neither a large body nor a backlog starves the others. */
   #resumeBlockedStreams(): void {
-    let remainingCount = this.#blockedStreams.size;
-    for (const stream of this.#blockedStreams) {
-      if (remainingCount-- === 0 || this.#sendWindow === 0) return;
-      this.#blockedStreams.delete(stream);
+    // A stream that blocks again moves to the end of its entity's set, and gets no further turn here.
+    const turns = Array.from(this.#blockedStreams.values(), (streams) => ({ streams, count: streams.size }));
+    for (const { streams, count } of turns) {
+      if (this.#sendWindow === 0) return;
+      const [stream] = streams;
+      streams.delete(stream);
+      this.#blockedStreams.delete(stream.entityPath);
+      if (streams.size > 0) this.#blockedStreams.set(stream.entityPath, streams);
       this.#sendBody(stream);
+      if (count > 1) turns.push({ streams, count: count - 1 });
     }
   }
 
@@ -262,7 +279,7 @@ class Http2Connection implements Connection {
   }
 
   #handleGoaway(lastStreamId: number, code: number): void {
-    this.#drain();
+    this.drain();
     const cause = new Error(`the server sent GOAWAY with code ${code}`);
     for (const stream of this.#streams.values())
       if (stream.id > lastStreamId) this.#failStream(stream, cause, true);
@@ -293,7 +310,7 @@ class Http2Connection implements Connection {
     // A discarded table of the map can refer to the stream until the next major garbage collection.
     stream.handleResult = stream.headers = undefined;
     stream.chunks = [];
-    if (stream.unsentBody.length > 0) this.#blockedStreams.delete(stream);
+    if (stream.unsentBody.length > 0) this.#unblockStream(stream);
     if (needsReset)
       this.#writer.writeFrame(FrameType.RST_STREAM, 0, stream.id, encodeUint32(ResetCode.CANCEL));
     if (this.#state === "draining" && this.#streams.size === 0) this.#close();
@@ -317,7 +334,7 @@ class Http2Connection implements Connection {
       return this.#listener.onClose(new Error(`the handshake took over ${CONNECT_TIMEOUT_MS} ms`));
     }
     if (this.#state !== "open") return;
-    if (this.#liveness === "silent") return this.#drain();
+    if (this.#liveness === "silent") return this.drain();
     if (this.#liveness === "pinged") {
       this.#liveness = "silent";
       this.#scheduleCheck(MAX_SILENCE_MS);
@@ -326,7 +343,7 @@ class Http2Connection implements Connection {
     const isIdle = this.#streams.size === 0;
     const remainingMs = this.#activityTime + (isIdle ? IDLE_TIMEOUT_MS : PING_DELAY_MS) - performance.now();
     if (remainingMs > 0) return this.#scheduleCheck(remainingMs);
-    if (isIdle) return this.#drain();
+    if (isIdle) return this.drain();
     this.#liveness = "pinged";
     this.#writer.writeFrame(FrameType.PING, 0, 0, Buffer.alloc(8));
     // The timeout starts after the write.
@@ -336,7 +353,7 @@ class Http2Connection implements Connection {
   }
 
   /** Accepts no more requests, and closes the socket when the open streams have ended. */
-  #drain(): void {
+  drain(): void {
     if (this.#state !== "open") return;
     this.#state = "draining";
     this.#listener.onClose();

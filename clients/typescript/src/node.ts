@@ -9,6 +9,8 @@ const MIN_RECONNECT_INTERVAL_MS = 100;
 const MAX_RECONNECT_INTERVAL_MS = 5000;
 /** The interval between connections to nodes from the routes while none of them is reachable. */
 const PROBE_INTERVAL_MS = 100;
+/** Failed attempts replace a connection at most this often. */
+const MIN_CONNECTION_AGE_MS = 1000;
 
 /** The state that a client's nodes share. */
 export interface Network {
@@ -78,6 +80,7 @@ interface Link {
   connection?: Connection;
   handshakeTimer?: Timer;
   hasSent: boolean;
+  startTime: number;
 }
 
 export class Node {
@@ -116,6 +119,13 @@ export class Node {
     this.startConnection();
   }
 
+  /** Leaves the connection on which `attempt` failed, if a TCP load balancer may have chosen its node. */
+  replaceConnection({ isDirect, sendTime }: Attempt): void {
+    if (!this.isConfigured || isDirect || sendTime === undefined || !this.#link) return;
+    if (this.#link.startTime <= Math.min(sendTime, performance.now() - MIN_CONNECTION_AGE_MS))
+      this.#link.connection?.drain?.();
+  }
+
   recordTimeout(): void {
     this.#link?.connection?.recordTimeout?.();
   }
@@ -132,7 +142,7 @@ export class Node {
   /** Connects unless a connection is opening or open. */
   startConnection(): void {
     if (this.#link) return;
-    const link: Link = (this.#link = { hasSent: false });
+    const link: Link = (this.#link = { hasSent: false, startTime: performance.now() });
     const onSilent = (): void => {
       if (this.#link === link) this.#recordFailure("the server does not respond");
     };

@@ -63,11 +63,13 @@ export class RouteDiscovery {
   }
 
   /** Asks a node other than the owner whether `target` has a new one. */
-  lookForSuccessor(table: RouteTable, target: Target): void {
+  lookForSuccessor(table: RouteTable, target: Target, prefersStandby: boolean): void {
     this.#startLookup(table, target, (route) => {
-      // The standby learns of a failover first, but it can be isolated together with the owner.
-      const preferredRoute = Math.random() < 0.75 ? route : undefined;
-      return this.#transport.routes.findUsableNode(preferredRoute, (node) => node === route.owner);
+      const { routes } = this.#transport;
+      const isOwner = (node: Node): boolean => node === route.owner;
+      // The standby and all configured nodes can be isolated together with the owner.
+      const isRandom = !prefersStandby || !route.standby || Math.random() < 0.25;
+      return (isRandom ? routes.findAnyNode(isOwner) : undefined) ?? routes.findUsableNode(route, isOwner);
     });
   }
 

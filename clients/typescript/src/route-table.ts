@@ -32,7 +32,14 @@ export class RouteTable {
 
   /** Replaces all routes, unless `routes` does not start at the first hash. */
   replaceRoutes(routes: Route[]): void {
-    if (routes[0]?.firstHash === MIN_HASH) this.routes = routes;
+    if (routes[0]?.firstHash !== MIN_HASH) return;
+    // A route without an owner keeps its nodes, since the table may come from an isolated node.
+    for (const route of routes.filter(({ owner }) => !owner)) {
+      const previous = this.getRoute(route.firstHash);
+      route.owner = previous.owner;
+      route.standby ??= previous.standby;
+    }
+    this.routes = routes;
   }
 
   /** Replaces the hashes from `route.firstHash` to `lastHash`, unless their route has a later epoch. */

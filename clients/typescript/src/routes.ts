@@ -71,16 +71,19 @@ export class Routes {
    * any other. It reconnects in the background to the unusable nodes that it would have preferred.
    */
   findUsableNode(route: Route | undefined, isExcluded?: (node: Node) => boolean): Node | undefined {
-    const isEligible = (node: Node): boolean => node.isUsable && !isExcluded?.(node);
     const checkNode = (node: Node): boolean => {
       if (!node.isUsable) node.reconnectIfDue();
-      return isEligible(node);
+      return node.isUsable && !isExcluded?.(node);
     };
     if (route?.owner && checkNode(route.owner)) return route.owner;
     if (route?.standby && checkNode(route.standby)) return route.standby;
-    const configuredNode = findRandomNode(this.#configuredNodes, checkNode);
-    if (configuredNode || this.#network.directAccess === "failing") return configuredNode;
-    return findRandomNode([...this.#nodes.values()], isEligible);
+    return findRandomNode(this.#configuredNodes, checkNode) ?? this.findAnyNode(isExcluded);
+  }
+
+  /** Returns a random usable node, unless only the configured ones are reachable. */
+  findAnyNode(isExcluded?: (node: Node) => boolean): Node | undefined {
+    if (this.#network.directAccess === "failing") return undefined;
+    return findRandomNode([...this.#nodes.values()], (node) => node.isUsable && !isExcluded?.(node));
   }
 
   /** Returns the configured node that failed longest ago. */

@@ -27,6 +27,7 @@ interface ScriptedNode {
   url: string;
   calls: IncomingHttpHeaders[];
   routeTable?: object;
+  location?: object;
   /** While this is set, nothing that the server sends reaches the client. */
   isSilent: boolean;
 }
@@ -37,6 +38,8 @@ function respond(stream: ServerHttp2Stream, status: number, body: object): void 
 }
 
 const succeed = (stream: ServerHttp2Stream): void => respond(stream, 200, { result: 7, sequence: 1 });
+
+const ignoreCall: Handler = () => undefined;
 
 function refuseWith(status: number, fields: object = {}): Handler {
   return (stream) =>
@@ -56,8 +59,8 @@ async function startNode(
   const server = createServer(options).on("stream", (stream, headers) => {
     stream.on("error", () => stream.destroy());
     if (headers[":method"] === "POST") return node.calls.push(headers) && handleCall(stream, headers);
-    const routeTable = headers[":path"]?.startsWith("/v1/routes") && node.routeTable;
-    respond(stream, routeTable ? 200 : 404, routeTable || {});
+    const body = headers[":path"]?.startsWith("/v1/routes") ? node.routeTable : node.location;
+    respond(stream, body ? 200 : 404, body ?? {});
   });
   const port = await listenOnFreePort(server);
   const sockets: Socket[] = [];
@@ -211,4 +214,54 @@ test("a repaired route replaces its part of a split partition", () => {
     hashes.map((hash) => table.getRoute(hash).epoch),
     [0, 2, 2, 0],
   );
+});
+
+test("a lookup leaves an isolated site that has every configured URL", async (context) => {
+  const nodes = await Promise.all(
+    [ignoreCall, ignoreCall, succeed].map((handler) => startNode(context, handler)),
+  );
+  const [owner, standby, successor] = nodes;
+  const urls = nodes.map(({ url }) => url);
+  const partitions = [
+    ["0".repeat(16), 0, 1],
+    ["f".repeat(16), 2, null],
+  ];
+  owner.routeTable = standby.routeTable = { urls, partitions };
+  successor.location = { url: successor.url, partition: `0-${"0".repeat(16)}-${"f".repeat(16)}`, epoch: 2 };
+  const client = createClient(owner, { urls: urls.slice(0, 2), timeoutMs: 600_000 });
+  assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
+});
+
+test("a call leaves the connection to an isolated node", async (context) => {
+  for (const failCall of [ignoreCall, refuseWith(503)]) {
+    let firstSession: ServerHttp2Stream["session"];
+    const node = await startNode(context, (stream, headers) =>
+      stream.session === (firstSession ??= stream.session) ? failCall(stream, headers) : succeed(stream),
+    );
+    assert.equal(
+      await createClient(node, { attemptTimeoutMs: 500 }).getEntity("Flight", "a").call("hold"),
+      7,
+    );
+  }
+});
+
+test("further copies do not cancel a running one", async (context) => {
+  const streams: ServerHttp2Stream[] = [];
+  const node = await startNode(context, (stream) => streams.push(stream) === 3 && succeed(streams[1]));
+  assert.equal(await createClient(node, { attemptTimeoutMs: 100 }).getEntity("Flight", "a").read("get"), 7);
+});
+
+test("a backlog of bodies does not delay another entity", async (context) => {
+  const completedPaths: unknown[] = [];
+  const node = await startNode(context, async (stream, headers) => {
+    await text(stream);
+    completedPaths.push(headers[":path"]);
+    succeed(stream);
+  });
+  const client = createClient(node, { useDirectRouting: false });
+  const entity = client.getEntity("Flight", "a");
+  await entity.call("connect");
+  const backlog = Array.from({ length: 100 }, () => entity.call("upload", "x".repeat(30_000)));
+  await Promise.all([...backlog, client.getEntity("Flight", "b").call("small", 1)]);
+  assert.ok(completedPaths.indexOf("/v1/entities/Flight/b/call/small") < 20);
 });

@@ -184,3 +184,15 @@ test("a large text or blob is decoded in a small heap", () => {
   const options = ["--max-old-space-size=256", "--import=tsx", "--input-type=module", "--eval", program];
   assert.equal(Number(execFileSync(process.execPath, options)), 28e6);
 });
+
+test("no probe precedes a copy to the only URL", async (context) => {
+  const { url } = await startNode(context, stall, succeed);
+  let probeCount = 0;
+  const countProbes: typeof fetch = (input, init) => {
+    if (input === `${url}/v1/`) probeCount++;
+    return fetch(input, init);
+  };
+  const client = new Client({ urls: url, token: "token", fetch: countProbes, attemptTimeoutMs: 100 });
+  assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
+  assert.equal(probeCount, 1);
+});

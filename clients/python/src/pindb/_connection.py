@@ -36,6 +36,9 @@ class Connection(Protocol):
     def record_timeout(self) -> None:
         """Report that an attempt has had no response for ``attempt_timeout_seconds``."""
 
+    def drain(self) -> None:
+        """Let the open requests finish, and send further ones on a new connection."""
+
 
 class ConnectionListener(Protocol):
     def handle_ready(self, connection: Connection) -> None:

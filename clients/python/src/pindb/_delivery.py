@@ -7,6 +7,7 @@ import asyncio
 import math
 import random
 import time
+from collections.abc import Iterable
 from typing import Any, Literal
 
 from ._connection import Response
@@ -26,6 +27,8 @@ _MAX_TABLE_WAIT_SECONDS = 1
 # The age at which a request first asks whether its owner has been replaced. No failover ends sooner.
 _FIRST_LOOKUP_AGE_SECONDS = 0.5
 _MIN_LOOKUP_INTERVAL_SECONDS = 0.25
+# The standby learns of a failover first. After this age it may be isolated together with the owner.
+_MAX_STANDBY_LOOKUP_AGE_SECONDS = 2
 
 
 class Transport:
@@ -99,7 +102,7 @@ class _Delivery:
         # When the latest attempt becomes overdue, if it was sent at once.
         self._copy_time = math.inf
         self._timer: asyncio.TimerHandle | None = None
-        # At most two: the oldest that still runs, and its latest copy.
+        # The attempts that still run, oldest first. Only the last can be unsent.
         self._attempts: list[Attempt] = []
         self._attempt_timeout_seconds = config.attempt_timeout_seconds
         self._backoff_seconds = _INITIAL_BACKOFF_SECONDS
@@ -130,7 +133,7 @@ class _Delivery:
 
     def finish(self, result: bytes | PindbError) -> None:
         self._cancel_retry("ended")
-        self._cancel_attempts(0)
+        self._cancel_attempts(self._attempts)
         if self._timer:
             self._timer.cancel()
         del self._transport.deliveries[self._request]
@@ -179,17 +182,21 @@ class _Delivery:
         return node is not None
 
     def _start_attempt(self, node: Node, route: Route) -> None:
-        if self._attempts:
-            self._cancel_attempts(1 if self._attempts[0].is_sent else 0)
+        # Any other attempt may be about to finish a long call.
+        self._cancel_attempts(
+            attempt
+            for index, attempt in enumerate(self._attempts)
+            if not attempt.is_sent or (index > 0 and _is_stalled(attempt, route))
+        )
         attempt = Attempt(node, self._request, self._start_time, self._deadline, self._handle_result)
         attempt.is_direct = route.owner is node
         self._attempts.append(attempt)
         self._copy_time = time.monotonic() + self._attempt_timeout_seconds
 
-    def _cancel_attempts(self, kept_count: int) -> None:
-        """Cancel all attempts but the first ``kept_count``. One that was sent may still take effect."""
-        while len(self._attempts) > kept_count:
-            attempt = self._attempts.pop()
+    def _cancel_attempts(self, attempts: Iterable[Attempt]) -> None:
+        """An attempt that was sent may still take effect."""
+        for attempt in list(attempts):
+            self._attempts.remove(attempt)
             self._is_outcome_unknown |= attempt.is_sent
             attempt.cancel()
 
@@ -197,6 +204,8 @@ class _Delivery:
         self._attempts.remove(attempt)
         result = response if isinstance(response, PindbError) else self._read_response(attempt.node, response)
         if isinstance(result, PindbError) and result.is_transient:
+            if result.kind in ("unavailable", "timeout"):
+                attempt.node.replace_connection(attempt)
             self._handle_failure(attempt.node, result)
             self._bypass_stalled_attempts()
             self._schedule_timer()
@@ -242,7 +251,11 @@ class _Delivery:
             if now >= self._lookup_time:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
                 if self._table:
-                    self._transport.discovery.look_for_successor(self._table, self._request.target)
+                    self._transport.discovery.look_for_successor(
+                        self._table,
+                        self._request.target,
+                        prefers_standby=now - self._start_time < _MAX_STANDBY_LOOKUP_AGE_SECONDS,
+                    )
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
             self._bypass_stalled_attempts()
@@ -273,8 +286,10 @@ class _Delivery:
             self._copy_time = attempt.send_time + self._attempt_timeout_seconds
             return
         attempt.is_overdue = True
-        if attempt.node.link and attempt.node.link.connection:
-            attempt.node.link.connection.record_timeout()
+        attempt.node.replace_connection(attempt)
+        # The probe would hold back every call to the only usable URL, although that may be a load balancer.
+        if self._transport.routes.find_usable_node(NO_ROUTE, [attempt.node]):
+            attempt.node.probe_for_silence()
         if self._state == "sending" and self._transport.retry_budget.try_take_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()

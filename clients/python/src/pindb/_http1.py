@@ -35,6 +35,9 @@ class Http1Connection:
         """There are no pings, so only the next handshake shows whether the server is silent."""
         self._listener.handle_close(None)
 
+    def drain(self) -> None:
+        """Do nothing, because a waiting request shares no socket, and a node closes one after a 503."""
+
     async def _fetch_response(
         self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
     ) -> None:

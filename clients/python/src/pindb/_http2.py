@@ -4,6 +4,7 @@ import asyncio
 import math
 import struct
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -23,6 +24,7 @@ from ._connection import (
 from ._errors import create_connection_error
 from ._hpack import HeaderDecoder, HeaderEncoder
 from ._requests import Request
+from ._stream_queue import FairQueue
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 # The payload length and the type, the flags, and the stream identifier.
@@ -50,9 +52,10 @@ _MAX_SILENCE_SECONDS = 2
 _IDLE_TIMEOUT_SECONDS = 10
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Stream:
     id: int
+    entity_path: str
     handle_result: ResultHandler
     unsent_body: memoryview
     chunks: list[bytes]
@@ -78,8 +81,8 @@ class Http2Connection(asyncio.Protocol):
         self._decoder = HeaderDecoder()
         self._state: Literal["awaiting_settings", "open", "draining", "closed"] = "awaiting_settings"
         self._streams: dict[int, _Stream] = {}
-        # The streams whose body waits for a flow control window.
-        self._blocked_streams: dict[int, _Stream] = {}
+        # The streams whose body waits for a flow control window, by entity.
+        self._blocked_streams: FairQueue[_Stream] = FairQueue()
         self._next_stream_id = 1
         self._send_window = self._initial_stream_window = _DEFAULT_WINDOW_BYTES
         self._unacknowledged_bytes = 0
@@ -100,7 +103,8 @@ class Http2Connection(asyncio.Protocol):
             if self._liveness == "idle":
                 self._liveness = "responsive"
                 self._schedule_check(_PING_DELAY_SECONDS)
-        stream = _Stream(self._next_stream_id, handle_result, memoryview(request.body or b""), [])
+        body = memoryview(request.body or b"")
+        stream = _Stream(self._next_stream_id, request.target.path, handle_result, body, [])
         self._streams[stream.id] = stream
         block = self._encoder.encode_request(request, headers)
         frame_type, flags = _HEADERS, 0 if request.body else _END_STREAM
@@ -111,7 +115,7 @@ class Http2Connection(asyncio.Protocol):
         self._send_body(stream)
         self._next_stream_id += 2
         if self._next_stream_id > _MAX_STREAM_ID:
-            self._drain()
+            self.drain()
         return partial(self._remove_stream, stream, needs_reset=True)
 
     def record_timeout(self) -> None:
@@ -190,7 +194,7 @@ class Http2Connection(asyncio.Protocol):
             stream_window = self._initial_stream_window + stream.window_offset
             length = min(len(body), _MAX_PAYLOAD_BYTES, self._send_window, stream_window)
             if length <= 0:
-                self._blocked_streams[stream.id] = stream
+                self._blocked_streams.add_item(stream.entity_path, stream)
                 return
             self._write_frame(_DATA, _END_STREAM if length == len(body) else 0, stream.id, body[:length])
             stream.unsent_body = body[length:]
@@ -198,11 +202,15 @@ class Http2Connection(asyncio.Protocol):
             self._send_window -= length
 
     def _resume_blocked_streams(self) -> None:
-        """A stream that blocks again moves to the end, so that a large body does not starve the others."""
-        for stream_id in list(self._blocked_streams):
-            if self._send_window == 0:
-                return
-            self._send_body(self._blocked_streams.pop(stream_id))
+        """Entities take turns, so that neither a large body nor a backlog starves the others."""
+        queues = self._blocked_streams.queues
+        # A stream that blocks again moves to the end of its entity's queue, and gets no further turn here.
+        turns = deque((entity_path, len(queue)) for entity_path, queue in queues.items())
+        while turns and self._send_window > 0:
+            entity_path, stream_count = turns.popleft()
+            self._send_body(self._blocked_streams.pop_item(entity_path))
+            if stream_count > 1:
+                turns.append((entity_path, stream_count - 1))
 
     def _handle_frame(self, frame_type: int, flags: int, stream_id: int, payload: bytes) -> None:
         stream = self._streams.get(stream_id)
@@ -272,7 +280,7 @@ class Http2Connection(asyncio.Protocol):
         self._listener.handle_ready(self)
 
     def _handle_goaway(self, last_stream_id: int, code: int) -> None:
-        self._drain()
+        self.drain()
         cause = ConnectionError(f"the server sent GOAWAY with code {code}")
         for stream in list(self._streams.values()):
             if stream.id > last_stream_id & _MAX_STREAM_ID:
@@ -298,7 +306,7 @@ class Http2Connection(asyncio.Protocol):
     def _remove_stream(self, stream: _Stream, *, needs_reset: bool) -> None:
         if self._streams.pop(stream.id, None) and needs_reset:
             self._write_frame(_RST_STREAM, 0, stream.id, _UINT32.pack(_CANCEL))
-        self._blocked_streams.pop(stream.id, None)
+        self._blocked_streams.remove_item(stream.entity_path, stream)
         if self._state == "draining" and not self._streams:
             self.close()
 
@@ -317,7 +325,7 @@ class Http2Connection(asyncio.Protocol):
             self.close()
             self._listener.handle_close(TimeoutError(f"the handshake took over {CONNECT_TIMEOUT_SECONDS} s"))
         elif self._liveness == "silent" or (not self._streams and quiet_seconds >= _IDLE_TIMEOUT_SECONDS):
-            self._drain()
+            self.drain()
         elif self._liveness == "pinged":
             self._liveness = "silent"
             self._schedule_check(_MAX_SILENCE_SECONDS)
@@ -333,7 +341,7 @@ class Http2Connection(asyncio.Protocol):
             self._flush_output()
             self._schedule_check(_PING_TIMEOUT_SECONDS + 2 * self._round_trip_seconds)
 
-    def _drain(self) -> None:
+    def drain(self) -> None:
         """Accept no more requests, and close the socket when the open streams have ended."""
         if self._state == "open":
             self._state = "draining"

@@ -27,6 +27,8 @@ _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
 _MAX_RECONNECT_INTERVAL_SECONDS = 5
 # The interval between connections to nodes from the routes while none of them is reachable.
 _PROBE_INTERVAL_SECONDS = 0.1
+# Failed attempts replace a connection at most this often.
+_MIN_CONNECTION_AGE_SECONDS = 1
 
 
 class Attempt:
@@ -125,6 +127,18 @@ class Node:
             self._network.next_probe_time = now + _PROBE_INTERVAL_SECONDS
         self.start_connection()
 
+    def replace_connection(self, attempt: Attempt) -> None:
+        """Leave the connection of a failed ``attempt``, if a TCP load balancer may have chosen its node."""
+        if not self.is_configured or attempt.is_direct or attempt.send_time is None:
+            return
+        max_start_time = min(attempt.send_time, time.monotonic() - _MIN_CONNECTION_AGE_SECONDS)
+        if self.link and self.link.connection and self.link.start_time <= max_start_time:
+            self.link.connection.drain()
+
+    def probe_for_silence(self) -> None:
+        if self.link and self.link.connection:
+            self.link.connection.record_timeout()
+
     def create_connection_error(self) -> PindbError:
         """Return the error of a request that was not sent because of this node's failure."""
         cause = self.failure or TimeoutError("the handshake has not ended")
@@ -178,6 +192,7 @@ class _Link:
     def __init__(self, node: Node, network: Network) -> None:
         self.connection: Connection | None = None
         self.has_sent = False
+        self.start_time = time.monotonic()
         self._node = node
         self._network = network
         self._url = httpx.URL(node.url)

@@ -14,7 +14,7 @@ from ._errors import PindbError
 from ._network import Network
 from ._node import Attempt, Node
 from ._requests import CLUSTER_TARGET, READ_ONLY, Request, RequestOptions, Target
-from ._routes import NO_ROUTE, Route, Routes, RouteTable, normalize_url
+from ._routes import Route, Routes, RouteTable, normalize_url
 
 _LOAD_OPTIONS = RequestOptions(is_read_only=True, timeout_seconds=5)
 _LOOKUP_TIMEOUT_SECONDS = 1
@@ -61,13 +61,14 @@ class RouteDiscovery:
         if not is_confirmed and time.monotonic() >= route.next_lookup_time:
             self._start_lookup(table, route, target, node)
 
-    def look_for_successor(self, table: RouteTable, target: Target) -> None:
+    def look_for_successor(self, table: RouteTable, target: Target, *, prefers_standby: bool) -> None:
         """Ask a node other than the owner whether ``target`` has a new one."""
         route = table.get_route(target.hash)
         if time.monotonic() >= route.next_lookup_time:
-            # The standby learns of a failover first, but it can be isolated together with the owner.
-            preferred_route = route if random.random() < 0.75 else NO_ROUTE
-            if node := self._routes.find_usable_node(preferred_route, [route.owner]):
+            # The standby and all configured nodes can be isolated together with the owner.
+            is_random = not prefers_standby or route.standby is None or random.random() < 0.25
+            node = self._routes.find_random_node([route.owner]) if is_random else None
+            if node := node or self._routes.find_usable_node(route, [route.owner]):
                 self._start_lookup(table, route, target, node)
 
     def _finish_load(self, table: RouteTable, result: bytes | PindbError) -> None:
@@ -80,7 +81,7 @@ class RouteDiscovery:
                     for first_hash, owner_index, standby_index in body["partitions"]
                 ]
                 if routes and routes[0].first_hash == 0:
-                    table.routes = routes
+                    table.replace_routes(routes)
         table.is_initialized = True
         table.postpone_load()
         self._routes.remove_unused_nodes()

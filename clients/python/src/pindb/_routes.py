@@ -64,6 +64,14 @@ class RouteTable:
         """The interval grows with the table, so that a client reads at most about 3 KB of routes a second."""
         self.next_load_time = time.monotonic() + max(10, 0.01 * len(self.routes))
 
+    def replace_routes(self, routes: list[Route]) -> None:
+        """A route without an owner keeps its nodes, since the table may come from an isolated node."""
+        for route in routes:
+            if route.owner is None:
+                previous = self.get_route(route.first_hash)
+                route.owner, route.standby = previous.owner, route.standby or previous.standby
+        self.routes = routes
+
     def insert_route(self, route: Route, last_hash: int) -> None:
         """Replace the hashes from ``route.first_hash`` to ``last_hash``, unless they have a later epoch."""
         start, end = self._find_index(route.first_hash), self._find_index(last_hash) + 1
@@ -123,6 +131,10 @@ class Routes:
                 node.reconnect_if_due()
             elif node not in excluded_nodes:
                 return node
+        return self.find_random_node(excluded_nodes)
+
+    def find_random_node(self, excluded_nodes: Container[Node | None]) -> Node | None:
+        """Return any usable node, unless only the configured ones are reachable."""
         if self._network.direct_access == "failing":
             return None
         nodes = _rotate_randomly(list(self._nodes.values()))

@@ -1,12 +1,15 @@
 //! Silent nodes, stream limits and HTTP/1.1.
 
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_client::{ErrorKind, Idempotency, Outcome, RequestOptions};
+use pindb_client::{Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome, RequestOptions};
 
 use crate::scripted_node::{
-    Reply, STREAM_LIMIT, connect, create_client, start_http1_node, start_node, wait_until,
+    Reply, STREAM_LIMIT, connect, create_client, reserve_closed_port, start_http1_node, start_node,
+    wait_until,
 };
 
 #[tokio::test]
@@ -89,4 +92,64 @@ async fn a_refused_stream_counts_as_sent() {
     });
     let result = create_client(&url).request_json::<()>(http::Method::POST, "/v1/tokens", None).await;
     assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+}
+
+fn connect_with_attempt_timeout(url: &str, attempt_timeout: Duration) -> Entity {
+    let client = Client::new(ClientConfig { attempt_timeout, ..ClientConfig::new([url], "token") });
+    client.unwrap().get_entity("Flight", "a").unwrap()
+}
+
+#[tokio::test]
+async fn a_call_leaves_the_connection_to_an_isolated_node() {
+    for reply in [Reply::None, Reply::Error(503, "not_applied")] {
+        let node = start_node(&[reply]).await;
+        let entity = connect_with_attempt_timeout(&node.url, Duration::from_millis(500));
+        let has_second_connection = || {
+            let requests = node.requests.lock();
+            let [first, last] = [requests.first(), requests.last()];
+            first.map(|head| head.extensions.get::<SocketAddr>()) != last.map(|head| head.extensions.get())
+        };
+        tokio::select! {
+            result = entity.call::<u32>("hold", ()) => panic!("the call ended with {result:?}"),
+            () = wait_until(has_second_connection) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn further_copies_cancel_no_running_one_and_send_no_probe_to_the_only_url() {
+    let node = start_http1_node(&[Reply::None, Reply::SuccessAtCount(3), Reply::None]).await;
+    let entity = connect_with_attempt_timeout(&node.url, Duration::from_millis(500));
+    assert_eq!(entity.read::<u32>("get", ()).await.unwrap(), 7);
+    assert_eq!(node.probe_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_backlog_of_bodies_does_not_delay_another_entity() {
+    let node = start_node(&[Reply::Success]).await;
+    let (client, padding) = (create_client(&node.url), "x".repeat(500_000));
+    let [hot, cold] = ["hot", "cold"].map(|name| client.get_entity("Flight", name).unwrap());
+    hot.call::<u32>("connect", ()).await.unwrap();
+    let backlog = join_all((0..80).map(|_| hot.call::<u32>("upload", [&padding])));
+    let send_small_call = async {
+        wait_until(|| node.count_requests() > 1).await;
+        let start_count = node.count_requests();
+        cold.call::<u32>("small", ()).await.unwrap();
+        node.count_requests() - start_count
+    };
+    let (results, overtaking_count) = tokio::join!(backlog, send_small_call);
+    assert!(results.iter().all(Result::is_ok) && overtaking_count < 30, "{overtaking_count}");
+}
+
+#[tokio::test]
+async fn a_streamed_request_avoids_dead_and_paused_hosts() {
+    let (closed_url, _socket) = reserve_closed_port();
+    let (node, paused_node) = tokio::join!(start_node(&[Reply::Success]), start_node(&[Reply::Success]));
+    paused_node.is_paused.send_replace(true);
+    let client = Client::new(ClientConfig::new([&closed_url, &paused_node.url, &node.url], "token")).unwrap();
+    let build_request =
+        || Ok::<_, Error>(client.build_request(http::Method::POST, "/").timeout(Duration::from_secs(10)));
+    for _ in 0..10 {
+        client.send_until_accepted(build_request).await.unwrap();
+    }
 }

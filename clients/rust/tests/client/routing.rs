@@ -1,6 +1,8 @@
 //! Loading and repairing routes.
 
-use pindb_client::Idempotency;
+use std::time::Duration;
+
+use pindb_client::{Client, ClientConfig, Idempotency};
 use serde_json::json;
 
 use crate::scripted_node::{Reply, connect, create_client, reserve_closed_port, start_node};
@@ -73,4 +75,19 @@ async fn calls_without_a_key_use_the_load_balancer_if_the_nodes_refuse_or_ignore
     silent_node.is_paused.send_replace(false);
     connect(&silent_node.url).call::<u32>("hold", ()).await.unwrap();
     assert_eq!((proxy.count_requests(), silent_node.count_requests()), (6, 1));
+}
+
+#[tokio::test]
+async fn a_lookup_leaves_an_isolated_site_that_has_every_configured_url() {
+    let (owner, standby, successor) =
+        tokio::join!(start_node(&[Reply::None]), start_node(&[Reply::None]), start_node(&[Reply::Success]));
+    let partitions = json!([["0", 0, 1], [format!("{:x}", u64::MAX), 2, null]]);
+    for node in [&owner, &standby] {
+        *node.routes.lock() =
+            Some(json!({"urls": [owner.url, standby.url, successor.url], "partitions": partitions}));
+    }
+    successor.set_location(&successor.url);
+    let (config, timeout) = (ClientConfig::new([&owner.url, &standby.url], "token"), Duration::from_mins(10));
+    let client = Client::new(ClientConfig { attempt_timeout: timeout, timeout, ..config }).unwrap();
+    assert_eq!(client.get_entity("Flight", "a").unwrap().call::<u32>("hold", ()).await.unwrap(), 7);
 }

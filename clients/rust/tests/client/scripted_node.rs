@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Json;
@@ -23,9 +24,13 @@ pub const STREAM_LIMIT: u32 = 200;
 #[derive(Clone)]
 pub enum Reply {
     Success,
-    Forwarded { owner_url: String },
+    Forwarded {
+        owner_url: String,
+    },
     Error(u16, &'static str),
     ProxyError,
+    /// Succeeds once the node has received this many calls.
+    SuccessAtCount(usize),
     None,
 }
 
@@ -33,6 +38,7 @@ pub struct ScriptedNode {
     pub url: String,
     /// The calls so far, without the requests for routes.
     pub requests: Mutex<Vec<Parts>>,
+    pub probe_count: AtomicUsize,
     /// The replies to the next calls. The last one is repeated.
     pub replies: Mutex<Vec<Reply>>,
     /// The bodies of `/v1/routes` and of any entity's location, which are not found while they are `None`.
@@ -61,6 +67,7 @@ impl ScriptedNode {
 
     async fn respond(&self, request: Parts) -> Response {
         if request.method.is_safe() {
+            self.probe_count.fetch_add(usize::from(request.uri == "/healthz"), Ordering::Relaxed);
             let body = if request.uri.path().ends_with("/location") { &self.location } else { &self.routes };
             return body.lock().clone().map(Json).ok_or(StatusCode::NOT_FOUND).into_response();
         }
@@ -79,6 +86,10 @@ impl ScriptedNode {
                 (StatusCode::from_u16(status).unwrap(), Json(json!({"error": error}))).into_response()
             }
             Reply::ProxyError => (StatusCode::BAD_GATEWAY, "<html>").into_response(),
+            Reply::SuccessAtCount(request_count) => {
+                wait_until(|| self.count_requests() >= request_count).await;
+                success.into_response()
+            }
             Reply::None => std::future::pending().await,
         }
     }
@@ -99,6 +110,7 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
     let node = Arc::new(ScriptedNode {
         url: format!("http://{}", listener.local_addr().unwrap()),
         requests: Mutex::default(),
+        probe_count: AtomicUsize::new(0),
         replies: Mutex::new(replies.to_vec()),
         routes: Mutex::default(),
         location: Mutex::default(),
@@ -106,12 +118,17 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
     });
     let server = node.clone();
     tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
+        while let Ok((socket, peer_address)) = listener.accept().await {
             let (node, builder, mut pauses) = (server.clone(), builder.clone(), server.is_paused.subscribe());
             socket.set_nodelay(true).unwrap();
             let service = service_fn(move |request: Request<Incoming>| {
                 let node = node.clone();
-                async move { Ok::<_, Infallible>(node.respond(request.into_parts().0).await) }
+                let (mut head, body) = request.into_parts();
+                head.extensions.insert(peer_address);
+                async move {
+                    _ = axum::body::to_bytes(axum::body::Body::new(body), usize::MAX).await;
+                    Ok::<_, Infallible>(node.respond(head).await)
+                }
             });
             tokio::spawn(async move {
                 let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));

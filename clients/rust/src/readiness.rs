@@ -1,0 +1,52 @@
+//! Selects a host for a request that cannot be copied to another one, because its body is streamed or it has no key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::Method;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::connection::{PING_DELAY, PING_TIMEOUT};
+use crate::node::Node;
+use crate::request::{NO_ENTITY_HASH, Request};
+use crate::{Client, Idempotency};
+
+const MAX_PROBED_NODES: usize = 16;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time for another node to prove ready, once one has answered that it is not.
+const READINESS_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// Sets `Routes::probed_node` to a configured node that is ready, or else to one that answers.
+    pub(crate) async fn probe_configured_nodes(&self) {
+        let nodes = self.shared.routes.read().list_configured_nodes();
+        if nodes.len() == 1 {
+            return;
+        }
+        let (start_time, mut probes) = (Instant::now(), JoinSet::new());
+        let mut nodes = nodes.into_iter().take(MAX_PROBED_NODES).map(|node| self.clone().probe_node(node));
+        probes.spawn(nodes.next().expect("configured_nodes is not empty"));
+        let first_result = tokio::time::timeout(PING_DELAY + PING_TIMEOUT, probes.join_next()).await;
+        let mut selected = first_result.ok().flatten().and_then(|result| result.ok()?);
+        if !matches!(selected, Some((_, true))) {
+            nodes.for_each(|probe| drop(probes.spawn(probe)));
+        }
+        while !matches!(selected, Some((_, true))) {
+            let deadline = start_time + if selected.is_some() { READINESS_TIMEOUT } else { PROBE_TIMEOUT };
+            let Ok(Some(result)) = tokio::time::timeout_at(deadline, probes.join_next()).await else { break };
+            selected = result.ok().flatten().or(selected);
+        }
+        self.shared.routes.write().probed_node = selected.map(|(node, _)| node);
+    }
+
+    /// Returns `node` and whether it is ready, if it answers.
+    async fn probe_node(self, node: Arc<Node>) -> Option<(Arc<Node>, bool)> {
+        let request = Request::new(Method::GET, "/readyz".into(), &Idempotency::ReadOnly).ok()?;
+        let build_request = |_| request.build_attempt(&self.shared.network, PROBE_TIMEOUT);
+        let (lifetime, send_time) = (Instant::now()..Instant::now() + PROBE_TIMEOUT, Default::default());
+        let response =
+            node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &send_time).await.ok()?;
+        Some((node, response.status().is_success()))
+    }
+}
