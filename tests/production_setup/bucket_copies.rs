@@ -142,6 +142,12 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     copy_prefix(directory, "partial", |_| true).await;
     assert!(run_fork("partial", "").await.expect_success().contains("Verified 1 entities"));
 
+    copy_prefix(directory, "drill", |_| true).await;
+    assert!(pindb_api::has_secrets(&open_prefix(directory, "drill")).await.unwrap());
+    let options = "--bucket bookings --prefix drill --output-directory drill --without-secrets";
+    run_script(&format!("pindb cluster fork --config node.toml {options}")).await.expect_success();
+    assert!(!pindb_api::has_secrets(&open_prefix(directory, "drill")).await.unwrap());
+
     copy_prefix(directory, "copy", |_| true).await;
     nodes[3].0.kill().await.unwrap();
     for id in ["d", "e"] {

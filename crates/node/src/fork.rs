@@ -138,6 +138,9 @@ impl BucketFork<'_> {
             self.copy.delete_version_records(&INHERITED_PATHS).await?;
         }
         let problems = if is_reconciled { Vec::new() } else { self.copy.reconcile_copy(false).await? };
+        if !is_verified && !problems.is_empty() {
+            self.copy.delete_newer_objects().await?;
+        }
         Ok(if is_verified { Some(verify_copy(self.copy, problems, progress).await?) } else { None })
     }
 

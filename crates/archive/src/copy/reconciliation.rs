@@ -115,13 +115,8 @@ impl Archive {
     /// Returns the problems that remain and that `verify_contents` cannot see. It can be repeated.
     /// `is_ordered` says that `copy_objects` made the copy, so that no log is pruned past a partition's checkpoint.
     pub async fn reconcile_copy(&self, is_ordered: bool) -> Result<Vec<String>> {
-        let mut leaves = stream::iter(self.list_root_partitions().await?)
-            .map(|root| self.read_unchecked_leaves(root))
-            .buffered(CONCURRENT_REQUESTS)
-            .try_concat()
-            .await?;
-        leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
-        let partitions = self.delete_orphans(&leaves, PARTITION_DIRECTORY, parse_partition_path).await?;
+        let leaves = self.read_copied_leaves().await?;
+        let partitions = self.delete_orphans(&leaves).await?;
         // Another program may have copied an epoch record after its manifest. The fork's claims write new records.
         for partition in self.list_recorded_partitions().await? {
             if !is_ordered && (partitions.contains(&partition) || is_orphan(&leaves, partition)) {
@@ -138,38 +133,59 @@ impl Archive {
             let required = required.get(&log_id).copied().unwrap_or_default();
             describe_damage(self.reconcile_log(log_id, stored, required, is_ordered, &partitions).await)
         };
-        let log_problems = stream::iter(log_ids.clone()).map(reconcile_log).buffered(CONCURRENT_REQUESTS);
+        let log_problems = stream::iter(log_ids).map(reconcile_log).buffered(CONCURRENT_REQUESTS);
         let mut problems = log_problems.try_concat().await?;
+        let layer_paths = self.list_paths(LAYER_DIRECTORY).await?;
+        let layered = BTreeSet::from_iter(
+            layer_paths.iter().filter_map(|path| Some(parse_layer_path(path)?.partition)),
+        );
+        let unlisted = layered.difference(&partitions).filter(|&&partition| !is_orphan(&leaves, partition));
+        problems
+            .extend(unlisted.map(|partition| format!("partition {partition} has layers but no manifest")));
         if !is_ordered {
-            problems.extend(self.find_outdated_leaves(&leaves, &segments).await?);
+            problems.extend(self.find_outdated_leaves(&leaves, &layer_paths, &segments).await?);
         }
-        // A rerun needs the layers and segments below to find the same problems.
-        if !problems.is_empty() {
-            return Ok(problems);
+        // A rerun needs the newer objects to find the same problems.
+        if problems.is_empty() {
+            self.delete_newer_objects().await?;
         }
-        // Garbage collection would fail on the segments of a log that has no manifest.
-        for log_id in
-            segments.keys().filter(|&log_id| !log_ids.contains(log_id) && !required.contains_key(log_id))
-        {
-            self.delete_directory(&format!("{SEGMENT_DIRECTORY}/{log_id}")).await?;
-        }
-        let parse_path = |path: &str| Some(parse_layer_path(path)?.partition);
-        let layered = self.delete_orphans(&leaves, LAYER_DIRECTORY, parse_path).await?;
-        let describe_partition = |partition| format!("partition {partition} has layers but no manifest");
-        Ok(layered.difference(&partitions).map(describe_partition).collect())
+        Ok(problems)
     }
 
-    /// Deletes the orphans' objects in `directory`, which a later split of their ancestor would adopt. Returns the
-    /// partitions of the other objects.
-    async fn delete_orphans(
-        &self,
-        leaves: &[PartitionManifest],
-        directory: &str,
-        parse_path: fn(&str) -> Option<PartitionId>,
-    ) -> Result<BTreeSet<PartitionId>> {
+    /// The leaves, ordered by group and first hash.
+    async fn read_copied_leaves(&self) -> Result<Vec<PartitionManifest>> {
+        let mut leaves = stream::iter(self.list_root_partitions().await?)
+            .map(|root| self.read_unchecked_leaves(root))
+            .buffered(CONCURRENT_REQUESTS)
+            .try_concat()
+            .await?;
+        leaves.sort_by_key(|leaf| (leaf.partition.group, leaf.partition.first_hash));
+        Ok(leaves)
+    }
+
+    /// Deletes the layers that are newer than the copied manifests, and then the segments of logs without a manifest,
+    /// on which garbage collection would fail.
+    pub async fn delete_newer_objects(&self) -> Result<()> {
+        let leaves = self.read_copied_leaves().await?;
+        for path in self.list_paths(LAYER_DIRECTORY).await? {
+            if find_outdated_leaf(&leaves, &path).is_some() {
+                self.delete_object(&path).await?;
+            }
+        }
+        let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
+        for log_id in self.list_segments(LogId(0), LogId(u64::MAX)).await?.into_keys() {
+            if !log_ids.contains(&log_id) && !required.contains_key(&log_id) {
+                self.delete_directory(&format!("{SEGMENT_DIRECTORY}/{log_id}")).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the manifests of orphans, which a later split of their ancestor would adopt. Returns the other partitions.
+    async fn delete_orphans(&self, leaves: &[PartitionManifest]) -> Result<BTreeSet<PartitionId>> {
         let mut partitions = BTreeSet::new();
-        for path in self.list_paths(directory).await? {
-            match parse_path(&path) {
+        for path in self.list_paths(PARTITION_DIRECTORY).await? {
+            match parse_partition_path(&path) {
                 Some(partition) if is_orphan(leaves, partition) => self.delete_object(&path).await?,
                 partition => partitions.extend(partition),
             }
@@ -181,11 +197,11 @@ impl Archive {
     async fn find_outdated_leaves(
         &self,
         leaves: &[PartitionManifest],
+        layer_paths: &[String],
         segments: &BTreeMap<LogId, Vec<SegmentReference>>,
     ) -> Result<Vec<String>> {
-        let layer_paths = self.list_paths(LAYER_DIRECTORY).await?;
         let mut newer_layers = BTreeMap::<PartitionId, Vec<&str>>::new();
-        for path in &layer_paths {
+        for path in layer_paths {
             if let Some(partition) = find_outdated_leaf(leaves, path) {
                 newer_layers.entry(partition).or_default().push(path);
             }
