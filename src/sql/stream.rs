@@ -1,6 +1,6 @@
 //! The shell's connection to an entity: a Hrana stream, which keeps pragmas and change counters between requests.
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use pindb_client::{Client, Method, RequestOptions, SqlResponse, SqlValue, StatementResult};
 use pindb_storage::is_setting_pragma;

@@ -143,10 +143,14 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     assert!(run_fork("partial", "").await.expect_success().contains("Verified 1 entities"));
 
     copy_prefix(directory, "drill", |_| true).await;
-    assert!(pindb_api::has_secrets(&open_prefix(directory, "drill")).await.unwrap());
+    let has_secret = async || {
+        let manifest = open_prefix(directory, "drill").get_object("application/deployments").await.unwrap();
+        String::from_utf8_lossy(&manifest).contains("API_KEY")
+    };
+    assert!(has_secret().await);
     let options = "--bucket bookings --prefix drill --output-directory drill --without-secrets";
     run_script(&format!("pindb cluster fork --config node.toml {options}")).await.expect_success();
-    assert!(!pindb_api::has_secrets(&open_prefix(directory, "drill")).await.unwrap());
+    assert!(!has_secret().await);
 
     copy_prefix(directory, "copy", |_| true).await;
     nodes[3].0.kill().await.unwrap();

@@ -199,6 +199,12 @@ impl HttpServer {
                 if let Some(byte_count @ 1..) = response.body().size_hint().exact() {
                     response.headers_mut().insert(header::CONTENT_LENGTH, byte_count.into());
                 }
+                // Behind a TCP load balancer, a retry on the same connection would reach an isolated node again.
+                if response.status() == axum::http::StatusCode::SERVICE_UNAVAILABLE {
+                    response
+                        .headers_mut()
+                        .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
+                }
                 let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
                     frame.map_data(|bytes| connection.charge_output(bytes))
                 };

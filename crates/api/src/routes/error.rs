@@ -78,10 +78,6 @@ impl IntoResponse for ApiError {
             let seconds = retry_after_ms.unwrap_or_default().div_ceil(1000).max(1);
             response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
         }
-        // Behind a TCP load balancer, a retry on the same HTTP/1.1 connection would reach an isolated node again.
-        if matches!(code, ErrorCode::NoOwner | ErrorCode::NoQuorum) {
-            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
