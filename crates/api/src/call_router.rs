@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,16 +11,21 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
+use pindb_javascript::ISOLATE_LOST_MESSAGE;
 use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
 use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime, TimingReport};
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::cancellation::{CancellableRequests, CancellationGuard, take_request_id};
 use self::forwarding_credits::ForwardingCredits;
+use self::reply_window::ReplyWindows;
 use crate::deployments::Deployments;
 
+mod cancellation;
 mod forwarding_credits;
+mod reply_window;
 
 const MESSAGE_VERSION: u8 = 1;
 /// The version of a reply that is a refusal followed by a number of credits. It needs [`ProtocolVersion::V2`].
@@ -28,7 +34,9 @@ const GRANT_VERSION: u8 = 2;
 const TIMED_RESULT_VERSION: u8 = 3;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
-const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
+pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// How often a client's call starts again after another entity's code has cost it its JavaScript isolate.
+const MAX_RESTART_COUNT: usize = 2;
 
 /// The start of a node's error for an operation that its release lacks. Released nodes send this exact text.
 const UNDECODABLE_REQUEST_MESSAGE: &str = "invalid forwarded request";
@@ -59,6 +67,9 @@ pub(crate) struct CallRouter {
     memory: Arc<MemoryBudget>,
     credits: ForwardingCredits,
     refusal_pacer: Mutex<RefusalPacer>,
+    reply_windows: ReplyWindows,
+    cancellable_requests: Arc<CancellableRequests>,
+    next_request_id: AtomicU64,
 }
 
 impl CallRouter {
@@ -81,15 +92,22 @@ impl CallRouter {
             memory,
             credits: ForwardingCredits::default(),
             refusal_pacer: Mutex::default(),
+            reply_windows: ReplyWindows::default(),
+            cancellable_requests: Arc::default(),
+            next_request_id: AtomicU64::default(),
         });
         let receiver = router.clone();
-        let handler = move |sender: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
+        let handler = move |sender: &NodeInstance, mut payload: Bytes, responder: Option<Responder>| {
+            let key = take_request_id(&mut payload).map(|request_id| (sender.boot_id, request_id));
             if let Some(responder) = responder {
                 let (router, sender) = (receiver.clone(), sender.clone());
-                // The request stays on the event loop of its connection.
-                tokio::spawn(async move {
+                let answer = async move {
                     responder(router.answer_forwarded_request(sender, payload).await);
-                });
+                };
+                // The request stays on the event loop of its connection.
+                tokio::spawn(receiver.cancellable_requests.register_request(key, answer));
+            } else if let Some(key) = key {
+                receiver.cancellable_requests.cancel_request(key);
             }
         };
         router.context.network.register_handler(Service::Forwarding, Arc::new(handler));
@@ -207,7 +225,7 @@ impl CallRouter {
             Box::pin(self.deployments.held_classes.wait_for_release(request.key.class(), deadline)).await?;
         }
         let deployment_id = self.deployments.get_loaded_id();
-        match runtime.execute(request.clone()).await {
+        match execute_with_restarts(runtime, request, self.compute_deadline(request.timeout_ms)).await {
             // The entity's previous owner may have had a deployment that this host has not loaded yet.
             Err(error) if error.code == ErrorCode::SchemaTooNew => {
                 let deadline = self.compute_deadline(request.timeout_ms);
@@ -230,12 +248,19 @@ impl CallRouter {
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
         let payload =
             encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
+        if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
+            let message = format!(
+                "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
+                payload.len() + cancellation::HEADER_BYTES
+            );
+            return Err(CallError::not_applied(ErrorCode::TooLarge, message));
+        }
         // The request is kept beside its encoded form, for another attempt.
         let _charge =
             self.memory.try_charge_waiting_request(2 * payload.len()).ok_or_else(CallError::out_of_memory)?;
         self.forwarded_count.increment(1);
         let exchange = async {
-            let reply = self.send_payload(owner, payload.clone(), deadline).await;
+            let reply = self.send_payload(owner, payload.clone(), request.call_depth, deadline).await;
             if reply != Err(RequestError::NotSent) {
                 return reply;
             }
@@ -243,7 +268,7 @@ impl CallRouter {
             let mut relays = self.cluster.get_relays_of(owner);
             relays.retain(|relay| *relay != self.context.instance.node_id);
             match relays.get(self.context.environment.generate_random() as usize % relays.len().max(1)) {
-                Some(relay) => self.send_payload(relay, payload, deadline).await,
+                Some(relay) => self.send_payload(relay, payload, request.call_depth, deadline).await,
                 None => reply,
             }
         };
@@ -289,10 +314,23 @@ impl CallRouter {
         &self,
         recipient: &NodeId,
         payload: Bytes,
+        call_depth: u32,
         deadline: Instant,
     ) -> Result<Bytes, RequestError> {
         let timeout = deadline - Instant::now() + REPLY_GRACE_PERIOD;
-        self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout).await
+        let network = &*self.context.network;
+        let send_request =
+            |payload| network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout);
+        // An entity's call is not withdrawn, since its caller has committed and its later calls follow it.
+        if call_depth > 0 || network.accepted_peers().get_cluster_version() < ProtocolVersion::V3 {
+            return send_request(payload).await;
+        }
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (guard, cancellable_payload) = CancellationGuard::new(network, recipient, request_id, &payload);
+        drop(payload);
+        let reply = send_request(cancellable_payload).await;
+        guard.mark_finished();
+        reply
     }
 
     /// A reply may pass through a relay to any node, so it has a new version only once every node can decode that.
@@ -315,29 +353,46 @@ impl CallRouter {
     }
 
     async fn answer_forwarded_request(&self, sender: NodeInstance, payload: Bytes) -> Bytes {
+        let (recipient, mut deadline) = (sender.node_id.clone(), Instant::now());
+        let reply = self.create_reply(sender, payload, &mut deadline).await;
+        let admission = self.reply_windows.admit_reply(&recipient, reply, &self.memory);
+        tokio::time::timeout_at(deadline, admission).await.unwrap_or_else(|_| {
+            let message =
+                format!("the deadline passed while the response waited behind others to node {recipient}");
+            encode_versioned(
+                MESSAGE_VERSION,
+                &CallResult::Err(CallError::unknown(ErrorCode::DeadlineExceeded, message)),
+            )
+        })
+    }
+
+    /// Sets `deadline` to that of the request in `payload`.
+    async fn create_reply(&self, sender: NodeInstance, payload: Bytes, deadline: &mut Instant) -> Bytes {
         let mut report = None;
-        let result = match decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload) {
+        let decoded = decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload);
+        *deadline =
+            self.compute_deadline(decoded.as_ref().ok().and_then(|forwarded| forwarded.request.timeout_ms));
+        let result = match decoded {
             Err(error) => Err(CallError::not_applied(
                 ErrorCode::Internal,
                 format!("{UNDECODABLE_REQUEST_MESSAGE}: {error}"),
             )),
             Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
                 request.client_id = sender.boot_id.0;
-                let (handler_id, deadline) =
-                    (request.get_handler_id(), self.compute_deadline(request.timeout_ms));
+                let handler_id = request.get_handler_id();
                 let result;
                 (result, report) = TimingReport::collect_from(pin!(self.execute_locally(&request))).await;
                 match result {
                     Err(error) if error.code == ErrorCode::Overloaded => {
                         drop((request, payload));
-                        self.delay_refusal(deadline).await;
+                        self.delay_refusal(*deadline).await;
                         return self.encode_refusal(sender.node_id, handler_id, error);
                     }
                     result => result,
                 }
             }
             Ok(ForwardedRequest { owner, request }) => {
-                match self.send_payload(&owner, payload, self.compute_deadline(request.timeout_ms)).await {
+                match self.send_payload(&owner, payload, request.call_depth, *deadline).await {
                     Ok(reply) => return reply,
                     Err(error) => Err(convert_request_error(ErrorCode::NoOwner, &owner, error)),
                 }
@@ -357,6 +412,25 @@ impl CallRouter {
             reply.len()
         );
         encode_versioned(MESSAGE_VERSION, &CallResult::Err(CallError::unknown(ErrorCode::TooLarge, message)))
+    }
+}
+
+/// An entity's call does not start again, because its later calls to the same entity may have begun.
+async fn execute_with_restarts(runtime: &Runtime, request: &Request, deadline: Instant) -> CallResult {
+    let (mut timeout_ms, mut restart_count) = (request.timeout_ms, 0);
+    loop {
+        let mut attempt = request.clone();
+        attempt.timeout_ms = timeout_ms;
+        match runtime.execute(attempt).await {
+            Err(CallError {
+                code: ErrorCode::Unavailable, outcome: Outcome::NotApplied, message, ..
+            }) if message == ISOLATE_LOST_MESSAGE
+                && request.call_depth == 0
+                && restart_count < MAX_RESTART_COUNT => {}
+            result => return result,
+        }
+        (timeout_ms, restart_count) =
+            (Some((deadline - Instant::now()).as_millis() as u64), restart_count + 1);
     }
 }
 

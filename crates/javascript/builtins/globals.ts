@@ -1,6 +1,7 @@
 // Installs the global names. A Web API's module is loaded when one of its names is first read.
 
 import "./locale-methods.ts";
+import "./normalization.ts";
 import "./sparse-arrays.ts";
 
 import { processEnv } from "./classes.ts";

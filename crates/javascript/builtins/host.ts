@@ -160,6 +160,8 @@ export interface Host {
 
   // encoding.rs
   encodeText(text: string): ArrayBuffer;
+  /** Returns the normalization form NFD. */
+  decomposeText(text: string): string;
   getEncodingName(label: string): string | undefined;
   createDecoder(
     encoding: string,

@@ -10,6 +10,9 @@ pub struct JavaScriptConfig {
     /// The largest sum of all JavaScript heaps, and at least twice `max_heap_mib`. A node derives it from `node.memory_mib`.
     #[serde(skip)]
     pub max_total_heap_mib: usize,
+    /// How long another entity's turn may hold an isolate before the busy instances that wait for it are reset. Keep it
+    /// above `host.max_turn_cpu_ms`.
+    pub max_isolate_wait_ms: u64,
     /// The longest time from the start of a `fetch` to the end of its response.
     pub fetch_timeout_ms: u64,
     /// The largest response body of a `fetch`.
@@ -21,6 +24,7 @@ impl Default for JavaScriptConfig {
         Self {
             max_heap_mib: 256,
             max_total_heap_mib: 1_024,
+            max_isolate_wait_ms: 20_000,
             fetch_timeout_ms: 60_000,
             max_fetch_response_mib: 32,
         }

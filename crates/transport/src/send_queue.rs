@@ -9,10 +9,12 @@ use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 
 use crate::MAX_MESSAGE_BYTES;
-use crate::frame::{Frame, HEADER_BYTES};
+use crate::frame::{Frame, FrameKind, HEADER_BYTES};
 use crate::handshake::Writer;
 
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// A reply cannot be sent again, and its requester bounds how many there are, so it may exceed `MAX_QUEUED_BYTES`.
+const MAX_QUEUED_BYTES_WITH_REPLIES: usize = 2 * MAX_QUEUED_BYTES;
 /// A sender writes a frame of up to this size to an idle socket itself, which saves a thread hand-off.
 const MAX_INLINE_WRITE_BYTES: usize = 128 << 10;
 const MAX_CHUNKS_PER_WRITE: usize = 64;
@@ -45,14 +47,21 @@ impl SendQueue {
         self.state.lock().is_closed
     }
 
-    /// Returns false, having queued nothing, if the queue is full or closed.
+    /// Returns false, having queued nothing, if the queue is full or closed. A reply that does not fit closes it, so that
+    /// the requester does not wait for its timeout.
     pub fn push_frame(&self, frame: Frame) -> bool {
         let frame_bytes = HEADER_BYTES + frame.payload.len();
+        let is_reply = matches!(frame.kind, FrameKind::Reply { .. });
+        let max_bytes = if is_reply { MAX_QUEUED_BYTES_WITH_REPLIES } else { MAX_QUEUED_BYTES };
         let mut state = self.state.lock();
         if state.is_closed
             || frame.payload.len() > MAX_MESSAGE_BYTES
-            || state.queued_bytes + frame_bytes > MAX_QUEUED_BYTES
+            || state.queued_bytes + frame_bytes > max_bytes
         {
+            drop(state);
+            if is_reply {
+                self.close();
+            }
             return false;
         }
         let was_idle = state.queued_bytes == 0 && state.writer.is_some();
@@ -160,7 +169,15 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::frame::FrameKind;
+
+    #[test]
+    fn a_reply_is_queued_or_closes_the_connection() {
+        let (queue, payload) = (SendQueue::new(true), Bytes::from(vec![0; MAX_MESSAGE_BYTES]));
+        let push_reply =
+            || queue.push_frame(Frame { kind: FrameKind::Reply { request_id: 1 }, payload: payload.clone() });
+        assert!((0..3).all(|_| push_reply()) && !queue.is_closed());
+        assert!(!push_reply() && queue.is_closed());
+    }
 
     #[tokio::test]
     async fn frames_of_one_event_loop_iteration_share_a_write() {

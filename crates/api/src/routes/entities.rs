@@ -110,8 +110,8 @@ async fn execute_query(
     execute_sql(node, target, body).await
 }
 
-/// A forwarded message cannot be withdrawn. A cancellable query therefore gets its own connection to the owner, which
-/// closes when the client disconnects.
+/// A cancellable query gets its own connection to the owner, which closes when the client disconnects or this node
+/// ends. Before protocol version 3, nothing else withdraws a forwarded request.
 async fn forward_cancellable_query(
     node: State<Arc<Node>>,
     mut request: Request,

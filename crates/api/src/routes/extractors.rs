@@ -201,7 +201,7 @@ fn can_be_read_only(parts: &Parts) -> bool {
     }
 }
 
-fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     let timeout_ms = parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
     Ok(timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)))
 }

@@ -21,6 +21,7 @@ mod audit_log;
 mod changes;
 mod console;
 mod databases;
+mod deadlines;
 mod deployments;
 mod entities;
 mod entity_listing;
@@ -60,6 +61,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(activity::create_routes(node))
         .merge(console::create_routes())
         .merge(health::create_routes(node))
+        .route_layer(axum::middleware::from_fn_with_state(node.clone(), deadlines::enforce_deadline))
         .route_layer(axum::middleware::from_fn_with_state(node.clone(), audit_log::log_request))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)

@@ -9,6 +9,7 @@ use axum::response::Response;
 use pindb_cluster::Route;
 use pindb_runtime::{CallError, ErrorCode, Runtime};
 
+use super::deadlines::wait_for_silent_owner;
 use super::entities::attach_owner;
 use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
@@ -35,8 +36,8 @@ pub(super) async fn forward_to_owner(
     if expected_boot_id.is_some_and(|expected| expected != own_boot_id) {
         return Err(create_moving_error());
     }
-    let route =
-        node.router.wait_for_route(&target.key, node.router.compute_deadline(target.timeout_ms)).await?;
+    let deadline = node.router.compute_deadline(target.timeout_ms);
+    let route = node.router.wait_for_route(&target.key, deadline).await?;
     let mut response = match (&route, target.forwarding) {
         (Route::Remote { .. }, Forwarding::Disabled) => {
             return Err(attach_owner(&node, &target.key, create_not_owner_error(&target.key)));
@@ -52,7 +53,11 @@ pub(super) async fn forward_to_owner(
             request.headers_mut().insert(BOOT_ID_HEADER, owner.boot_id.0.into());
             let (router, key, route) = (node.router.clone(), target.key.clone(), route.clone());
             let replacement = async move { router.wait_until_owner_is_replaced(&key, &route).await };
-            node.owner_proxy.forward_exchange(url, request, replacement).await?
+            let silence = wait_for_silent_owner(&node, (node_id, url), &request, deadline);
+            tokio::select! {
+                response = node.owner_proxy.forward_exchange(url, request, replacement) => response?,
+                error = silence => return Err(error.into()),
+            }
         }
         _ => next.run(request).await,
     };

@@ -12,6 +12,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("getEncodingName", |label: String| {
         Encoding::for_label_no_replacement(label.as_bytes()).map(|encoding| encoding.name().to_lowercase())
     })?;
+    host.define("decomposeText", |text: String| {
+        icu_normalizer::DecomposingNormalizerBorrowed::new_nfd().normalize(&text).into_owned()
+    })?;
     host.define("createDecoder", create_decoder)
 }
 

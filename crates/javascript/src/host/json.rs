@@ -11,9 +11,11 @@ use crate::raw::{Kind, RawResult, RawValue, Thrown, ValueList};
 const MAX_DEPTH: usize = 16;
 /// The output is outside the isolate's heap, and so needs a limit of its own.
 const MAX_OUTPUT_BYTES: usize = 256 << 20;
+/// A result can refer to one array or object many times, so its size does not bound the time to write it.
+const VALUES_PER_INTERRUPT_CHECK: usize = 4096;
 
 pub(super) fn format_json(value: RawValue<'_>, general_encoder: RawValue<'_>) -> RawResult<Vec<u8>> {
-    let mut writer = JsonWriter { output: Vec::with_capacity(128), general_encoder };
+    let mut writer = JsonWriter { output: Vec::with_capacity(128), general_encoder, value_count: 0 };
     writer.write_value_or_null(value, 0)?;
     Ok(writer.output)
 }
@@ -21,6 +23,7 @@ pub(super) fn format_json(value: RawValue<'_>, general_encoder: RawValue<'_>) ->
 struct JsonWriter<'a> {
     output: Vec<u8>,
     general_encoder: RawValue<'a>,
+    value_count: usize,
 }
 
 impl JsonWriter<'_> {
@@ -29,6 +32,10 @@ impl JsonWriter<'_> {
         if self.output.len() > MAX_OUTPUT_BYTES {
             Exception::throw_range(&value.context.to_ctx(), "the result is too large");
             return Err(Thrown);
+        }
+        self.value_count += 1;
+        if self.value_count.is_multiple_of(VALUES_PER_INTERRUPT_CHECK) && super::should_stop() {
+            return Err(value.context.throw_error("the instance has ended"));
         }
         let has_default_json =
             || Ok(depth < MAX_DEPTH && !value.has_property(PredefinedAtom::ToJSON.into())?);

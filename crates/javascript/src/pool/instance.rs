@@ -8,18 +8,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{Entity, EntityError, Event, Turn, compute_handler_id};
+use pindb_runtime::{Entity, EntityError, ErrorCode, Event, Turn, compute_handler_id};
 
 use super::table::{HOT_DURATION, InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
-use super::{DeferredActions, IsolatePool, create_neighbor_error, remove_entry};
+use super::{DeferredActions, ISOLATE_LOST_MESSAGE, IsolatePool, remove_entry};
 use crate::heap_budget::HeapUse;
 use crate::isolate::{InstanceState, Isolate};
 
 /// An idle instance blocks its thread for another instance's turn until that has lasted this long. It then starts again
 /// in another isolate, and loses only its fields.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
-/// A busy instance cannot leave its isolate. Its work fails once another instance's turn has lasted this long.
-const BUSY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_INTERRUPTED_ENTITIES: usize = 16_384;
 
 pub(crate) struct Instance {
@@ -75,14 +73,20 @@ impl Instance {
         waker: &Waker,
         now: Instant,
     ) -> Poll<Result<(), EntityError>> {
-        let entry = self.find_entry(table).ok_or_else(|| create_neighbor_error("had to be interrupted"))?;
+        let entry = self
+            .find_entry(table)
+            .ok_or_else(|| EntityError::new(ISOLATE_LOST_MESSAGE).with_code(ErrorCode::Unavailable))?;
         if self.take_isolate(entry, now) {
             return Poll::Ready(Ok(()));
         }
-        if now - entry.reservation_time > BUSY_WAIT_TIMEOUT {
-            return Poll::Ready(Err(create_neighbor_error(&format!(
-                "has run for over {BUSY_WAIT_TIMEOUT:?}"
-            ))));
+        // A busy instance cannot leave its isolate.
+        let timeout_ms = self.pool.program.config.max_isolate_wait_ms;
+        if now - entry.reservation_time > Duration::from_millis(timeout_ms) {
+            let message = format!(
+                "the entity was reset because another entity in its JavaScript isolate has run for over \
+                 javascript.max_isolate_wait_ms ({timeout_ms} ms)"
+            );
+            return Poll::Ready(Err(EntityError::new(message).with_code(ErrorCode::Unavailable)));
         }
         entry.waiters.insert(self.state.id, waker, Priority::Normal, self.is_waiting);
         Poll::Pending

@@ -14,12 +14,15 @@ use std::time::{Duration, Instant};
 
 use metrics::{Counter, Gauge};
 use parking_lot::{Condvar, Mutex};
-use pindb_runtime::{EntityError, ErrorCode};
 
 pub(crate) use self::instance::Instance;
 use self::table::{IsolateEntry, IsolateTable};
 use crate::heap_budget::{HeapBudget, HeapUse, get_total_heap_bytes};
 use crate::isolate::{Isolate, Program};
+
+/// The error of a call whose isolate is gone, so that none of its code can run later.
+pub const ISOLATE_LOST_MESSAGE: &str =
+    "the entity was reset because another entity in its JavaScript isolate had to be interrupted";
 
 /// The target size is the number of isolates that fit in this, within `TARGET_SIZE_RANGE`.
 const TARGET_BYTES: usize = 16 << 20;
@@ -172,9 +175,4 @@ fn remove_entry(table: &mut IsolateTable, isolate_id: u64, actions: &mut Deferre
         }
         actions.removed_entries.push(entry);
     }
-}
-
-fn create_neighbor_error(cause: &str) -> EntityError {
-    EntityError::new(format!("the entity was reset because another entity in its JavaScript isolate {cause}"))
-        .with_code(ErrorCode::Unavailable)
 }

@@ -56,6 +56,44 @@ async fn loop_over_a_slow_builtin_stops_before_the_default_poll_interval() {
 }
 
 #[tokio::test]
+async fn a_single_call_of_a_slow_builtin_hits_the_cpu_limit() {
+    for statement in [
+        "text.indexOf(pattern)",
+        "text.lastIndexOf(pattern)",
+        "text.includes(pattern)",
+        "text.split(pattern)",
+        "text.replaceAll(pattern, '')",
+        "Array(1000).fill(Array(2 ** 32 - 1)).flat()",
+        "JSON.stringify({}, Array(2 ** 32 - 1))",
+        "JSON.stringify(shared)",
+        "return shared",
+    ] {
+        let body = format!(
+            "const text = 'ā'.repeat(1e6), pattern = 'ā'.repeat(5e5) + 'b';
+             const shared = Array(1e5).fill(Object.fromEntries(Array.from({{ length: 5000 }}, (_, index) => ['k' + index])));
+             {statement};"
+        );
+        let host_config = HostConfig { max_turn_cpu_ms: 100, ..HostConfig::default() };
+        check_runaway(&body, host_config, ErrorCode::LimitExceeded, "CPU").await;
+    }
+}
+
+#[tokio::test]
+async fn a_long_run_of_combining_marks_is_normalized_and_compared_within_the_cpu_limit() {
+    let host = start_class(
+        r"run() {
+            const marks = '\u0301\u0323'.repeat(5e5), sample = '\u1e69\ud800\uff76\u0301\uff9e\ufb01\ud55c ';
+            return [
+              marks.normalize() === '\u0323'.repeat(5e5) + '\u0301'.repeat(5e5),
+              ('a' + marks).localeCompare('b' + marks) < 0,
+              ['NFC', 'NFD', 'NFKC', 'NFKD'].every((form) => sample.repeat(200).normalize(form) === sample.normalize(form).repeat(200)),
+            ];
+        }",
+    );
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!([true, true, true]));
+}
+
+#[tokio::test]
 async fn array_method_that_never_polls_refuses_a_huge_length() {
     for body in [
         "Array(2 ** 32 - 1).join('');",

@@ -23,8 +23,12 @@ const WAITER: &str = "gate = Promise.withResolvers();
     release() { this.gate.resolve(); }";
 
 fn start_host(members: &str, max_turn_cpu_ms: u64) -> TestHost {
+    start_host_with_config(members, max_turn_cpu_ms, JavaScriptConfig::default())
+}
+
+fn start_host_with_config(members: &str, max_turn_cpu_ms: u64, config: JavaScriptConfig) -> TestHost {
     let source = format_main_module(PRELUDE, &format!("{WAITER} {members}"));
-    let config = JavaScriptConfig { max_heap_mib: 32, ..Default::default() };
+    let config = JavaScriptConfig { max_heap_mib: 32, ..config };
     let host_config = HostConfig { worker_threads: 2, max_turn_cpu_ms, ..Default::default() };
     TestHost::start_with_config(load_files(&[("index.js", &source)], &config).unwrap(), host_config)
 }
@@ -118,8 +122,21 @@ async fn no_entity_sees_the_module_state_of_interrupted_code() {
 }
 
 #[tokio::test]
+async fn busy_instances_wait_for_a_turn_within_the_cpu_limit() {
+    let host = start_host("", 10_000);
+    let code =
+        "setTimeout(() => { for (const endMs = Date.now() + 3500; Date.now() < endMs; ); }); this.release();";
+    let action = async {
+        host.call_method("Test", "a", "wait", json!([code])).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    assert!(run_beside_waiters(&host, action).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
 async fn entities_are_served_while_a_loop_holds_their_isolate() {
-    let host = start_host("", 600_000);
+    let config = JavaScriptConfig { max_isolate_wait_ms: 2000, ..Default::default() };
+    let host = start_host_with_config("", 600_000, config);
     let mut looping_call =
         Box::pin(host.call_method("Test", "a", "wait", json!(["setTimeout(() => { for (;;); });"])));
     let action = async {

@@ -8,6 +8,7 @@ use futures::{Stream, TryStreamExt};
 use pindb_protocol::{EntityKey, RestoredEntity};
 use pindb_storage::{Database, Session, Storage};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::migration_inference::{check_schema, infer_migration_count};
@@ -134,19 +135,32 @@ impl Runtime {
         self.get_slot(key)?;
         self.host.find_class(key.class())?;
         let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
-        let mut hasher = Xxh3Default::new();
+        let (mut hasher, mut size_bytes) = (Xxh3Default::new(), 0);
         while let Some(chunk) = chunks.try_next().await? {
             hasher.update(&chunk);
+            size_bytes += chunk.len() as u64;
             import = self.host.scheduler.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
-        let timeout = Duration::from_millis(self.host.config.max_migration_cpu_ms);
+        let timeout_ms = self.host.config.max_migration_cpu_ms.saturating_mul(1 + (size_bytes >> 30));
+        let cancellation = CancellationToken::new();
+        let _cancellation_guard = cancellation.clone().drop_guard();
         let load_database = move |storage: &Storage, class: &Class, options: &mut ImportOptions| {
-            edit_database(storage, import.finish()?, |session| {
-                let start_time = Instant::now();
-                session.set_interrupt_check(Some(Box::new(move || start_time.elapsed() > timeout)));
-                prepare_upload(storage, session, class, options)
+            let start_time = Instant::now();
+            let has_timed_out = move || start_time.elapsed() > Duration::from_millis(timeout_ms);
+            let should_stop = move || cancellation.is_cancelled() || has_timed_out();
+            let result = import.finish(should_stop.clone()).map_err(CallError::from).and_then(|database| {
+                edit_database(storage, database, |session| {
+                    session.set_interrupt_check(Some(Box::new(should_stop)));
+                    prepare_upload(storage, session, class, options)
+                })
+            });
+            result.map_err(|error| {
+                let message = format!(
+                    "the checks of the file took over {timeout_ms} ms, which is host.max_migration_cpu_ms for each GiB: {error}"
+                );
+                if has_timed_out() { CallError::not_applied(ErrorCode::LimitExceeded, message) } else { error }
             })
         };
         self.replace_database(key, options, load_database).await

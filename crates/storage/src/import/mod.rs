@@ -15,7 +15,8 @@ use crate::cache::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::{PAGE_COUNT_OFFSET, SQLITE_MAGIC, read_header_field};
 use crate::sqlite::{
-    HeapLimit, MainFile, TemporaryFile, VfsConnection, VirtualFile, install_math_functions, quote_identifier,
+    HeapLimit, INSTRUCTIONS_PER_INTERRUPT_CHECK, MainFile, TemporaryFile, VfsConnection, VirtualFile,
+    install_math_functions, quote_identifier,
 };
 
 /// The file format's write and read versions: 1 for a rollback journal, 2 for a write-ahead log.
@@ -43,8 +44,8 @@ impl Import {
     }
 
     /// Validates the file, and converts it if its format differs from that of entity databases.
-    /// This blocks for a time proportional to the file's size.
-    pub fn finish(mut self) -> Result<Database> {
+    /// This blocks for a time proportional to the file's size, plus that of the SQL in its schema, which `should_stop` can interrupt.
+    pub fn finish(mut self, should_stop: impl FnMut() -> bool + Clone + Send + 'static) -> Result<Database> {
         let size_bytes = self.file.get_size_bytes();
         // SQLite would accept an empty file, but a request that lost its body must not erase a database.
         if size_bytes < 512 {
@@ -65,7 +66,8 @@ impl Import {
         self.file.write(JOURNAL_VERSIONS_OFFSET as u64, &[1, 1])?;
 
         let _heap_limit = HeapLimit::new(self.cache.config.max_statement_memory_bytes);
-        let source = VfsConnection::open(&self.cache, self.file).map_err(convert_to_import_error)?;
+        let mut source = VfsConnection::open(&self.cache, self.file).map_err(convert_to_import_error)?;
+        source.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_stop.clone()))?;
         let explain_error = |error| convert_to_import_error(source.get_files().explain_error(error));
         install_math_functions(&source.sqlite)?;
         validation::validate_database(&source.sqlite).map_err(explain_error)?;
@@ -78,8 +80,9 @@ impl Import {
         if page_bytes == PAGE_BYTES as u64 && has_entity_format(&header, size_bytes) {
             return extract_database(&source);
         }
-        let destination = VfsConnection::open(&self.cache, TemporaryFile::new(&self.cache))?;
+        let mut destination = VfsConnection::open(&self.cache, TemporaryFile::new(&self.cache))?;
         install_math_functions(&destination.sqlite)?;
+        destination.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_stop))?;
         conversion::copy_database(&source.sqlite, &destination.sqlite)
             .map_err(|error| explain_error(destination.get_files().explain_error(error)))?;
         extract_database(&destination)

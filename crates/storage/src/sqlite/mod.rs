@@ -21,6 +21,7 @@ mod virtual_table;
 
 pub use blob::BlobLocation;
 pub(crate) use catalog::is_bare_pragma;
+pub(crate) use connection::INSTRUCTIONS_PER_INTERRUPT_CHECK;
 pub use connection::MAX_VALUE_BYTES;
 pub(crate) use connection::{EntityConnection, InterruptCheck};
 pub(crate) use counters::ChangeCounters;

@@ -18,7 +18,7 @@ fn import_sql(sql: &str) -> TestEntity {
     source.execute_batch(sql).unwrap();
     let mut import = storage.begin_import();
     import.write(&source.serialize(rusqlite::MAIN_DB).unwrap()).unwrap();
-    let entity = TestEntity { database: import.finish().unwrap(), ..TestEntity::new(&storage) };
+    let entity = TestEntity { database: import.finish(|| false).unwrap(), ..TestEntity::new(&storage) };
     *entity.replica.image.lock() = entity.export();
     entity
 }

@@ -43,7 +43,7 @@ fn create_file(sql: &str) -> (Vec<u8>, Vec<Rows>) {
 fn import_file(storage: &Storage, file: &[u8]) -> Result<TestEntity, StorageError> {
     let mut import = storage.begin_import();
     file.chunks(5000).try_for_each(|chunk| import.write(chunk))?;
-    let snapshot = storage.open(&import.finish()?)?.create_snapshot()?;
+    let snapshot = storage.open(&import.finish(|| false)?)?.create_snapshot()?;
     let mut entity = TestEntity::new(storage);
     let session = entity.open();
     session.begin_replacement(snapshot)?;
