@@ -24,10 +24,10 @@ export class Probe extends Entity {
   }
 }
 "#;
+const SMALL_CLUSTER: [&str; 4] = ["--nodes", "4", "--sites", "4"];
 
 async fn start_cluster() -> TestCluster {
-    let arguments = ["--nodes", "4", "--sites", "4", "--set", "host.max_turn_cpu_ms=2000"];
-    TestCluster::start_with_source(APPLICATION, &arguments).await
+    TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await
 }
 
 /// Builds a request through node-1 to an entity of node-2.
@@ -82,7 +82,8 @@ async fn an_entity_call_that_is_too_large_to_forward_is_refused() {
 
 #[tokio::test]
 async fn calls_without_an_effect_start_again_after_a_loop_in_their_isolate() {
-    let cluster = start_cluster().await;
+    let settings = ["--set", "host.max_turn_cpu_ms=200", "--set", "host.max_queue_ms=60000"];
+    let cluster = TestCluster::start_with_source(APPLICATION, &[SMALL_CLUSTER, settings].concat()).await;
     let call_wait = async |name: String, arguments| {
         let path = format!("/v1/entities/Probe/site:site-1:{name}/call/wait");
         send_request(cluster.build_request("node-1", Method::POST, &path).json(&arguments)).await.0

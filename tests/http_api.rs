@@ -215,3 +215,22 @@ async fn a_retry_that_times_out_before_the_lookup_of_its_key_is_unknown() {
     let response = create_call().header("pindb-timeout-ms", "1").send().await.unwrap();
     assert_eq!(response.json::<serde_json::Value>().await.unwrap()["error"]["outcome"], "unknown");
 }
+
+#[tokio::test]
+async fn a_keyed_call_that_an_owner_without_a_quorum_refuses_is_unknown() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let create_call = |key: &str| {
+        let path = "/v1/entities/Notebook/site:site-1:a/call/addNote";
+        cluster.build_request("node-1", Method::POST, path).header("idempotency-key", key).json(&[key])
+    };
+    assert_eq!(send_request(create_call("first")).await.0, 200);
+    cluster.set_node_faults("node-1", json!({ "isolated": true })).await;
+    let mut attempt_count = 0;
+    let error = pindb_test_support::wait_until("a refusal for lack of a quorum", async || {
+        attempt_count += 1;
+        let call = create_call(&attempt_count.to_string()).header("pindb-timeout-ms", "200");
+        Some(send_request(call).await.1["error"].take()).filter(|error| error["code"] == "no_quorum")
+    })
+    .await;
+    assert_eq!(error["outcome"], "unknown");
+}

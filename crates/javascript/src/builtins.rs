@@ -18,7 +18,7 @@ macro_rules! include_builtins {
 pub(crate) static BUILTINS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     let modules = include_builtins!(
         "classes" "clone" "cloudflare" "commonjs" "console" "crypto" "dispatch" "encoding" "errors" "events"
-        "context" "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace"
+        "context" "fetch" "gate" "globals" "handler" "host" "http" "json" "key-value" "namespace" "normalization"
         "runtime" "session" "sparse-arrays" "sql" "state" "steps" "storage" "timers"
         "transaction" "turn" "undo-log" "url" "web-socket"
         "body" "cloudflare-products" "headers" "intl" "intl-collator" "intl-data" "intl-date" "intl-locale"

@@ -141,13 +141,14 @@ impl EntityTarget {
         })
     }
 
-    /// An owner that was unreachable or too late has not looked up the key, with which an earlier request may have committed.
+    /// An earlier request with the key may have committed. An owner that was unreachable or too late has not looked it up,
+    /// and one without a quorum may have a stale database.
     pub fn include_earlier_requests(&self, error: CallError) -> CallError {
-        use ErrorCode::{DeadlineExceeded, NoOwner, Unavailable};
+        use ErrorCode::{DeadlineExceeded, NoOwner, NoQuorum, Unavailable};
         let has_key = self.idempotency_key.is_some() && !self.is_read_only;
         if has_key
             && self.is_outcome_per_key
-            && matches!(error.code, NoOwner | Unavailable | DeadlineExceeded)
+            && matches!(error.code, NoOwner | NoQuorum | Unavailable | DeadlineExceeded)
         {
             return CallError { outcome: Outcome::Unknown, ..error };
         }

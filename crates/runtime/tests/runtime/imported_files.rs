@@ -161,16 +161,17 @@ async fn a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit() {
 
 #[tokio::test]
 async fn the_checks_of_a_file_stop_at_their_time_limit_or_with_their_request() {
-    const ENDLESS_INDEX: &str = "CREATE VIEW source AS WITH RECURSIVE numbers (id) AS \
-        (SELECT 1 UNION ALL SELECT id + 1 FROM numbers) SELECT id AS rowid, 'term' AS body FROM numbers; \
-        CREATE VIRTUAL TABLE notes USING fts4(content='source', body)";
+    const SLOW_CHECK: &str = "CREATE TABLE sizes (size CHECK (instr(hex(zeroblob(size)), 'x') = 0));
+        PRAGMA ignore_check_constraints = ON;
+        WITH RECURSIVE numbers AS (SELECT 1 UNION ALL SELECT 1 FROM numbers LIMIT 200000)
+        INSERT INTO sizes SELECT 1000000 FROM numbers";
     let start_host = |config| TestHost::start_with_config(create_application(create_counter_class()), config);
     let host = start_host(HostConfig { max_migration_cpu_ms: 100, ..Default::default() });
-    assert_refused(import_scripts(&host, &[FILE, ENDLESS_INDEX], None).await, ErrorCode::LimitExceeded);
+    assert_refused(import_scripts(&host, &[FILE, SLOW_CHECK], None).await, ErrorCode::LimitExceeded);
 
     let host = start_host(HostConfig { worker_threads: 1, max_threads: 2, ..Default::default() });
     for _ in 0..3 {
-        let import = import_scripts(&host, &[FILE, ENDLESS_INDEX], None);
+        let import = import_scripts(&host, &[FILE, SLOW_CHECK], None);
         tokio::time::timeout(std::time::Duration::from_millis(300), import).await.unwrap_err();
     }
     import_scripts(&host, &[FILE], None).await.unwrap();
