@@ -24,7 +24,7 @@ impl Default for JavaScriptConfig {
         Self {
             max_heap_mib: 256,
             max_total_heap_mib: 1_024,
-            max_isolate_wait_ms: 20_000,
+            max_isolate_wait_ms: 30_000,
             fetch_timeout_ms: 60_000,
             max_fetch_response_mib: 32,
         }
