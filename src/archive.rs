@@ -68,6 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context("--config must name a file with an [object_store] section")?;
     let archive =
         Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
+    pindb_node::ignore_unordered_records(&archive).await;
     let partitions = archive.list_root_partitions().await?;
     ensure!(
         !partitions.is_empty(),

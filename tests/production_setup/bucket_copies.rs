@@ -206,6 +206,29 @@ async fn commands_report_each_kind_of_damaged_object() {
         process.kill().await.unwrap();
     }
 
+    // A backup by 0.3.0 has no nonce, and its epoch records can be newer than its manifests.
+    let previous_backup = open_prefix(directory, "previous");
+    copy_prefix(directory, "previous", |path| path.starts_with("epochs/")).await;
+    let earlier = open_prefix(directory, "earlier");
+    for path in earlier.list_paths("").await.unwrap().iter().filter(|path| !path.starts_with("epochs/")) {
+        previous_backup.put_object(path, earlier.get_object(path).await.unwrap()).await.unwrap();
+    }
+    let mark_as_backup = |identity: &serde_json::Value| {
+        let mut identity = identity.clone();
+        identity["copy_state"] = "backup".into();
+        Ok::<_, std::convert::Infallible>(identity)
+    };
+    previous_backup.update_manifest("identity", mark_as_backup).await.unwrap();
+    for script in [
+        "PINDB_OBJECT_STORE__PREFIX=previous pindb archive verify",
+        "PINDB_OBJECT_STORE__PREFIX=previous pindb cluster backup --bucket bookings --prefix restored",
+        "PINDB_OBJECT_STORE__PREFIX=restored pindb archive verify",
+        "pindb cluster fork --bucket bookings --prefix previous",
+        "PINDB_OBJECT_STORE__PREFIX=previous pindb archive verify",
+    ] {
+        run_script(&format!("{script} --config node.toml")).await.expect_success();
+    }
+
     let segment_path = list_paths("segments").await.remove(0);
     let partition_path = format!("partitions/{}", manifest.partition);
     let earlier_version = open_prefix(directory, "earlier").get_object(&partition_path).await.unwrap();

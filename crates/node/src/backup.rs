@@ -39,6 +39,18 @@ pub trait CopyProgress {
     fn set_verified_partitions(&self, verified_count: usize, total_count: usize);
 }
 
+/// Makes `archive` ignore its records if it is a copy by 0.3.0, and returns whether it is. That version stores no nonce,
+/// and copies the records of upgraded nodes after their manifests.
+pub async fn ignore_unordered_records(archive: &Archive) -> bool {
+    let identity = read_identity(archive).await.ok().flatten();
+    let is_unordered =
+        identity.is_some_and(|identity| identity.copy_state.is_some() && identity.copy_nonce.is_none());
+    if is_unordered {
+        archive.ignore_records();
+    }
+    is_unordered
+}
+
 /// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
 /// complete if the returned report has no problem.
 pub async fn back_up_bucket(
@@ -54,6 +66,7 @@ pub async fn back_up_bucket(
         matches!(identity.copy_state, None | Some(CopyState::Backup)),
         "the bucket in the configuration holds an incomplete backup or fork"
     );
+    ignore_unordered_records(source).await;
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
     let stored = read_identity(target).await?;

@@ -12,7 +12,7 @@ use pindb_cluster::{delete_membership, read_boot_version, record_boot};
 use pindb_protocol::{BootId, NodeInstance};
 use pindb_replication::delete_recovery_state;
 
-use crate::backup::{CopyProgress, INHERITED_PATHS, verify_copy};
+use crate::backup::{CopyProgress, INHERITED_PATHS, ignore_unordered_records, verify_copy};
 use crate::bucket_probe::{BucketProbe, PROBE_NODE_ID};
 use crate::identity::{
     BucketIdentity, CopyState, IDENTITY_PATH, create_admin_token, read_identity, update_identity,
@@ -133,6 +133,9 @@ impl BucketFork<'_> {
         is_verified: bool,
         progress: &impl CopyProgress,
     ) -> anyhow::Result<Option<VerificationReport>> {
+        if ignore_unordered_records(self.copy).await {
+            self.copy.delete_all_records().await?;
+        }
         let is_reconciled = self.require_identity().await?.copy_state.is_some();
         if !is_reconciled {
             self.copy.delete_version_records(&INHERITED_PATHS).await?;

@@ -69,7 +69,9 @@ impl Archive {
         // An epoch or version record is a lower bound on its manifest, so none may be copied after the manifests.
         let is_record = |path: &String| [EPOCH_DIRECTORY, VERSION_DIRECTORY].contains(&get_directory(path));
         let (record_paths, manifest_paths): (Vec<_>, _) = mutable_paths.partition(is_record);
-        copy_paths(record_paths).await?;
+        if !self.ignores_records() {
+            copy_paths(record_paths).await?;
+        }
         let (log_paths, other_paths) =
             manifest_paths.into_iter().partition(|path| get_directory(path) == LOG_DIRECTORY);
         copy_paths(log_paths).await?;

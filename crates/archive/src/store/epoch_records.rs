@@ -119,10 +119,15 @@ impl Archive {
 
     /// The partitions that have an epoch record, and so must have a manifest.
     pub async fn list_recorded_partitions(&self) -> Result<Vec<PartitionId>> {
-        Ok(self.list_paths(EPOCH_DIRECTORY).await?.iter().filter_map(|path| parse_epoch_path(path)).collect())
+        Ok(self
+            .list_record_paths(EPOCH_DIRECTORY)
+            .await?
+            .iter()
+            .filter_map(|path| parse_epoch_path(path))
+            .collect())
     }
 
     pub(super) async fn read_epoch_record(&self, partition: PartitionId) -> Result<Option<EpochRecord>> {
-        self.read_manifest(&format_epoch_path(partition)).await
+        self.read_record(&format_epoch_path(partition)).await
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
-use crate::format::paths::VERSION_DIRECTORY;
+use crate::format::paths::{EPOCH_DIRECTORY, VERSION_DIRECTORY};
 
 const CONCURRENT_READS: usize = 32;
 
@@ -29,6 +29,7 @@ pub(crate) struct VersionBounds {
     /// The highest version that this process has seen, by the manifest's path.
     seen_versions: Mutex<BTreeMap<String, u64>>,
     writes_records: AtomicBool,
+    ignores_records: AtomicBool,
 }
 
 fn format_record_path(path: &str) -> String {
@@ -40,6 +41,30 @@ impl Archive {
     /// earlier build leaves records that do not match their manifests.
     pub fn enable_version_records(&self) {
         self.shared.version_bounds.writes_records.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes this process treat every version, epoch and progress record as absent, for a copy in which they may be
+    /// newer than their manifests.
+    pub fn ignore_records(&self) {
+        self.shared.version_bounds.ignores_records.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn ignores_records(&self) -> bool {
+        self.shared.version_bounds.ignores_records.load(Ordering::Relaxed)
+    }
+
+    /// Deletes every version, epoch and progress record.
+    pub async fn delete_all_records(&self) -> Result<()> {
+        self.delete_directory(VERSION_DIRECTORY).await?;
+        self.delete_directory(EPOCH_DIRECTORY).await
+    }
+
+    pub(super) async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        if self.ignores_records() { Ok(None) } else { self.read_manifest(path).await }
+    }
+
+    pub(super) async fn list_record_paths(&self, directory: &str) -> Result<Vec<String>> {
+        if self.ignores_records() { Ok(Vec::new()) } else { self.list_paths(directory).await }
     }
 
     pub(super) fn writes_version_records(&self) -> bool {
@@ -89,7 +114,8 @@ impl Archive {
 
     /// The paths of the manifests that have a version record.
     pub async fn list_recorded_manifests(&self) -> Result<Vec<String>> {
-        let (record_paths, prefix) = (self.list_paths(VERSION_DIRECTORY).await?, format_record_path(""));
+        let (record_paths, prefix) =
+            (self.list_record_paths(VERSION_DIRECTORY).await?, format_record_path(""));
         Ok(record_paths.iter().filter_map(|path| path.strip_prefix(&prefix)).map(String::from).collect())
     }
 
@@ -111,7 +137,7 @@ impl Archive {
 
     async fn read_checked_version<T: DeserializeOwned>(&self, path: &str) -> Result<Option<Versioned<T>>> {
         let record_path = format_record_path(path);
-        let reads = futures::future::try_join(self.read_manifest(&record_path), self.read_versioned(path));
+        let reads = futures::future::try_join(self.read_record(&record_path), self.read_versioned(path));
         let (record, manifest): (Option<VersionRecord>, _) = Box::pin(reads).await?;
         self.check_version(path, manifest, record.unwrap_or_default().version).await
     }

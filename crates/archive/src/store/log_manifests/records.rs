@@ -53,7 +53,7 @@ impl Archive {
         log_id: LogId,
     ) -> Result<Option<Versioned<LogManifest>>> {
         let (path, record_path) = (format_log_path(log_id), format_record_path(log_id));
-        let reads = futures::future::try_join(self.read_manifest(&record_path), self.read_versioned(&path));
+        let reads = futures::future::try_join(self.read_record(&record_path), self.read_versioned(&path));
         let (record, mut manifest): (Option<ProgressRecord>, _) = Box::pin(reads).await?;
         let check_manifest = |manifest: &Option<Versioned<LogManifest>>| match (record, manifest) {
             (Some(record), Some(manifest)) => record.check_manifest(&manifest.body, &record_path),
