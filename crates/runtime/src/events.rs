@@ -11,7 +11,7 @@ use crate::durable::{DurableRun, RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::{Fingerprint, Progress};
 use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
-use crate::job::WebSocketJob;
+use crate::job::{Job, WebSocketJob};
 use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
@@ -284,6 +284,13 @@ impl EntityState {
                 "the entity blocked its events while waiting for something that only an event can provide";
             self.reset_after_turn(slot, &CallError::not_applied(ErrorCode::ApplicationError, message));
         } else if activity.is_stale {
+            if activity.drain_deadline.is_none() && !activity.is_idle() {
+                // The work may depend on a later event, so the wait is bounded. A longer one would count as overload.
+                let deadline =
+                    Instant::now() + Duration::from_millis(slot.get_host().config.max_queue_ms / 2);
+                activity.drain_deadline = Some(deadline);
+                slot.enqueue_at(deadline, Job::CheckTimeouts);
+            }
             self.invalidate_instance();
         }
     }

@@ -115,6 +115,8 @@ pub(crate) struct Activity {
     pub durable_state: Option<Box<DurableState>>,
     /// Whether the instance's memory may differ from its database, so that it is dropped once it is idle.
     pub is_stale: bool,
+    /// Until this time, later events wait for the operations of a stale instance, so that they reach a new one.
+    pub drain_deadline: Option<Instant>,
     /// See [`crate::Turn::retire_instance`].
     pub is_retired: bool,
     /// The [`PendingOperation::origin_call_id`] of the running or latest turn.
@@ -146,6 +148,11 @@ impl Activity {
     pub fn is_blocked_without_operation(&self) -> bool {
         self.blocked_since_id.is_some()
             && !self.operations.keys().rev().any(|operation_id| self.can_complete_operation(*operation_id))
+    }
+
+    /// Without an operation, only a later event can finish the calls, so that event must not wait.
+    fn is_draining(&self) -> bool {
+        !self.operations.is_empty() && self.drain_deadline.is_some_and(|deadline| Instant::now() < deadline)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -198,6 +205,7 @@ impl Instance {
             {
                 true
             }
+            _ if self.activity.is_draining() => false,
             _ => self.activity.calls.is_empty() || !self.is_outdated(slot),
         }
     }

@@ -245,10 +245,14 @@ impl<'a> ActiveTurn<'a> {
             return Ok(());
         }
         // After a refusal, a commit may be impossible. So only a key that must prevent a second run is stored.
-        if self.refusal.is_some() && answer.result.is_err() && !(is_durable && had_effect) {
+        if let Some(refusal) = &self.refusal
+            && answer.result.is_err()
+            && !(is_durable && had_effect)
+        {
             let fingerprint = fingerprint.filter(|_| has_unfinished_work && !had_effect && !is_durable);
+            let progress = Progress::Failed(refusal.message.clone());
             return fingerprint
-                .map_or(Ok(()), |fingerprint| fingerprint.insert_row(&mut self.store, Progress::Started));
+                .map_or(Ok(()), |fingerprint| fingerprint.insert_row(&mut self.store, progress));
         }
         if let Some(fingerprint) = fingerprint {
             let has_effect = had_effect || has_unfinished_work || has_changes;

@@ -1,6 +1,8 @@
 //! What a rollback does to the other calls of its instance (X3), and when a failure is `not_applied` (X4).
 
 use futures::future::join_all;
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::HostConfig;
 use pindb_runtime::Outcome::{self, NotApplied, Unknown};
 use pindb_runtime::testing::{TestHost, create_call_request};
 use serde_json::json;
@@ -198,4 +200,17 @@ async fn call_keeps_its_depth_when_it_resumes_in_a_deeper_calls_turn() {
          wake() { this.waiter.resolve(); }",
     );
     call_method(&host, "a", "run").await.unwrap();
+}
+
+#[tokio::test]
+async fn call_after_a_rollback_waits_for_the_work_in_progress_and_reaches_a_new_instance() {
+    let members = "count = 0;
+        async wait() { await scheduler.wait(200); this.append('waited'); }
+        run() { this.append(++this.count); throw new Error('failure'); }
+        getState() { return [this.count, this.readLog()]; }";
+    let config = HostConfig { max_queue_ms: 60_000, ..HostConfig::default() };
+    let host = TestHost::start_with_config(load_class(members, &JavaScriptConfig::default()), config);
+    let results = join_all(["wait", "run", "getState"].map(|method| call_method(&host, "a", method))).await;
+    assert!(results[0].is_ok() && results[1].is_err());
+    assert_eq!(results[2], Ok(json!([0, ["waited"]])));
 }

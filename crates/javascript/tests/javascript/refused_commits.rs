@@ -1,5 +1,6 @@
 //! A commit that is refused fails the calls that ran in its turn, and no others (X3).
 
+use pindb_protocol::AppendRefusal;
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{ErrorCode, Outcome};
 use serde_json::json;
@@ -65,4 +66,22 @@ async fn waiting_call_continues() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn call_that_the_log_refuses_can_be_retried_beside_a_waiting_call() {
+    let host = start_class(&format!("{MEMBERS} run() {{ this.append('retried'); }}"));
+    let mut request = create_call_request("Test", "a", "run", &json!([]));
+    request.idempotency_key = Some("key".into());
+    let (transferred, ()) = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
+        call_method(&host, "a", "readLog").await.unwrap();
+        host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+        let error = host.execute_json(request.clone()).await.unwrap_err();
+        assert_eq!((error.code, error.outcome), (ErrorCode::ArchiveBacklog, Outcome::NotApplied));
+        host.log.set_refusal(None);
+        host.execute_json(request).await.unwrap();
+        call_method(&host, "a", "finish").await.unwrap();
+    });
+    transferred.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried", "credit"]));
 }
