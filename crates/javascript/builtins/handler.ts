@@ -181,12 +181,6 @@ function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler)
     cancelHandler(handler, causes.get(handler) ?? description, isCausedByOtherCall(handler));
 }
 
-export function rollBackTurn(description: string, isCausedByOtherCall: (handler: Handler) => boolean): void {
-  host.rollBack();
-  getTurnFailures().hasRolledBackWrites = true;
-  cancelTurn(description, isCausedByOtherCall);
-}
-
 /** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */
 export function failRefusedTurn(description: string): void {
   turnFailures = undefined;
@@ -194,10 +188,19 @@ export function failRefusedTurn(description: string): void {
   queueFailures(getTurnFailures(), false);
 }
 
-function rollBackFailedTurn({ causes }: TurnFailures): void {
+/** Rolls the turn back. Each of `handlers` fails with `description`, unless it has failed or been cancelled before. */
+export function failTurn(handlers: Handler[], description: string): void {
+  for (const handler of handlers) recordCause(handler, description);
+  rollBackFailedTurn(getTurnFailures());
+}
+
+function rollBackFailedTurn(failures: TurnFailures): void {
+  const { causes } = failures;
   const hasFailedCall = causes.keys().some(({ callId }) => callId !== undefined);
   const failedHandlers = new Set(causes.keys());
-  rollBackTurn(
+  host.rollBack();
+  failures.hasRolledBackWrites = true;
+  cancelTurn(
     "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back",
     (handler) => hasFailedCall && !failedHandlers.has(handler),
   );

@@ -125,6 +125,7 @@ export interface Host {
   // steps.rs
   beginStep(callId: number, name: string): [isFinished: boolean, resultOrKey: string];
   finishStep(callId: number, name: string, result: string): void;
+  reportCancellationCause(cancelledCallId: number, causeCallId: number): void;
   reportCancelledCall(callId: number, isCausedByOtherCall: boolean): void;
 
   // writes.rs

@@ -9,7 +9,7 @@ import {
   type Handler,
   setContext,
 } from "./context.ts";
-import { cancelHandler, rollBackTurn } from "./handler.ts";
+import { cancelHandler, failTurn } from "./handler.ts";
 import { host } from "./host.ts";
 import type { Session } from "./session.ts";
 import { undoChanges, undoLog } from "./undo-log.ts";
@@ -77,6 +77,8 @@ function cancelResumedHandlers(savepoint: Savepoint): void {
     if (context?.handler.session === session) recordResumption(savepoint, context);
   for (const handler of savepoint.resumedHandlers ?? []) {
     addTurnHandler(handler);
+    if (callId !== undefined && handler.callId !== undefined && !handler.isCancelled)
+      host.reportCancellationCause(handler.callId, callId);
     if ((handler.firstWriteIndex ?? 0) >= savepoint.firstWriteIndex) handler.firstWriteIndex = undefined;
     cancelHandler(
       handler,
@@ -111,9 +113,8 @@ export function resumeEmptyQueueWaiter(): boolean {
 
 /** Rolls back a turn whose jobs have ended while a savepoint is open. */
 export function rejectOpenSavepoint(): void {
-  const owners = new Set(openSavepoints.map(({ outerContext }) => outerContext.handler));
-  rollBackTurn(
+  failTurn(
+    openSavepoints.map(({ outerContext }) => outerContext.handler),
     "Error: the callback of storage.transaction() may await only storage operations",
-    (handler) => !owners.has(handler),
   );
 }

@@ -246,6 +246,10 @@ pub trait Turn {
     /// resumed. With `is_caused_by_other_call`, this run does not count toward its limit of resumptions.
     fn report_cancelled_call(&mut self, call_id: CallId, is_caused_by_other_call: bool);
 
+    /// Reports that code of `cause_call_id` has cancelled another call. If both are durable, an interruption of the first
+    /// one's run counts as its own, so that two calls that cancel each other back off until one finishes.
+    fn report_cancellation_cause(&mut self, cancelled_call_id: CallId, cause_call_id: CallId);
+
     /// Calls another entity. `arguments` is a JSON array.
     fn call_entity(
         &mut self,

@@ -600,6 +600,10 @@ impl Turn for ActiveTurn<'_> {
         self.mark_run_interrupted(call_id, is_caused_by_other_call);
     }
 
+    fn report_cancellation_cause(&mut self, cancelled_call_id: CallId, cause_call_id: CallId) {
+        self.mark_run_as_cause(cancelled_call_id, cause_call_id);
+    }
+
     fn call_entity(
         &mut self,
         key: EntityKey,

@@ -20,6 +20,11 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         count_writes(1);
         with_turn(&ctx, |turn| turn.finish_step(CallId(call_id), &name, &result))
     })?;
+    host.define("reportCancellationCause", |ctx: Ctx<'js>, cancelled_call_id: u64, cause_call_id: u64| {
+        use_turn(&ctx, |turn| {
+            turn.report_cancellation_cause(CallId(cancelled_call_id), CallId(cause_call_id))
+        })
+    })?;
     host.define("reportCancelledCall", |ctx: Ctx<'js>, call_id: u64, is_caused_by_other_call: bool| {
         use_turn(&ctx, |turn| turn.report_cancelled_call(CallId(call_id), is_caused_by_other_call))
     })

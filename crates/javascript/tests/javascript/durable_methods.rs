@@ -384,3 +384,25 @@ async fn the_backoff_of_an_alarm_does_not_grow_while_its_handler_runs() {
     advance_clock(8).await;
     assert_eq!(wait_for_log(&host, 3).await[2], 1);
 }
+
+#[tokio::test]
+async fn two_calls_that_cancel_each_other_both_finish() {
+    let host = start_host(
+        "try { this.ctx.storage.transactionSync(() => { this.wake?.(); throw new Error(); }); } catch {}
+         await Promise.race([new Promise((wake) => this.wake = wake), scheduler.wait(300)]);
+         this.append('done');",
+    );
+    _ = tokio::join!(call_method(&host, "a", "run"), call_method(&host, "a", "run"));
+    assert_eq!(wait_for_log(&host, 2).await, ["done", "done"]);
+}
+
+#[tokio::test]
+async fn a_read_that_ends_in_the_commit_of_a_durable_call_keeps_its_sequence() {
+    let host = start_host(
+        "this.wake(); await scheduler.wait(1); } wait() { return new Promise((wake) => this.wake = wake);",
+    );
+    let read = || host.runtime.execute(create_keyed_request("wait"));
+    let (first, durable) = tokio::join!(biased; read(), call_method(&host, "a", "run"));
+    durable.unwrap();
+    assert_eq!(read().await.unwrap().sequence, first.unwrap().sequence);
+}

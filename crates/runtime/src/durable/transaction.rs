@@ -93,6 +93,14 @@ impl ActiveTurn<'_> {
         }
     }
 
+    pub fn mark_run_as_cause(&mut self, cancelled_call_id: CallId, cause_call_id: CallId) {
+        if self.activity.find_run(Some(cancelled_call_id)).is_some()
+            && let Some(run) = self.activity.find_run(Some(cause_call_id)).filter(|run| run.is_resumed)
+        {
+            run.has_caused_interruption = true;
+        }
+    }
+
     /// Stores a call whose first run a rollback has cancelled, so that it is resumed, if the transaction keeps one of its
     /// steps, or if another call's failure would otherwise become its final result.
     pub fn store_cancelled_call(

@@ -215,5 +215,8 @@ impl Fingerprint {
 /// Adds the entity's unstored results and `new_rows` to its first transaction.
 pub(crate) fn insert_unstored_results(store: &Store<'_>, new_rows: &[ResultRow]) -> Result<(), CallError> {
     let rows = store.stored.unstored_results.iter().flat_map(|results| results.list_rows());
-    Ok(rows.chain(new_rows).try_for_each(|row| row.insert_into(&store.session, None))?)
+    // The responses to the calls of this transaction have the sequence of its commit.
+    let sequence = store.get_sequence().next().0 as i64;
+    let new_rows = Vec::from_iter(new_rows.iter().map(|row| ResultRow { sequence, ..row.clone() }));
+    Ok(rows.chain(&new_rows).try_for_each(|row| row.insert_into(&store.session, None))?)
 }
