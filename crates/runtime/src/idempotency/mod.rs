@@ -214,9 +214,9 @@ impl Fingerprint {
 
 /// Adds the entity's unstored results and `new_rows` to its first transaction.
 pub(crate) fn insert_unstored_results(store: &Store<'_>, new_rows: &[ResultRow]) -> Result<(), CallError> {
-    let rows = store.stored.unstored_results.iter().flat_map(|results| results.list_rows());
     // The responses to the calls of this transaction have the sequence of its commit.
     let mut new_rows = new_rows.to_vec();
     new_rows.iter_mut().for_each(|row| row.sequence = store.get_sequence().next().0 as i64);
+    let rows = store.stored.unstored_results.iter().flat_map(|results| results.list_rows());
     Ok(rows.chain(&new_rows).try_for_each(|row| row.insert_into(&store.session, None))?)
 }
