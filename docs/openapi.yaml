@@ -1200,7 +1200,7 @@ components:
         id: { type: string }
         site: { type: string }
         roles: { type: array, items: { type: string, enum: [host, relay] } }
-        url: { type: string }
+        url: { type: string, description: "Empty, like `roles`, for a node that has been down since before every running node started." }
         state: { type: string, enum: [active, draining, down, stopped] }
         is_coordinator: { type: boolean }
         partition_count: { type: integer }

@@ -64,10 +64,6 @@ impl Cluster {
     /// Removes a stopped node permanently. Recoveries stop waiting for its disk (R7), and its id cannot be reused.
     pub async fn remove_node(&self, node_id: &NodeId) -> Result<(), AdministrationError> {
         let membership = &self.membership;
-        let get_entry = || {
-            let directory = membership.read_directory();
-            directory.get_node(node_id).map(|entry| (entry.get_state(), entry.record.clone()))
-        };
         let timeout = membership.config.get_node_timeout();
         // A node that was killed a moment ago is given the time to be marked as down.
         let is_down = |directory: &Directory| {
@@ -81,13 +77,13 @@ impl Cluster {
         let mark_removed = |registration: &mut Registration| {
             (registration.is_removed, registration.boot_id) = (true, BootId(0));
         };
-        let incarnation = self.change_registration(node_id, mark_removed).await?.incarnation + 1;
+        let Registration { incarnation, site, .. } = self.change_registration(node_id, mark_removed).await?;
         pindb_replication::remove_node(&self.archive, node_id).await?;
-        if let Some((_, record)) = get_entry() {
-            let record =
-                NodeRecord { incarnation, state: NodeState::Removed, ..Arc::unwrap_or_clone(record) };
-            membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
-        }
+        let known_record = membership.read_directory().get_node(node_id).map(|entry| entry.record.clone());
+        // Other nodes list an absent node until they have a record of it.
+        let record = known_record.map_or_else(|| NodeRecord::for_absent_node(node_id, site), Arc::unwrap_or_clone);
+        let record = NodeRecord { incarnation: incarnation + 1, state: NodeState::Removed, ..record };
+        membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use pindb_replication::{LogConfig, RelayService};
 use pindb_transport::NodeContext;
 use tokio::sync::watch;
 
+use crate::absent_nodes::{AbsentNodes, track_absent_nodes};
 use crate::clock::{ClusterClock, synchronize_clock};
 use crate::config::ClusterConfig;
 use crate::drain_state::DrainReasons;
@@ -58,6 +59,7 @@ pub struct Cluster {
     pub(crate) archive: Archive,
     pub(crate) log_config: LogConfig,
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
+    pub(crate) absent_nodes: AbsentNodes,
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
     pub(crate) followers: Followers,
@@ -81,6 +83,7 @@ impl Cluster {
             archive,
             log_config,
             owned_log: RwLock::default(),
+            absent_nodes: AbsentNodes::default(),
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
             followers: Followers::default(),
@@ -134,6 +137,7 @@ impl Cluster {
         tasks.spawn(synchronize_clock(membership.clone(), self.clock.clone()));
         tasks.spawn(request_missing_vouchers(membership.clone()));
         tasks.spawn(update_gauges(self.clone()));
+        tasks.spawn(track_absent_nodes(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
         }

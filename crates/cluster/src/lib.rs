@@ -3,6 +3,7 @@
 //! Manifests in the object store are the only authority. Everything else here is soft state in the
 //! `directory`, which `membership` replicates and from which the other modules decide what to try.
 
+mod absent_nodes;
 mod administration;
 mod client_routes;
 mod clock;

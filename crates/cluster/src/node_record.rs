@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use pindb_protocol::{LogId, NodeId, NodeInstance, SiteId};
+use pindb_protocol::{BootId, LogId, NodeId, NodeInstance, SiteId};
 use pindb_transport::PeerAddress;
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,24 @@ pub(crate) struct NodeRecord {
 }
 
 impl NodeRecord {
+    pub fn for_absent_node(node_id: &NodeId, site: SiteId) -> Self {
+        Self {
+            instance: NodeInstance { node_id: node_id.clone(), boot_id: BootId(0) },
+            incarnation: 0,
+            version: 0,
+            state: NodeState::Down,
+            site,
+            is_host: false,
+            is_relay: false,
+            is_coordinator: false,
+            has_hot_entity: false,
+            url: "".into(),
+            peer_address: String::new(),
+            log_id: None,
+            relays: Vec::new(),
+        }
+    }
+
     pub fn node_id(&self) -> &NodeId {
         &self.instance.node_id
     }

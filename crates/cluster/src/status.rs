@@ -128,7 +128,7 @@ impl Cluster {
         requests.buffer_unordered(CONCURRENT_LOAD_REQUESTS).filter_map(std::future::ready).collect().await
     }
 
-    /// Every node that was not removed, ordered by id, from memory.
+    /// Every node in the directory that was not removed, ordered by id.
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
         let directory = self.membership.read_directory();
         let entries = directory.iter_nodes().filter(|entry| entry.get_state() != NodeState::Removed);
@@ -157,11 +157,12 @@ pub(crate) async fn update_gauges(cluster: Arc<Cluster>) {
     let membership = &cluster.membership;
     loop {
         let owned_count = cluster.get_owned_log().map_or(0, |owned| owned.list_served_partitions().len());
+        let (absent_count, absent_sites) = cluster.summarize_absent_nodes();
         let (unreachable_site_count, down_count) = {
             let directory = membership.read_directory();
             let site_nodes = directory.iter_site_nodes(&membership.context.site);
             let down_count = site_nodes.filter(|entry| entry.get_state() == NodeState::Down).count();
-            (directory.site_view().unreachable_sites.len(), down_count)
+            (directory.site_view().unreachable_sites.union(&absent_sites).count(), down_count + absent_count)
         };
         metrics::gauge!("pindb_cluster_owned_partitions").set(owned_count as f64);
         let StandbyStatus { ready_partition_count, lag_ms } = cluster.get_standby_status();

@@ -40,6 +40,8 @@ pub struct AcceptedPeers {
     versions: RwLock<HashMap<BootId, ProtocolVersion>>,
     /// The version of the process that each node was last connected as.
     connected_versions: RwLock<HashMap<NodeId, ProtocolVersion>>,
+    /// The processes that the cluster has published for each node, the latest one last.
+    published_boot_ids: RwLock<HashMap<NodeId, Vec<BootId>>>,
     cluster_version: AtomicU32,
     look_up_boot: BootLookup,
     pending_lookups: Mutex<HashMap<BootId, Shared<BoxFuture<'static, Acceptance>>>>,
@@ -59,6 +61,7 @@ impl AcceptedPeers {
         Arc::new(Self {
             versions: RwLock::new([(own_boot_id, ProtocolVersion::CURRENT)].into()),
             connected_versions: RwLock::default(),
+            published_boot_ids: RwLock::default(),
             cluster_version: AtomicU32::new(ProtocolVersion::default().0),
             look_up_boot: Box::new(move |instance| look_up_boot(instance).boxed()),
             pending_lookups: Mutex::default(),
@@ -147,9 +150,24 @@ impl AcceptedPeers {
         }
     }
 
+    /// Makes `instance` the latest process of its node.
+    pub fn record_latest_process(&self, instance: &NodeInstance) {
+        let mut published = self.published_boot_ids.write();
+        let boot_ids = published.entry(instance.node_id.clone()).or_default();
+        boot_ids.retain(|&boot_id| boot_id != instance.boot_id);
+        boot_ids.push(instance.boot_id);
+    }
+
+    /// Whether a later process of the same node is known. Messages to the node must not go to `instance` then.
+    pub(crate) fn is_superseded(&self, instance: &NodeInstance) -> bool {
+        let published = self.published_boot_ids.read();
+        let boot_ids = published.get(&instance.node_id).and_then(|boot_ids| boot_ids.split_last());
+        boot_ids.is_some_and(|(_, earlier_ids)| earlier_ids.contains(&instance.boot_id))
+    }
+
     /// Called once both processes have accepted each other.
     pub(crate) fn record_connection(&self, peer: &NodeInstance) {
-        let version = self.get_version(peer.boot_id);
+        let version = self.get_version(peer.boot_id).filter(|_| !self.is_superseded(peer));
         self.connected_versions.write().extend(version.map(|version| (peer.node_id.clone(), version)));
     }
 }

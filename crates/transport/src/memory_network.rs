@@ -180,7 +180,9 @@ impl NodeNetwork {
         let (network, sender, receiver) = (self.network.clone(), self.endpoint.clone(), recipient.clone());
         let deliver = move |payload| {
             let instance = sender.instance.clone();
-            receiver.addresses.lock().insert(instance.node_id.clone(), sender.address.clone());
+            if !receiver.accepted_peers.is_superseded(&instance) {
+                receiver.addresses.lock().insert(instance.node_id.clone(), sender.address.clone());
+            }
             let Some(handler) = receiver.handlers.lock().get(&service).cloned() else { return };
             let responder = replies.map(|replies| -> Responder {
                 let deliver_reply = move |reply| _ = replies.try_send(reply);

@@ -109,7 +109,8 @@ pub trait Network: Send + Sync + 'static {
     /// Replaces the handler of `service`. Messages for a service without a handler are dropped.
     fn register_handler(&self, service: Service, handler: Arc<dyn MessageHandler>);
 
-    /// Records where a node listens. A network also learns the address of each node that connects to it.
+    /// Records where a node listens. A network also learns the address of each node that connects to it,
+    /// unless that process is superseded.
     fn set_address(&self, node_id: &NodeId, address: PeerAddress);
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress>;

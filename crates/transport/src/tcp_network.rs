@@ -61,9 +61,25 @@ pub struct TcpNetwork {
 
 struct Peer {
     address: PeerAddress,
+    /// Present while an incoming connection contradicts the address from `set_address`. Either can be that of a
+    /// superseded process, so the two are swapped whenever a connection cannot be opened.
+    alternative_address: Option<PeerAddress>,
     /// Indexed by lane.
     links: [Option<Arc<Link>>; LANES.len()],
     earliest_connect_time: Instant,
+}
+
+impl Peer {
+    fn new(address: PeerAddress) -> Self {
+        Self { address, alternative_address: None, links: Default::default(), earliest_connect_time: Instant::now() }
+    }
+
+    /// Closes the links to the previous address and returns it, unless it equals `address`.
+    fn replace_address(&mut self, address: PeerAddress) -> Option<PeerAddress> {
+        let previous = (self.address != address).then(|| std::mem::replace(self, Self::new(address)))?;
+        previous.links.iter().flatten().for_each(|link| link.queue.close());
+        Some(previous.address)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,7 +195,7 @@ impl TcpNetwork {
             conditions.clone(),
             tasks.clone(),
         )?;
-        let own_entry = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
+        let own_entry = Peer::new(address);
         let network = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             peers: RwLock::new([(instance.node_id.clone(), own_entry)].into()),
@@ -280,6 +296,9 @@ impl TcpNetwork {
         if let Some(peer) = self.peers.write().get_mut(&link.node_id) {
             peer.links[lane as usize].take_if(|current| Arc::ptr_eq(current, &link));
             if guard.request_error == RequestError::NotSent {
+                if let Some(address) = peer.alternative_address.take_if(|_| peer.address == link.address) {
+                    peer.alternative_address = peer.replace_address(address);
+                }
                 peer.earliest_connect_time = Instant::now() + RECONNECT_INTERVAL;
             }
         }
@@ -291,8 +310,14 @@ impl TcpNetwork {
             // Only the client's first frame shows that it has accepted this process, and has left the handshake.
             let mut needs_registration = direction == Direction::Incoming;
             while let Some(Ok(frame)) = frames.next().await {
-                if std::mem::take(&mut needs_registration) {
-                    self.set_address(&link.node_id, link.address.clone());
+                if std::mem::take(&mut needs_registration)
+                    && !self.accepted_peers().is_superseded(&connection.peer.instance)
+                {
+                    self.update_peer(&link.node_id, &link.address, |peer| {
+                        if let Some(previous) = peer.replace_address(link.address.clone()) {
+                            peer.alternative_address = Some(previous);
+                        }
+                    });
                     let key = (link.node_id.clone(), connection.lane);
                     self.incoming_links.write().insert(key, Arc::downgrade(&link));
                 }
@@ -308,6 +333,13 @@ impl TcpNetwork {
             () = link.clone().wait_until_idle(), if direction == Direction::Outgoing => {}
         }
         connection_count.decrement(1);
+    }
+
+    /// A node that is unknown starts with `address`. This node's own entry never changes.
+    fn update_peer(&self, node_id: &NodeId, address: &PeerAddress, update: impl FnOnce(&mut Peer)) {
+        if *node_id != self.node_id {
+            update(self.peers.write().entry(node_id.clone()).or_insert_with(|| Peer::new(address.clone())));
+        }
     }
 
     fn dispatch_frame(&self, link: &Arc<Link>, sender: &NodeInstance, frame: Frame) {
@@ -418,14 +450,10 @@ impl Network for TcpNetwork {
     }
 
     fn set_address(&self, node_id: &NodeId, address: PeerAddress) {
-        let mut peers = self.peers.write();
-        if *node_id == self.node_id || peers.get(node_id).is_some_and(|peer| peer.address == address) {
-            return;
-        }
-        let peer = Peer { address, links: Default::default(), earliest_connect_time: Instant::now() };
-        if let Some(previous) = peers.insert(node_id.clone(), peer) {
-            previous.links.iter().flatten().for_each(|link| link.queue.close());
-        }
+        self.update_peer(node_id, &address, |peer| {
+            peer.replace_address(address.clone());
+            peer.alternative_address = None;
+        });
     }
 
     fn get_address(&self, node_id: &NodeId) -> Option<PeerAddress> {

@@ -246,3 +246,24 @@ async fn refuses_a_process_below_the_cluster_version() {
     assert_eq!(request_echo(&client, "server", Bytes::new(), TIMEOUT).await, Err(RequestError::NotSent));
     assert_eq!(peers.take_outdated_peers().first().unwrap().boot_id, client.boot_id);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_superseded_process_does_not_replace_the_address_of_its_node() {
+    for is_earlier_process_known in [true, false] {
+        let (earlier, server) = start_pair(TlsMode::Auto, None).await;
+        let later = start_node("client", "secret", TlsMode::Auto, None).await;
+        for process in [&earlier, &later].into_iter().skip(usize::from(!is_earlier_process_known)) {
+            let instance = NodeInstance { node_id: "client".into(), boot_id: process.boot_id };
+            server.network.accepted_peers().record_latest_process(&instance);
+            server.network.set_address(&instance.node_id, process.address.clone());
+        }
+        request_echo(&earlier, "server", Bytes::new(), TIMEOUT).await.unwrap();
+        if !is_earlier_process_known {
+            earlier.tasks.cancel();
+            while tokio::net::TcpStream::connect(&earlier.address.address).await.is_ok() {}
+            request_echo(&server, "client", Bytes::new(), TIMEOUT).await.unwrap_err();
+        }
+        assert_eq!(server.network.get_address(&"client".into()), Some(later.address.clone()));
+        request_echo(&server, "client", Bytes::new(), TIMEOUT).await.unwrap();
+    }
+}

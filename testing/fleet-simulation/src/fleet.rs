@@ -48,13 +48,14 @@ struct Process {
 }
 
 struct Node {
+    site: SiteId,
     roles: Vec<Role>,
     disk: Arc<MemoryDisk>,
     store_request_count: Arc<AtomicU64>,
     process: Option<Process>,
 }
 
-/// Nodes are addressed by index. Node `i` is in site `i % site_count`.
+/// Nodes are addressed by index. Node `i` starts in site `i % site_count`.
 pub struct Fleet {
     config: FleetConfig,
     environment: Arc<dyn Environment>,
@@ -118,6 +119,7 @@ impl Fleet {
         for _ in 0..count {
             let disk = MemoryDisk::new(DISK_BYTES);
             self.nodes.push(Node {
+                site: self.get_site(self.nodes.len()),
                 roles: roles.to_vec(),
                 disk,
                 store_request_count: Arc::default(),
@@ -146,7 +148,7 @@ impl Fleet {
 
     async fn start_process(&self, index: usize) -> Process {
         let environment = ClusterClock::new(self.environment.clone());
-        let (tasks, site) = (TaskScope::new(), self.get_site(index));
+        let (tasks, site) = (TaskScope::new(), self.nodes[index].site.clone());
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
         let node = &self.nodes[index];
@@ -209,6 +211,11 @@ impl Fleet {
             process.tasks.cancel();
             process.host.crash();
         }
+    }
+
+    /// Sets the site that the node's next process reports. Its network delays do not change.
+    pub fn set_site(&mut self, index: usize, site: SiteId) {
+        self.nodes[index].site = site;
     }
 
     pub fn erase_disk(&mut self, index: usize) {

@@ -67,7 +67,7 @@ async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
 }
 
 async fn list_nodes(State(node): State<Arc<Node>>, _: Caller) -> Json<Value> {
-    Json(json!({ "node": node.context.instance.node_id, "nodes": node.cluster.list_nodes() }))
+    Json(json!({ "node": node.context.instance.node_id, "nodes": node.cluster.list_all_nodes().await }))
 }
 
 async fn probe_floor(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {

@@ -44,8 +44,8 @@ impl From<AdministrationError> for ApiError {
 
 async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Value> {
     let cluster = &node.cluster;
-    let (loads, standbys, is_isolated) =
-        tokio::join!(cluster.collect_loads(), cluster.collect_standby_statuses(), detect_isolation(&node));
+    let (nodes, loads, standbys, is_isolated) =
+        tokio::join!(cluster.list_all_nodes(), cluster.collect_loads(), cluster.collect_standby_statuses(), detect_isolation(&node));
     let round_trips = cluster.get_site_round_trips().into_iter();
     let round_trips_ms: BTreeMap<_, _> =
         round_trips.map(|(site, time)| (site, time.as_micros() as f64 / 1e3)).collect();
@@ -58,7 +58,7 @@ async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Val
         "is_isolated": is_isolated,
         "partition_count": cluster.count_partitions(),
         "unowned_partition_count": cluster.count_unowned_partitions(),
-        "nodes": cluster.list_nodes(),
+        "nodes": nodes,
         "loads": loads,
         "standbys": standbys,
         "round_trips_ms": round_trips_ms,

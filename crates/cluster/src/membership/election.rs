@@ -16,7 +16,7 @@ use super::change_feed::MAX_MESSAGE_FACTS;
 use super::coordinator::run_coordinator;
 use super::registration::update_registration;
 use super::subscription::{Subscription, SubscriptionError};
-use crate::directory::NodeEntry;
+use crate::directory::{Directory, NodeEntry};
 use crate::fact::Fact;
 use crate::messages::{Notify, Publish, Subscriber, send_message, send_request};
 use crate::node_record::NodeState;
@@ -35,7 +35,13 @@ pub(super) struct CoordinatorManifest {
 impl CoordinatorManifest {
     fn register_address(&self, membership: &Membership) {
         let directory = membership.read_directory();
-        if directory.get_node(&self.node_id).is_none_or(|entry| entry.record.incarnation < self.incarnation) {
+        // A node that has changed its site is also named by the manifest of its former site.
+        let mut incarnations = membership.listed_incarnations.lock();
+        let listed_incarnation = incarnations.entry(self.node_id.clone()).or_default();
+        if *listed_incarnation <= self.incarnation
+            && directory.get_node(&self.node_id).is_none_or(|entry| entry.record.incarnation < self.incarnation)
+        {
+            *listed_incarnation = self.incarnation;
             membership.context.network.set_address(&self.node_id, self.address.clone());
         }
     }
@@ -83,7 +89,7 @@ pub(crate) async fn run_membership(membership: Arc<Membership>, archive: Archive
         if manifest.node_id == *membership.node_id() {
             run_coordinator(&membership, &archive, manifest.term, predecessor).await;
         } else {
-            let Err(error) = follow_coordinator(&membership, &manifest.node_id).await;
+            let Err(error) = follow_coordinator(&membership, &manifest).await;
             tracing::info!(coordinator = %manifest.node_id, %error, "lost the coordinator");
             wait_for_turn(&membership, &manifest.node_id).await;
         }
@@ -138,8 +144,13 @@ async fn find_coordinator(
 
 async fn follow_coordinator(
     membership: &Membership,
-    coordinator: &NodeId,
+    manifest: &CoordinatorManifest,
 ) -> Result<std::convert::Infallible, SubscriptionError> {
+    let coordinator = &manifest.node_id;
+    let has_changed_site = |directory: &Directory| {
+        let record = &directory.get_node(coordinator)?.record;
+        (record.incarnation > manifest.incarnation && record.site != membership.context.site).then_some(())
+    };
     let receive_facts = async {
         let mut subscription = Subscription::new(membership, coordinator, Subscriber::Member);
         let mut reply_time = membership.get_time();
@@ -177,6 +188,7 @@ async fn follow_coordinator(
         biased;
         result = receive_facts => result,
         () = wait_until_failed_over(membership, coordinator) => Err(RequestError::NoReply.into()),
+        () = membership.wait_for_directory(has_changed_site) => Err(SubscriptionError::NotCoordinator),
         never = send_outbox(membership, coordinator) => Ok(never),
     }
 }

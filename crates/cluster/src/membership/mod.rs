@@ -54,6 +54,8 @@ pub(crate) struct Membership {
     outbox_changed: Notify,
     /// Present while this node is a coordinator.
     coordinator: Mutex<Option<Arc<Coordinator>>>,
+    /// The highest incarnation of each node whose address came from a coordinator manifest.
+    listed_incarnations: Mutex<BTreeMap<NodeId, u64>>,
     version_watchers: Mutex<BTreeMap<String, watch::Sender<u64>>>,
     /// The monotonic time of the last poll or poll reply from any node.
     contact_time: Mutex<Duration>,
@@ -75,6 +77,7 @@ impl Membership {
             outbox: Mutex::default(),
             outbox_changed: Notify::new(),
             coordinator: Mutex::default(),
+            listed_incarnations: Mutex::default(),
             version_watchers: Mutex::default(),
             contact_time: Mutex::default(),
             recent_round_trip: Mutex::default(),
@@ -208,6 +211,7 @@ impl Membership {
             let is_new = directory.apply_fact(fact, now);
             // Under the lock, so that an older address cannot overwrite a newer one.
             if is_new && let Fact::Node(record) = fact {
+                self.context.network.accepted_peers().record_latest_process(&record.instance);
                 self.context.network.set_address(record.node_id(), record.get_address());
             }
             is_new

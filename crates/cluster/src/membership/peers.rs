@@ -71,8 +71,10 @@ impl Peers {
             return;
         }
         if let Some(peer) = peers.get(node_id) {
-            // Only a higher `term` notifies the task that follows the peer.
-            peer.term.send_if_modified(|known| std::mem::replace(known, term.max(*known)) < term);
+            // Only a higher `term` notifies the task that follows the peer. Each site counts its own terms.
+            if peer.site == *site {
+                peer.term.send_if_modified(|known| std::mem::replace(known, term.max(*known)) < term);
+            }
             return;
         }
         let (term, mut terms) = watch::channel(term);
@@ -111,10 +113,19 @@ impl Peers {
     /// Returns when the peer is no longer a coordinator, or is unreachable and was replaced.
     async fn follow_peer(&self, membership: &Membership, node_id: &NodeId) {
         let mut subscription = self.subscribe(membership, node_id);
-        let site = self.peers.lock()[node_id].site.clone();
         loop {
+            let site = self.peers.lock()[node_id].site.clone();
             let result = self.poll_peer(membership, node_id, &site, &mut subscription).await;
+            let published_site = membership.read_directory().get_node(node_id).map(|entry| entry.record.site.clone());
             if let Some(peer) = self.peers.lock().get_mut(node_id) {
+                // After a successful poll the directory has the record of the peer's current process.
+                if let Some(new_site) = published_site.filter(|published| result.is_ok() && *published != site) {
+                    (peer.site, peer.round_trips) = (new_site, VecDeque::new());
+                    peer.term.send_if_modified(|term| {
+                        *term = 0;
+                        false
+                    });
+                }
                 if peer.is_connected.replace(result.is_ok()) != Some(result.is_ok()) {
                     tracing::debug!(peer = %node_id, ?result, "the connection to a coordinator has changed");
                     self.connections_changed.notify_one();

@@ -7,6 +7,8 @@ use pindb_protocol::{BootId, EntityKey, LogId, NodeId, PartitionId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
+use crate::fact::Fact;
+use crate::messages::{Notify, send_message};
 
 pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
 
@@ -145,7 +147,10 @@ pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: A
             // The update returns only if the report is false. A higher incarnation then replaces the false record.
             let incarnation = reported_incarnation + 1;
             match update_registration(&membership, &archive, |own| own.incarnation = incarnation).await {
-                Ok(()) => membership.update_own_record(|record| record.incarnation = incarnation),
+                Ok(()) => {
+                    membership.update_own_record(|record| record.incarnation = incarnation);
+                    send_record_to_coordinators(&membership);
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot check whether another process has this node's id")
                 }
@@ -155,6 +160,15 @@ pub(crate) async fn monitor_registration(membership: Arc<Membership>, archive: A
         {
             tracing::warn!(%error, "this node reaches neither another node nor the object store");
         }
+    }
+}
+
+/// Coordinators that have the false record poll its address, and so would never fetch the correction.
+fn send_record_to_coordinators(membership: &Membership) {
+    let facts = Vec::from_iter(membership.get_own_record().map(Fact::Node));
+    let directory = membership.read_directory();
+    for entry in directory.iter_nodes().filter(|entry| entry.record.is_coordinator) {
+        send_message(&membership.context, entry.record.node_id(), Notify { facts: facts.clone() });
     }
 }
 
