@@ -1,13 +1,13 @@
 //! The `pindb` command.
 
 use std::any::Any;
-use std::io::IsTerminal;
 use std::panic::AssertUnwindSafe;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::prelude::*;
+use pindb_node::SupersededError;
+
+use crate::logging::{LogFormat, initialize_logging};
 
 mod archive;
 mod bench;
@@ -20,6 +20,7 @@ mod deploy;
 mod dev;
 mod entity;
 mod init;
+mod logging;
 mod logs;
 mod migrate;
 mod node;
@@ -47,12 +48,6 @@ struct CommandLine {
     /// The format of the log on standard error. PINDB_LOG sets its level
     #[arg(long, global = true, env = "PINDB_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
 }
 
 #[derive(clap::Subcommand)]
@@ -146,19 +141,6 @@ fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resul
     result
 }
 
-fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("PINDB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,pindb=info"));
-    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    let layer = match format {
-        LogFormat::Text => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
-        LogFormat::Json => layer.json().boxed(),
-    };
-    tracing_subscriber::registry()
-        .with(layer.with_filter(filter))
-        .with(pindb_node::create_application_log_layer())
-        .init();
-}
-
 /// Servers and load generators hold more connections than the usual soft limit of 1,024 allows.
 fn raise_file_descriptor_limit() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -190,14 +172,24 @@ fn silence_broken_pipe_panics() {
 
 fn main() -> ExitCode {
     let command_line = CommandLine::parse();
-    initialize_logging(command_line.log_format);
+    let is_node = matches!(command_line.command, Command::Node { command: None, .. });
+    let log_guard = initialize_logging(command_line.log_format, is_node);
     raise_file_descriptor_limit();
     silence_broken_pipe_panics();
-    match std::panic::catch_unwind(AssertUnwindSafe(|| run_command(command_line.command))) {
+    let result = std::panic::catch_unwind(AssertUnwindSafe(|| run_command(command_line.command)));
+    if is_node {
+        pindb_node::limit_exit_time();
+    }
+    drop(log_guard);
+    match result {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<SupersededError>() {
+                ExitCode::from(SupersededError::EXIT_STATUS)
+            } else {
+                ExitCode::FAILURE
+            }
         }
         Err(payload) if is_broken_pipe_panic(&*payload) => BROKEN_PIPE_EXIT_CODE.into(),
         Err(payload) => std::panic::resume_unwind(payload),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::uri::{PathAndQuery, Scheme};
 use http::{Request, Response, StatusCode, Uri};
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -22,6 +22,7 @@ use crate::stream_queue::StreamQueue;
 use crate::{Error, ErrorKind, Outcome};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// Applies until the server has sent its limit. HTTP/2 recommends that servers allow at least this many.
@@ -331,7 +332,10 @@ impl ConnectionTask {
     ) -> io::Result<Option<(Connection, Driver, Monitor)>> {
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
-        let socket = self.run_step(TcpStream::connect((host, port))).await??;
+        // The system's resolver has its own timeouts, and needs 5 s if its first nameserver is down.
+        let lookup = self.run_step_with_timeout(lookup_host((host, port)), LOOKUP_TIMEOUT);
+        let addresses = Vec::from_iter(lookup.await??);
+        let socket = self.run_step(TcpStream::connect(&*addresses)).await??;
         socket.set_nodelay(true)?;
         if !uses_tls(url) {
             if network.use_http2
@@ -353,12 +357,20 @@ impl ConnectionTask {
 
     /// Runs one round trip of the handshake. A slow one makes the node silent, so that calls go elsewhere meanwhile.
     async fn run_step<T>(&self, step: impl Future<Output = T>) -> io::Result<T> {
+        self.run_step_with_timeout(step, CONNECT_TIMEOUT).await
+    }
+
+    async fn run_step_with_timeout<T>(
+        &self,
+        step: impl Future<Output = T>,
+        timeout: Duration,
+    ) -> io::Result<T> {
         let mut step = pin!(step);
         if let Ok(output) = tokio::time::timeout(PING_DELAY + PING_TIMEOUT, &mut step).await {
             return Ok(output);
         }
         self.update_state(|state| state.set_silent(true));
-        Ok(tokio::time::timeout(CONNECT_TIMEOUT, step).await?)
+        Ok(tokio::time::timeout(timeout, step).await?)
     }
 }
 

@@ -28,6 +28,7 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 pub(crate) use self::connection::{Connection, MeteredStream};
+pub use self::startup_server::StartupServer;
 use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
@@ -36,6 +37,7 @@ use crate::routes::{ClientId, call_method, split_call_path};
 
 mod connection;
 mod http2;
+mod startup_server;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
@@ -96,8 +98,8 @@ pub fn create_tls_acceptor(
 }
 
 impl HttpServer {
-    pub fn start(
-        listener: TcpListener,
+    fn start(
+        listener: Arc<TcpListener>,
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
         node: Arc<Node>,
@@ -126,7 +128,7 @@ impl HttpServer {
         self.connections.wait().await;
     }
 
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+    async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
         while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
             if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket)) {
                 tracing::warn!(%error, "cannot accept a client connection");

@@ -28,7 +28,7 @@ pub use archive_lag::{ArchiveLag, query_archive_lag};
 pub use bucket_challenge::is_bucket_shared;
 pub use config::{HttpConfig, SecurityConfig};
 pub use deployments::Deployments;
-pub use http_server::{HttpServer, create_tls_acceptor};
+pub use http_server::{HttpServer, StartupServer, create_tls_acceptor};
 pub use metric_catalog::{METRIC_CATALOG, MetricDescription, MetricKind};
 pub use metric_history::ActivitySample;
 pub use node::{FaultReloader, Node, NodeOptions};

@@ -1,7 +1,9 @@
 //! Forwards whole HTTP exchanges to an entity's owner. It serves the routes whose bodies are streams, which
 //! do not fit into the messages of [`crate::call_router`].
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Poll;
 
 use anyhow::Context;
 use axum::body::Body;
@@ -9,11 +11,14 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::{Client, Error as ClientError};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use pindb_executor::CLUSTER_RESOLVER;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use pindb_transport::ClusterAuthority;
@@ -31,7 +36,24 @@ pub(crate) const NODE_ID_HEADER: &str = "pindb-node";
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
-pub struct OwnerProxy(Client<HttpsConnector<HttpConnector>, Body>);
+pub struct OwnerProxy(Client<HttpsConnector<HttpConnector<OwnerResolver>>, Body>);
+
+#[derive(Clone)]
+struct OwnerResolver;
+
+impl tower_service::Service<Name> for OwnerResolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = std::io::Error;
+    type Future = BoxFuture<'static, std::io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> Poll<std::io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        Box::pin(async move { Ok(CLUSTER_RESOLVER.resolve_host(name.as_str()).await?.into_iter()) })
+    }
+}
 
 /// Trusts the cluster's authority and, with a `security.certificate_file`, its authorities and the system's.
 fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<ClientConfig> {
@@ -56,7 +78,7 @@ fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> a
 
 impl OwnerProxy {
     pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
-        let mut connector = HttpConnector::new();
+        let mut connector = HttpConnector::new_with_resolver(OwnerResolver);
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));

@@ -69,7 +69,8 @@ impl Cluster {
         let (own_sites, mut other_sites): (Vec<_>, Vec<_>) =
             sites.partition(|site| *site == self.membership.context.site);
         let directory = self.membership.read_directory();
-        other_sites.retain(|site| !directory.iter_site_nodes(site).any(|entry| entry.get_state().is_running()));
+        other_sites
+            .retain(|site| !directory.iter_site_nodes(site).any(|entry| entry.get_state().is_running()));
         (own_sites.len(), other_sites.into_iter().collect())
     }
 

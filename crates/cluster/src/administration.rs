@@ -81,7 +81,8 @@ impl Cluster {
         pindb_replication::remove_node(&self.archive, node_id).await?;
         let known_record = membership.read_directory().get_node(node_id).map(|entry| entry.record.clone());
         // Other nodes list an absent node until they have a record of it.
-        let record = known_record.map_or_else(|| NodeRecord::for_absent_node(node_id, site), Arc::unwrap_or_clone);
+        let record =
+            known_record.map_or_else(|| NodeRecord::for_absent_node(node_id, site), Arc::unwrap_or_clone);
         let record = NodeRecord { incarnation: incarnation + 1, state: NodeState::Removed, ..record };
         membership.publish_facts(vec![Fact::Node(Arc::new(record))]);
         Ok(())

@@ -41,7 +41,7 @@ pub use groups::{list_missing_manifests, list_placement_groups};
 pub use membership::acceptance::{
     create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
 };
-pub use membership::registration::{format_registration_path, is_node_removed};
+pub use membership::registration::{format_registration_path, is_node_removed, read_registered_address};
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use routing::{Route, RouteError};

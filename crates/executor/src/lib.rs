@@ -3,6 +3,7 @@
 mod background_runtime;
 mod cpu_meter;
 mod environment;
+mod name_resolver;
 mod runtime_thread;
 mod scheduler;
 mod seeded_environment;
@@ -12,6 +13,7 @@ mod timer;
 
 pub use cpu_meter::{CpuMeter, count_cores};
 pub use environment::{Environment, SystemEnvironment};
+pub use name_resolver::{APPLICATION_RESOLVER, CLUSTER_RESOLVER, NameResolver};
 pub use scheduler::{
     Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, get_slice_id, is_in_slice,
     is_slice_long, release_processor, set_slice_handler, yield_if_long,

@@ -98,6 +98,12 @@ unsafe extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _c
 fn print_crash(job: &RunningJob<'_>, signal: c_int) {
     let mut line = io::Cursor::new([0; 768]);
     _ = writeln!(line, "fatal signal {signal} while running the entity {}", job.key);
-    // SAFETY: the cursor's position is within its buffer.
-    unsafe { libc::write(libc::STDERR_FILENO, line.get_ref().as_ptr().cast(), line.position() as usize) };
+    let mut output = libc::pollfd { fd: libc::STDERR_FILENO, events: libc::POLLOUT, revents: 0 };
+    // SAFETY: `output` is one valid entry, and the cursor's position is within its buffer.
+    unsafe {
+        // A write to a full pipe would keep the crashed process running.
+        if libc::poll(&raw mut output, 1, 0) == 1 {
+            libc::write(output.fd, line.get_ref().as_ptr().cast(), line.position() as usize);
+        }
+    }
 }

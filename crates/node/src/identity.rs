@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bucket_probe::BucketProbe;
 use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
+use crate::supersession::check_supersession;
 use crate::{NodeConfig, Secret, SecurityConfig};
 
 const PROBED_NODE_COUNT: usize = 3;
@@ -168,6 +169,7 @@ pub(crate) async fn register_process(
             last_boot.instance.boot_id
         );
     }
+    check_supersession(archive, directory, &instance.node_id, peer_address).await?;
     record_boot(archive, instance).await?;
     if last_boot.is_none_or(|last_boot| last_boot.bucket_url != bucket_url) {
         reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;

@@ -22,6 +22,7 @@ mod predecessor;
 mod process;
 mod secret_rotation;
 mod startup;
+mod supersession;
 
 pub use allocator::{Allocator, disable_huge_pages};
 pub use archive_wait::wait_until_archived;
@@ -37,4 +38,5 @@ pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,
     Scope, Secret, SecurityConfig, create_application_log_layer,
 };
-pub use process::run_node;
+pub use process::{limit_exit_time, run_node};
+pub use supersession::SupersededError;

@@ -13,6 +13,8 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
     HttpService, ReqwestConnector,
 };
+use pindb_executor::CLUSTER_RESOLVER;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::time::MissedTickBehavior;
 
 const CHUNK_INTERVAL: Duration = Duration::from_millis(2);
@@ -30,6 +32,7 @@ impl HttpConnector for PacedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let builder = reqwest::Client::builder().http1_only().connect_timeout(CONNECT_TIMEOUT);
         let upload_client = builder
+            .dns_resolver(UploadResolver)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
@@ -38,6 +41,16 @@ impl HttpConnector for PacedConnector {
             upload_client,
             chunk_bytes: CHUNK_BYTES_PER_CORE * pindb_executor::count_cores(),
         }))
+    }
+}
+
+struct UploadResolver;
+
+impl Resolve for UploadResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            Ok(Box::new(CLUSTER_RESOLVER.resolve_host(name.as_str()).await?.into_iter()) as Addrs)
+        })
     }
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::bail;
 use pindb_executor::{Scheduler, count_cores, is_in_slice};
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
@@ -12,8 +11,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::NodeConfig;
 use crate::data_directory::lock_data_directory;
 use crate::startup::start_node;
+use crate::supersession::record_supersession;
 
 const MAX_DEFAULT_CALL_LOOPS: usize = 4;
+const EXIT_TIMEOUT_SECONDS: u32 = 5;
 const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a node until SIGTERM or SIGINT, then hands its partitions off. Call it once per process, outside of
@@ -46,6 +47,7 @@ async fn serve_until_signal(
             _ = interrupt.recv() => {}
         }
     };
+    let data_directory = config.node.data_directory.clone();
     let (node, server) = tokio::select! {
         started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
@@ -55,7 +57,9 @@ async fn serve_until_signal(
     }
     tokio::select! {
         () = wait_for_signal() => {}
-        () = node.cluster.wait_until_superseded() => bail!("another process has started as node {}", node.context.instance.node_id),
+        () = node.cluster.wait_until_superseded() => {
+            return Err(record_supersession(&data_directory, &node.context.instance.node_id).into());
+        }
     }
     tracing::info!("handing off partitions; a second signal stops the node at once");
     node.is_shutting_down.store(true, Ordering::Relaxed);
@@ -76,9 +80,17 @@ async fn serve_until_signal(
 fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        if !is_in_slice() {
-            std::process::abort();
+        if is_in_slice() {
+            return tracing::error!(%panic, "entity code has panicked");
         }
+        limit_exit_time();
+        print_panic(panic);
+        std::process::abort();
     }));
+}
+
+/// Ends the process after `EXIT_TIMEOUT_SECONDS`, in case its last messages block on standard error.
+pub fn limit_exit_time() {
+    // SAFETY: alarm(2) has no preconditions.
+    unsafe { libc::alarm(EXIT_TIMEOUT_SECONDS) };
 }

@@ -8,8 +8,8 @@ use anyhow::Context;
 use object_store::ObjectStore;
 use object_store::client::{HttpConnector, ReqwestConnector};
 use pindb_api::{
-    Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, TokenCache,
-    create_tls_acceptor, install_recorder,
+    Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, StartupServer,
+    TokenCache, create_tls_acceptor, install_recorder,
 };
 use pindb_archive::{Archive, ArchiveError, LocalCacheDisk};
 use pindb_cluster::{
@@ -28,7 +28,7 @@ use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
 use crate::secret_rotation::{apply_recorded_rotation, complete_rotation};
-use crate::{NodeConfig, identity};
+use crate::{NodeConfig, SecurityConfig, identity};
 
 const LISTEN_BACKLOG: u32 = 8192;
 const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -62,6 +62,14 @@ pub(crate) async fn start_node(
     let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
     let description =
         describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
+    let create_acceptor = |security: &SecurityConfig| {
+        uses_tls
+            .then(|| create_tls_acceptor(security, &security.create_authority()?, &description.url))
+            .transpose()
+    };
+    let node_id = config.node.id.as_str().into();
+    let startup_server =
+        StartupServer::start(client_listener, create_acceptor(&config.security)?, node_id, metrics.clone());
 
     let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
     let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
@@ -98,8 +106,7 @@ pub(crate) async fn start_node(
     .await?;
     apply_recorded_rotation(&mut config.security, &bucket_identity)?;
     let authority = config.security.create_authority()?;
-    let tls_acceptor =
-        uses_tls.then(|| create_tls_acceptor(&config.security, &authority, &description.url)).transpose()?;
+    let tls_acceptor = create_acceptor(&config.security)?;
     let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
     if bucket_identity.protocol_version >= ProtocolVersion::V3 {
         archive.enable_version_records();
@@ -216,7 +223,7 @@ pub(crate) async fn start_node(
         () = node.cluster.wait_until_superseded() => {}
     }
     wait_for_object_store(|| async { Ok(node.reload_manifests().await?) }).await?;
-    let server = HttpServer::start(client_listener, tls_acceptor, routes, node.clone())?;
+    let server = startup_server.start_http_server(tls_acceptor, routes, node.clone())?;
     Ok((node, server))
 }
 

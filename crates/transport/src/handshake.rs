@@ -32,7 +32,7 @@ use crate::{
     Acceptance, AcceptedPeers, CertificateError, ClusterAuthority, Lane, PeerAddress, Refusal,
     SimulatedConditions,
 };
-use pindb_executor::TaskScope;
+use pindb_executor::{CLUSTER_RESOLVER, TaskScope};
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;
@@ -135,8 +135,9 @@ impl Handshaker {
     }
 
     pub async fn connect(&self, node_id: &NodeId, address: &str, lane: Lane) -> io::Result<Connection> {
+        let socket_addresses = CLUSTER_RESOLVER.resolve_address(address).await?;
         let connection = timeout(HANDSHAKE_TIMEOUT, async {
-            let mut socket = configure_socket(TcpStream::connect(address).await?, lane)?;
+            let mut socket = configure_socket(TcpStream::connect(&*socket_addresses).await?, lane)?;
             socket.write_u8(lane as u8).await?;
             let server_name = ServerName::try_from(PEER_HOST_NAME).expect("the constant is a DNS name");
             self.exchange_hellos(self.connector.connect(server_name, socket).await?.into(), lane).await

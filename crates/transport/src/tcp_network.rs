@@ -71,7 +71,12 @@ struct Peer {
 
 impl Peer {
     fn new(address: PeerAddress) -> Self {
-        Self { address, alternative_address: None, links: Default::default(), earliest_connect_time: Instant::now() }
+        Self {
+            address,
+            alternative_address: None,
+            links: Default::default(),
+            earliest_connect_time: Instant::now(),
+        }
     }
 
     /// Closes the links to the previous address and returns it, unless it equals `address`.

@@ -44,8 +44,12 @@ impl From<AdministrationError> for ApiError {
 
 async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Value> {
     let cluster = &node.cluster;
-    let (nodes, loads, standbys, is_isolated) =
-        tokio::join!(cluster.list_all_nodes(), cluster.collect_loads(), cluster.collect_standby_statuses(), detect_isolation(&node));
+    let (nodes, loads, standbys, is_isolated) = tokio::join!(
+        cluster.list_all_nodes(),
+        cluster.collect_loads(),
+        cluster.collect_standby_statuses(),
+        detect_isolation(&node)
+    );
     let round_trips = cluster.get_site_round_trips().into_iter();
     let round_trips_ms: BTreeMap<_, _> =
         round_trips.map(|(site, time)| (site, time.as_micros() as f64 / 1e3)).collect();

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
-use object_store::client::ReqwestConnector;
+use object_store::client::{DnsFuture, DnsResolver, ReqwestConnector};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use pindb_executor::CLUSTER_RESOLVER;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{CredentialSource, RetainingProvider};
@@ -65,6 +67,21 @@ impl fmt::Debug for ObjectStoreConfig {
     }
 }
 
+/// Shuffles the addresses, which spreads connections over the object store's servers.
+#[derive(Debug)]
+struct EndpointResolver;
+
+impl DnsResolver for EndpointResolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move {
+            let mut addresses = CLUSTER_RESOLVER.resolve_host(&host).await?;
+            addresses.shuffle(&mut rand::rng());
+            Ok(addresses.iter().map(|address| address.ip()).collect())
+        })
+    }
+}
+
 impl ObjectStoreConfig {
     /// The endpoint, bucket and prefix as one URL, which ends with a slash.
     pub fn format_url(&self) -> String {
@@ -90,6 +107,7 @@ impl ObjectStoreConfig {
         }
         let client_options = ClientOptions::new()
             .with_allow_http(true)
+            .with_dns_resolver(Arc::new(EndpointResolver))
             .with_connect_timeout(Duration::from_secs(3))
             .with_pool_max_idle_per_host(16)
             .with_pool_idle_timeout(Duration::from_secs(15))

@@ -39,7 +39,9 @@ impl CoordinatorManifest {
         let mut incarnations = membership.listed_incarnations.lock();
         let listed_incarnation = incarnations.entry(self.node_id.clone()).or_default();
         if *listed_incarnation <= self.incarnation
-            && directory.get_node(&self.node_id).is_none_or(|entry| entry.record.incarnation < self.incarnation)
+            && directory
+                .get_node(&self.node_id)
+                .is_none_or(|entry| entry.record.incarnation < self.incarnation)
         {
             *listed_incarnation = self.incarnation;
             membership.context.network.set_address(&self.node_id, self.address.clone());

@@ -116,10 +116,13 @@ impl Peers {
         loop {
             let site = self.peers.lock()[node_id].site.clone();
             let result = self.poll_peer(membership, node_id, &site, &mut subscription).await;
-            let published_site = membership.read_directory().get_node(node_id).map(|entry| entry.record.site.clone());
+            let published_site =
+                membership.read_directory().get_node(node_id).map(|entry| entry.record.site.clone());
             if let Some(peer) = self.peers.lock().get_mut(node_id) {
                 // After a successful poll the directory has the record of the peer's current process.
-                if let Some(new_site) = published_site.filter(|published| result.is_ok() && *published != site) {
+                if let Some(new_site) =
+                    published_site.filter(|published| result.is_ok() && *published != site)
+                {
                     (peer.site, peer.round_trips) = (new_site, VecDeque::new());
                     peer.term.send_if_modified(|term| {
                         *term = 0;

@@ -43,6 +43,9 @@ pub(crate) struct Registration {
     pub incarnation: u64,
     pub boot_id: BootId,
     pub site: SiteId,
+    /// The `host:port` of the process's peer listener. Protocol versions below 3 drop it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    peer_address: Option<String>,
     /// The node's logs that may still be open.
     pub log_ids: Vec<LogId>,
     /// A hint for a restart of all nodes: the partitions that the node served recently.
@@ -74,10 +77,21 @@ pub async fn is_node_removed(archive: &Archive, node_id: &NodeId) -> Result<bool
     Ok(registration.is_some_and(|registration| registration.is_removed))
 }
 
+/// The peer address of the node's last registered process. It is `None` if that is unknown, or if the node was removed.
+pub async fn read_registered_address(
+    archive: &Archive,
+    node_id: &NodeId,
+) -> Result<Option<String>, ArchiveError> {
+    let registration: Option<Registration> =
+        archive.read_manifest(&format_registration_path(node_id)).await?;
+    Ok(registration.filter(|current| !current.is_removed).and_then(|current| current.peer_address))
+}
+
 /// Makes this process the latest incarnation of its node.
 pub(crate) async fn register_node(
     membership: &Membership,
     archive: &Archive,
+    peer_address: &str,
 ) -> Result<Registration, ArchiveError> {
     let path = format_registration_path(membership.node_id());
     let boot_id = membership.context.instance.boot_id;
@@ -86,6 +100,7 @@ pub(crate) async fn register_node(
         incarnation: 1,
         boot_id,
         site: site.clone(),
+        peer_address: Some(peer_address.into()),
         log_ids: Vec::new(),
         partitions: Vec::new(),
         hot_keys: Vec::new(),
@@ -102,7 +117,13 @@ pub(crate) async fn register_node(
     }
     let update = archive.update_manifest(&path, |current: &Registration| {
         let incarnation = current.incarnation + u64::from(current.boot_id != boot_id);
-        Ok(Registration { incarnation, boot_id, site: site.clone(), ..current.clone() })
+        Ok(Registration {
+            incarnation,
+            boot_id,
+            site: site.clone(),
+            peer_address: Some(peer_address.into()),
+            ..current.clone()
+        })
     });
     update.await.map_err(crate::retry::into_archive_error)
 }

@@ -4,7 +4,9 @@ use std::error::Error;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use pindb_executor::APPLICATION_RESOLVER;
 use pindb_runtime::TaskOutput;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
 use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
@@ -74,6 +76,16 @@ pub(super) fn install_functions<'js>(
     )
 }
 
+struct FetchResolver;
+
+impl Resolve for FetchResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            Ok(Box::new(APPLICATION_RESOLVER.resolve_host(name.as_str()).await?.into_iter()) as Addrs)
+        })
+    }
+}
+
 impl FetchClient {
     pub fn new(config: &JavaScriptConfig) -> Self {
         Self {
@@ -90,7 +102,7 @@ impl FetchClient {
             return Ok(client);
         }
         let policy = if follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
-        let builder = reqwest::Client::builder().redirect(policy).referer(false);
+        let builder = reqwest::Client::builder().redirect(policy).referer(false).dns_resolver(FetchResolver);
         let client = builder.timeout(self.timeout).user_agent("pindb").build()?;
         Ok(cached_client.get_or_init(|| client))
     }

@@ -1,0 +1,141 @@
+//! Answers probes while a node starts, which can take as long as an outage of the object store.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use metrics_exporter_prometheus::PrometheusHandle;
+use pindb_protocol::NodeId;
+use pindb_runtime::ErrorCode;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{ACCEPT_RETRY_INTERVAL, Connection, HttpServer, MAX_HEADER_BYTES};
+use crate::node::Node;
+use crate::owner_proxy::NODE_ID_HEADER;
+use crate::process_metrics::render_metrics;
+use crate::routes::ApiError;
+
+/// A usual start is shorter, and its connections wait in the listener's backlog.
+const ACCEPT_DELAY: Duration = Duration::from_secs(1);
+/// Limits the wait of a request for the start, and the time for which a connection takes requests.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONNECTIONS: usize = 4096;
+
+pub struct StartupServer {
+    listener: Arc<TcpListener>,
+    state: Arc<StartupState>,
+    accept_task: AbortOnDropHandle<()>,
+}
+
+struct StartupState {
+    node_id: NodeId,
+    tls_acceptor: Option<TlsAcceptor>,
+    metrics: PrometheusHandle,
+    server: SetOnce<Arc<HttpServer>>,
+}
+
+impl StartupServer {
+    pub fn start(
+        listener: TcpListener,
+        tls_acceptor: Option<TlsAcceptor>,
+        node_id: NodeId,
+        metrics: PrometheusHandle,
+    ) -> Self {
+        let listener = Arc::new(listener);
+        let state = Arc::new(StartupState { node_id, tls_acceptor, metrics, server: SetOnce::new() });
+        let accept_task =
+            AbortOnDropHandle::new(tokio::spawn(state.clone().accept_connections(listener.clone())));
+        Self { listener, state, accept_task }
+    }
+
+    /// Passes the listener and the waiting requests to the server of the started `node`.
+    pub fn start_http_server(
+        self,
+        tls_acceptor: Option<TlsAcceptor>,
+        router: Router,
+        node: Arc<Node>,
+    ) -> std::io::Result<Arc<HttpServer>> {
+        drop(self.accept_task);
+        let server = HttpServer::start(self.listener, tls_acceptor, router, node)?;
+        _ = self.state.server.set(server.clone());
+        Ok(server)
+    }
+}
+
+impl StartupState {
+    async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
+        sleep(ACCEPT_DELAY).await;
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        loop {
+            let permit = permits.clone().acquire_owned().await;
+            let Ok((socket, _)) = listener.accept().await else {
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            };
+            let state = self.clone();
+            tokio::spawn(async move {
+                _ = state.serve_socket(socket).await;
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_socket(self: &Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
+        socket.set_nodelay(true)?;
+        match &self.tls_acceptor {
+            None => self.serve_connection(socket).await,
+            Some(acceptor) => {
+                self.serve_connection(timeout(CONNECTION_TIMEOUT, acceptor.accept(socket)).await??).await
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_connection(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) {
+        let state = self.clone();
+        let service = hyper::service::service_fn(move |request| {
+            let state = state.clone();
+            async move { Ok::<_, Infallible>(state.serve_request(request).await) }
+        });
+        let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_HEADER_BYTES);
+        let mut session = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        if timeout(CONNECTION_TIMEOUT, &mut session).await.is_err() {
+            session.as_mut().graceful_shutdown();
+            _ = session.await;
+        }
+    }
+
+    async fn serve_request(&self, request: Request<Incoming>) -> Response {
+        if !self.server.initialized() {
+            match request.uri().path() {
+                "/healthz" => return ([(NODE_ID_HEADER, self.node_id.to_string())], "ok\n").into_response(),
+                "/readyz" => {
+                    return (StatusCode::SERVICE_UNAVAILABLE, "the node is starting\n").into_response();
+                }
+                "/metrics" => return render_metrics(&self.metrics).into_response(),
+                _ => {}
+            }
+        }
+        let Ok(server) = timeout(CONNECTION_TIMEOUT, self.server.wait()).await else {
+            return ApiError::new(ErrorCode::Unavailable, "the node is starting").into_response();
+        };
+        let connection =
+            Connection::new(server.node.context.environment.generate_random(), server.node.memory.clone());
+        server.serve_request(request, &connection).await
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps a superseded node from taking its id back when a supervisor restarts it.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+
+use pindb_archive::Archive;
+use pindb_cluster::read_registered_address;
+use pindb_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+
+use crate::data_directory::{DirectoryRecord, read_record, write_record};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct SupersededError(String);
+
+impl SupersededError {
+    /// `RestartPreventExitStatus` in deploy/pindb.service names it.
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Supersession {
+    node_id: NodeId,
+}
+
+impl DirectoryRecord for Supersession {
+    const FILE_NAME: &str = "superseded.json";
+
+    fn compute_checksum(&self) -> u32 {
+        crc32c::crc32c(self.node_id.as_str().as_bytes())
+    }
+}
+
+pub(crate) fn record_supersession(directory: &Path, node_id: &NodeId) -> SupersededError {
+    if let Err(error) = write_record(directory, Supersession { node_id: node_id.clone() }) {
+        tracing::warn!(%error, "cannot record that this node was superseded");
+    }
+    SupersededError(format!("another process has started as node {node_id}"))
+}
+
+/// Fails if the last process with `directory` was superseded, unless its successor is known to have stopped.
+pub(crate) async fn check_supersession(
+    archive: &Archive,
+    directory: &Path,
+    node_id: &NodeId,
+    own_address: &str,
+) -> anyhow::Result<()> {
+    if read_record::<Supersession>(directory)?.is_none_or(|record| record.node_id != *node_id) {
+        return Ok(());
+    }
+    let path = directory.join(Supersession::FILE_NAME);
+    if let Some(address) =
+        read_registered_address(archive, node_id).await?.filter(|address| address != own_address)
+    {
+        let probe = tokio::time::timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await;
+        if !matches!(probe, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+            let message = format!(
+                "another process has started as node {node_id}, and may still run at {address}; to replace that \
+                 process with this one, delete {}",
+                path.display()
+            );
+            return Err(SupersededError(message).into());
+        }
+    }
+    Ok(std::fs::remove_file(path)?)
+}

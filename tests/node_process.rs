@@ -1,0 +1,79 @@
+//! A node's process at its start, with blocked log output, and after another process has taken its id.
+
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+
+use pindb_client::Method;
+use pindb_test_support::{Signal, TestCluster, run_command, send_request, wait_until};
+use serde_json::json;
+use tokio::process::Command;
+
+const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Empty extends Entity {}"#;
+
+fn create_node_command(cluster: &TestCluster, node_id: &str) -> Command {
+    let config_path = cluster.get_data_directory().join(format!("config/{node_id}.toml"));
+    let mut command =
+        pindb_test_support::create_command(&["node", "--config", config_path.to_str().unwrap()]);
+    command.kill_on_drop(true);
+    command
+}
+
+async fn get_status(cluster: &TestCluster, path: &str) -> Option<u16> {
+    Some(cluster.build_request("node-1", Method::GET, path).send().await.ok()?.status().as_u16())
+}
+
+#[tokio::test]
+async fn a_node_answers_probes_while_it_waits_for_the_object_store() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    cluster.stop_process("node-1", Signal::KILL).await;
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    cluster.start_process("node-1");
+
+    assert_eq!(wait_until("an answer", async || get_status(&cluster, "/healthz").await).await, 200);
+    assert_eq!(get_status(&cluster, "/readyz").await, Some(503));
+    assert_eq!(get_status(&cluster, "/metrics").await, Some(200));
+    let request = send_request(cluster.build_request("node-1", Method::GET, "/v1/nodes"));
+    let ((status, body), ()) = tokio::join!(request, cluster.set_object_store_faults(json!({})));
+    assert_eq!(status, 200, "{body}");
+}
+
+#[tokio::test]
+async fn a_node_serves_while_its_standard_error_blocks() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    cluster.stop_process("node-1", Signal::KILL).await;
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+
+    let _process = create_node_command(&cluster, "node-1").stderr(OwnedFd::from(writer)).spawn().unwrap();
+
+    cluster.wait_until_ready("node-1").await;
+}
+
+#[tokio::test]
+async fn a_superseded_node_starts_again_only_after_its_successor_has_stopped() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    cluster.stop_process("node-1", Signal::KILL).await;
+    let mut earlier = create_node_command(&cluster, "node-1").stderr(Stdio::null()).spawn().unwrap();
+    cluster.wait_until_ready("node-1").await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_node_command(&cluster, "node-1");
+    command.args(["--set", "node.listen=127.0.0.1:0", "--set", "node.peer_listen=127.0.0.1:0"]);
+    let mut later =
+        command.arg("--data-directory").arg(directory.path()).stderr(Stdio::null()).spawn().unwrap();
+
+    assert_eq!(earlier.wait().await.unwrap().code(), Some(3));
+    run_command(&mut create_node_command(&cluster, "node-1"), "").await.expect_failure("superseded.json");
+    assert!(later.try_wait().unwrap().is_none());
+    later.kill().await.unwrap();
+    let has_started = async || {
+        if earlier.try_wait().unwrap().is_some() {
+            earlier = create_node_command(&cluster, "node-1").stderr(Stdio::null()).spawn().unwrap();
+        }
+        (get_status(&cluster, "/readyz").await == Some(200)).then_some(())
+    };
+    wait_until("the earlier node is ready", has_started).await;
+}
