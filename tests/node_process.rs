@@ -1,4 +1,4 @@
-//! A node's process at its start, with blocked log output, and after another process has taken its id.
+//! A node's process at its start, with a changed or failed relay, with blocked log output, and after another process has taken its id.
 
 use std::io::Write;
 use std::os::fd::OwnedFd;
@@ -76,4 +76,30 @@ async fn a_superseded_node_starts_again_only_after_its_successor_has_stopped() {
         (get_status(&cluster, "/readyz").await == Some(200)).then_some(())
     };
     wait_until("the earlier node is ready", has_started).await;
+}
+
+#[tokio::test]
+async fn a_restart_of_all_nodes_recovers_without_one_relay_role_and_one_readable_relay_disk() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "6", "--sites", "6"]).await;
+    let run_sql =
+        async |sql| cluster.run_command(&["sql", "Empty", "site:site-1:a", sql]).await.expect_success();
+    cluster.wait_for_full_ensemble(&cluster.get_entity("Empty", "site:site-1:a")).await;
+    run_sql("CREATE TABLE items AS SELECT 'stored' AS value").await;
+    let node_ids = Vec::from_iter(cluster.file.nodes.iter().map(|node| node.id.as_str()));
+    node_ids.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
+    for node_id in &node_ids {
+        cluster.stop_process(node_id, Signal::KILL).await;
+    }
+    // Opening it fails with EISDIR.
+    let unreadable_path = cluster.get_node("node-5").data_directory.join("relay/data-0000");
+    std::fs::remove_file(&unreadable_path).unwrap();
+    std::fs::create_dir(&unreadable_path).unwrap();
+
+    node_ids[..5].iter().for_each(|node_id| cluster.start_process(node_id));
+    let mut command = create_node_command(&cluster, "node-6");
+    let _process = command.args(["--set", "node.roles=host"]).stderr(Stdio::null()).spawn().unwrap();
+
+    cluster.wait_until_ready("node-1").await;
+    assert!(run_sql("SELECT value FROM items").await.contains("stored"));
+    assert_eq!(cluster.get_metric("node-5", "pindb_relay_disk_failed").await, 1.0);
 }

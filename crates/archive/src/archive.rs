@@ -17,6 +17,7 @@ use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
+use crate::store::transfers::Transfers;
 use crate::store::version_records::VersionBounds;
 
 const DECODE_THREAD_COUNT: usize = 4;
@@ -60,6 +61,7 @@ pub(crate) struct SharedState {
     pub retry_budget: RetryBudget,
     pub hedge_credit: HedgeCredit,
     pub request_permits: Semaphore,
+    pub transfers: Transfers,
     pub manifests: ManifestCache,
     pub version_bounds: VersionBounds,
     /// Only a backup or a fork sets one.
@@ -116,6 +118,7 @@ impl Archive {
             retry_budget: RetryBudget::default(),
             hedge_credit: HedgeCredit::default(),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
+            transfers: Transfers::default(),
             manifests: ManifestCache::default(),
             version_bounds: VersionBounds::default(),
             write_fence: Default::default(),

@@ -20,7 +20,6 @@ use crate::maintenance::maintain_partition;
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::view::LogSource;
 use crate::standby::{PartitionStandby, PreparedRestore};
-use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 use crate::{Archive, RestoreTarget};
 
@@ -192,7 +191,7 @@ impl PartitionSource for PartitionArchive {
         let is_in_bulk_restore = self.reader.archive.get_monotonic_time() < self.bulk_restore_end_time;
         let mode = if is_in_bulk_restore { ReadMode::Requested } else { ReadMode::Direct };
         let prepared_restore = self.restore_prepared_entity(key);
-        let restore = archive.spawn_operation(limit_restore_time(async move {
+        let restore = archive.spawn_operation(self.reader.archive.limit_restore_time(async move {
             if let Some(prepared_restore) = prepared_restore
                 && let Some(entity) = prepared_restore.await
             {
@@ -210,7 +209,9 @@ impl PartitionSource for PartitionArchive {
     ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let (reader, key, target) = (self.reader.clone(), key.clone(), RestoreTarget::Sequence(sequence));
         let restore = async move { reader.archive.restore_entity_at(reader.partition, &key, target).await };
-        Box::pin(self.reader.archive.spawn_operation(limit_restore_time(restore)).err_into())
+        Box::pin(
+            self.reader.archive.spawn_operation(self.reader.archive.limit_restore_time(restore)).err_into(),
+        )
     }
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {

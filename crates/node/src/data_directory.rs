@@ -98,12 +98,42 @@ pub(crate) fn read_record<T: DirectoryRecord>(directory: &Path) -> anyhow::Resul
 
 pub(crate) fn write_record<T: DirectoryRecord>(directory: &Path, record: T) -> anyhow::Result<()> {
     let content = RecordFile { format_version: FORMAT_VERSION, checksum: record.compute_checksum(), record };
-    let write_file = || -> std::io::Result<()> {
+    let (path, content) = (directory.join(T::FILE_NAME), serde_json::to_vec(&content)?);
+    let replace_file = || -> std::io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&serde_json::to_vec(&content)?)?;
+        file.write_all(&content)?;
         file.as_file().sync_all()?;
-        file.persist(directory.join(T::FILE_NAME))?;
+        file.persist(&path)?;
         File::open(directory)?.sync_all()
     };
-    write_file().with_context(|| format!("cannot write {} in {}", T::FILE_NAME, directory.display()))
+    let result = replace_file().or_else(|error| overwrite_if_full(error, &path, &content));
+    result.with_context(|| format!("cannot write {} in {}", T::FILE_NAME, directory.display()))
+}
+
+/// Reuses the file's block if `error` shows a full disk. A torn write fails the checksum.
+fn overwrite_if_full(error: std::io::Error, path: &Path, content: &[u8]) -> std::io::Result<()> {
+    if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) || !path.exists() {
+        return Err(error);
+    }
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(content)?;
+    file.set_len(content.len() as u64)?;
+    file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_record_is_overwritten_in_place_only_on_a_full_disk() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "a longer record").unwrap();
+        overwrite_if_full(ErrorKind::PermissionDenied.into(), file.path(), b"other").unwrap_err();
+        overwrite_if_full(ErrorKind::StorageFull.into(), file.path(), b"record").unwrap();
+        assert_eq!(std::fs::read(&file).unwrap(), b"record");
+        assert_eq!(std::fs::metadata(&file).unwrap().ino(), file.as_file().metadata().unwrap().ino());
+    }
 }

@@ -18,7 +18,7 @@ use pindb_cluster::{
 use pindb_executor::{Environment, Scheduler, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost, ProtocolVersion};
 use pindb_relay::LocalDisk;
-use pindb_replication::RelayService;
+use pindb_replication::{RelayService, answer_as_lost_relay};
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
 use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
@@ -71,8 +71,13 @@ pub(crate) async fn start_node(
     let startup_server =
         StartupServer::start(client_listener, create_acceptor(&config.security)?, node_id, metrics.clone());
 
-    let relay_disk = has_role(Role::Relay).then(|| LocalDisk::open(&data_directory.join("relay")));
-    let relay_disk = relay_disk.transpose().context("cannot open the relay's directory")?;
+    // A former relay gets no new logs, but recoveries need those on its disk.
+    let relay_directory = data_directory.join("relay");
+    let relay_disk = match has_role(Role::Relay) || relay_directory.is_dir() {
+        true => tolerate_disk_failure(LocalDisk::open(&relay_directory))
+            .context("cannot open the relay's directory")?,
+        false => None,
+    };
     let faults = config
         .simulation
         .as_ref()
@@ -155,10 +160,11 @@ pub(crate) async fn start_node(
     let start_relay = async {
         let Some(disk) = relay_disk else { return Ok(None) };
         let attempt_start = || async {
-            Ok(RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone())
-                .await?)
+            let start =
+                RelayService::start(context.clone(), archive.clone(), disk.clone(), config.relay.clone());
+            Ok(tolerate_disk_failure(start.await)?)
         };
-        wait_for_object_store(attempt_start).await.map(Some).context("cannot start the relay")
+        wait_for_object_store(attempt_start).await.context("cannot start the relay")
     };
     // A host must not claim partitions before it can serve them.
     let load_state = wait_for_object_store(|| async {
@@ -173,6 +179,9 @@ pub(crate) async fn start_node(
         Ok(())
     });
     let (relay, (), ()) = tokio::try_join!(start_relay, load_state, check_registration)?;
+    if relay.is_none() {
+        answer_as_lost_relay(&context);
+    }
     if let Some(checks) = store_checks {
         checks.await?;
     }
@@ -245,6 +254,20 @@ fn start_store_checks(
             task.await?.context("the node stopped while it checked the object store")??;
         }
         Ok(())
+    }
+}
+
+/// Returns `None` after an error of the disk, which stops only the relay role. Its files stay for a later start.
+fn tolerate_disk_failure<T>(result: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match result {
+        Err(error)
+            if error.raw_os_error().is_some() && error.kind() != std::io::ErrorKind::PermissionDenied =>
+        {
+            tracing::error!(%error, "the relay role cannot start; repair or replace the disk and restart the node");
+            metrics::gauge!("pindb_relay_disk_failed").set(1);
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 

@@ -6,6 +6,7 @@ mod blocked_recoveries;
 mod floor_probe;
 mod host_log;
 mod log_monitor;
+mod lost_relay;
 mod messaging;
 mod operator_decisions;
 mod prepared_tail;
@@ -21,6 +22,7 @@ pub use blocked_recoveries::{BlockedRecovery, list_blocked_recoveries, list_unre
 pub use floor_probe::{ProbeError, probe_floor};
 pub use host_log::{HostLog, RelaySelector};
 pub use log_monitor::monitor_request;
+pub use lost_relay::answer_as_lost_relay;
 pub use operator_decisions::{
     DECISIONS_PATH, OperatorDecisions, accept_loss, delete_recovery_state, read_operator_decisions,
     remove_node,

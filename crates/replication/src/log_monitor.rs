@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pindb_archive::ArchiveError;
-use pindb_protocol::{BatchIndex, CommitLog, WriterStatus};
+use pindb_protocol::{BatchIndex, CommitLog, ProtocolVersion, WriterStatus};
 
 use crate::HostLog;
 use crate::read_lease::measure_clock_offset_ms;
@@ -17,6 +17,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_READS: u32 = 20;
+const READS_PER_PUT: u32 = 4;
+/// In multiples of `READ_INTERVAL`.
+const MAX_TIME_WITHOUT_PUT: u32 = 40;
 const MAX_PENDING_READS: usize = 64;
 
 /// An unconfirmed batch, and the monotonic time at which a sample first saw it.
@@ -73,7 +76,7 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
     }
 }
 
-/// Awaits an object store `request` of `log`. If it stalls and reads fail too, the writer tells its relays,
+/// Awaits an object store `request` of `log`. If it stalls and reads or puts fail too, the writer tells its relays,
 /// which recover the log if they can reach the object store.
 pub async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output = T>) -> T {
     let response = tokio::select! {
@@ -85,12 +88,12 @@ pub async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output 
     response
 }
 
-/// The reads overlap and have no timeout of their own, so an object store that is only slow stays reachable.
+/// The requests overlap and have no timeout of their own, so an object store that is only slow stays reachable.
 async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
     tokio::time::sleep(STALL_THRESHOLD).await;
     let _permit = log.store_probe_permit.acquire().await;
-    let mut reads = FuturesUnordered::new();
-    let mut unanswered_count = 0;
+    let (mut reads, mut puts) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut unanswered_count, mut time_without_put) = (0, 0_u32);
     loop {
         tokio::select! {
             biased;
@@ -99,7 +102,22 @@ async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
                     unanswered_count = 0;
                 }
             }
+            Some(result) = puts.next() => {
+                if !matches!(result, Err(ArchiveError::Unavailable(_))) {
+                    time_without_put = 0;
+                }
+            }
             () = tokio::time::sleep(READ_INTERVAL) => {
+                // A relay of an earlier version would seal the log even if its own puts fail too.
+                if log.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V3 {
+                    time_without_put += 1;
+                    if time_without_put.is_multiple_of(READS_PER_PUT) {
+                        if puts.len() == MAX_PENDING_READS / READS_PER_PUT as usize {
+                            puts.clear();
+                        }
+                        puts.push(log.archive.probe_puts(&log.context.instance.node_id));
+                    }
+                }
                 unanswered_count += 1;
                 if reads.len() == MAX_PENDING_READS {
                     reads.clear();
@@ -108,7 +126,9 @@ async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
             }
         }
         log.update_writer(|writer, _| {
-            writer.set_object_store_unreachable(unanswered_count > MAX_UNANSWERED_READS)
+            writer.set_object_store_unreachable(
+                unanswered_count > MAX_UNANSWERED_READS || time_without_put > MAX_TIME_WITHOUT_PUT,
+            )
         });
     }
 }

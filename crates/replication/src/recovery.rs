@@ -11,6 +11,7 @@ use pindb_protocol::{
     RecoveryReply, RecoveryRequest, RequestId, SegmentReference, WRITE_QUORUM, WireMessage,
 };
 use pindb_transport::{Lane, NodeContext, Service};
+use tokio::sync::Semaphore;
 
 use crate::archive_requests::{change_manifest, upload_segment};
 use crate::blocked_recoveries::report_blocked_recovery;
@@ -18,6 +19,9 @@ use crate::messaging::send_to_relays;
 use crate::operator_decisions::{OperatorDecisions, reread_operator_decisions};
 use crate::prepared_tail::PreparedTail;
 use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
+
+/// Once a recovery uploads, it checks this often whether another one has closed the log.
+const CLOSED_LOG_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The log may be sealed on some relays, and is still open. A later attempt can succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -31,6 +35,7 @@ pub enum RecoveryError {
 }
 
 enum Completion {
+    ClosedByOther(LogManifest),
     ManifestRead(Result<LogManifest, RecoveryError>),
     Reply(RequestId, Option<RecoveryReply>),
     SegmentPrepared(RequestId, SegmentReference),
@@ -78,6 +83,15 @@ async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, 
     archive.read_log_manifest(log_id).await?.ok_or(RecoveryError::NotFound)
 }
 
+async fn wait_until_closed(archive: &Archive, log_id: LogId) -> LogManifest {
+    loop {
+        tokio::time::sleep(CLOSED_LOG_POLL_INTERVAL).await;
+        if let Some(manifest) = read_manifest(archive, log_id).await.ok().filter(LogManifest::is_closed) {
+            return manifest;
+        }
+    }
+}
+
 /// `manifest` may be stale, because the put that closes the log checks the ensemble again. If the recovery uploads
 /// segments beyond `prepared_tail`, it calls `on_tail_uploaded` with the expected result of that put.
 pub(crate) async fn run_recovery(
@@ -100,6 +114,10 @@ pub(crate) async fn run_recovery(
     let (mut until_tail_read, mut until_tail_uploaded) = (Duration::ZERO, Duration::ZERO);
     let mut copied_bytes = 0;
     let mut known_manifest = Some(manifest.clone());
+    // Each later relay joins a slow recovery. Until its first upload has completed, it leaves most of the bandwidth to
+    // the relay that prepared the tail.
+    let max_upload_count = RecoveryConfig::default().max_concurrent_uploads;
+    let upload_permits = &Semaphore::new(if prepared_tail.is_some() { max_upload_count } else { 1 });
     let mut pending = FuturesUnordered::<BoxFuture<'_, Completion>>::new();
     loop {
         while let Some(action) = recovery.poll_action(get_time()) {
@@ -142,10 +160,17 @@ pub(crate) async fn run_recovery(
                     }));
                 }
                 RecoveryAction::UploadSegment { id, batches } => {
+                    if copied_bytes == 0 {
+                        pending
+                            .push(wait_until_closed(archive, log_id).map(Completion::ClosedByOther).boxed());
+                    }
                     copied_bytes += batches.iter().map(|batch| batch.payload.len()).sum::<usize>();
                     until_tail_read = get_time() - start_time;
                     pending.push(Box::pin(async move {
-                        Completion::SegmentUploaded(id, upload_segment(archive, log_id, &batches).await)
+                        let _permit = upload_permits.acquire().await;
+                        let segment = upload_segment(archive, log_id, &batches).await;
+                        upload_permits.add_permits(max_upload_count);
+                        Completion::SegmentUploaded(id, segment)
                     }));
                 }
                 RecoveryAction::ChangeManifest(change) => {
@@ -187,6 +212,7 @@ pub(crate) async fn run_recovery(
         tokio::select! {
             biased;
             Some(completion) = pending.next() => match completion {
+                Completion::ClosedByOther(manifest) => recovery.handle_manifest(get_time(), manifest),
                 Completion::ManifestRead(result) => recovery.handle_manifest(get_time(), result?),
                 Completion::Reply(id, reply) => recovery.handle_reply(get_time(), id, reply),
                 Completion::SegmentPrepared(id, segment) => recovery.handle_prepared_segment(id, segment),

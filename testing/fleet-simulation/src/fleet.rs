@@ -1,7 +1,7 @@
 //! Starts, stops and observes simulated nodes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -64,6 +64,7 @@ pub struct Fleet {
     bucket: Arc<Bucket>,
     registry: Arc<Mutex<EntityRegistry>>,
     nodes: Vec<Node>,
+    is_writing: Arc<AtomicBool>,
 }
 
 /// Runs `scenario` on a clock that advances whenever every task waits. `RUST_LOG` enables the nodes' logs.
@@ -105,7 +106,16 @@ impl Fleet {
             }
         }
         let (bucket, registry) = (Arc::new(Bucket::new(environment.clone())), Arc::new(Mutex::new(registry)));
-        Self { config, environment, network, topology, bucket, registry, nodes: Vec::new() }
+        Self {
+            config,
+            environment,
+            network,
+            topology,
+            bucket,
+            registry,
+            nodes: Vec::new(),
+            is_writing: Arc::new(true.into()),
+        }
     }
 
     /// Creates a fleet, and starts `config.host_count` nodes with both roles.
@@ -196,10 +206,13 @@ impl Fleet {
         });
         let (writer, write_interval) =
             (host.clone(), Duration::from_secs(1) / self.config.writes_per_host_per_second);
+        let is_writing = self.is_writing.clone();
         tasks.spawn(async move {
             loop {
                 tokio::time::sleep(write_interval).await;
-                writer.write_entity(environment.generate_random());
+                if is_writing.load(Ordering::Relaxed) {
+                    writer.write_entity(environment.generate_random());
+                }
             }
         });
         Process { cluster, host, tasks }
@@ -234,6 +247,15 @@ impl Fleet {
 
     pub fn set_store_latency(&self, median_latency: Duration) {
         *self.bucket.median_latency.lock() = median_latency;
+    }
+
+    pub fn set_puts_failing(&self, are_puts_failing: bool) {
+        self.bucket.are_puts_failing.store(are_puts_failing, Ordering::Relaxed);
+    }
+
+    /// Stops or resumes the writes of all hosts.
+    pub fn set_writing(&self, is_writing: bool) {
+        self.is_writing.store(is_writing, Ordering::Relaxed);
     }
 
     pub fn limit_store_gets(&self, gets_per_second: u32) {

@@ -3,7 +3,7 @@
 use std::f64::consts::TAU;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -28,6 +28,7 @@ pub(crate) struct Bucket {
     objects: InMemory,
     environment: Arc<dyn Environment>,
     pub median_latency: Mutex<Duration>,
+    pub are_puts_failing: AtomicBool,
     gets: RateLimit,
     puts: RateLimit,
 }
@@ -59,7 +60,14 @@ impl RateLimit {
 impl Bucket {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
         let (gets, puts) = (RateLimit::new(DEFAULT_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
-        Self { objects: InMemory::new(), environment, median_latency: MEDIAN_LATENCY.into(), gets, puts }
+        Self {
+            objects: InMemory::new(),
+            environment,
+            median_latency: MEDIAN_LATENCY.into(),
+            are_puts_failing: false.into(),
+            gets,
+            puts,
+        }
     }
 
     pub fn limit_gets(&self, gets_per_second: u32) {
@@ -86,7 +94,9 @@ impl NodeStore {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let half_latency = self.bucket.sample_latency() / 2;
         tokio::time::sleep(half_latency).await;
-        if !limit.try_admit(self.bucket.environment.get_monotonic_time()) {
+        let is_failing =
+            std::ptr::eq(limit, &self.bucket.puts) && self.bucket.are_puts_failing.load(Ordering::Relaxed);
+        if is_failing || !limit.try_admit(self.bucket.environment.get_monotonic_time()) {
             return Err(object_store::Error::Generic { store: "simulated", source: "503 SlowDown".into() });
         }
         let response = request.await;

@@ -13,7 +13,6 @@ use super::page_source::ArchivedPages;
 use super::stale_reads::{ReadAttempts, retry_stale_read};
 use crate::Archive;
 use crate::error::Result;
-use crate::store::hedging::limit_restore_time;
 
 /// A compaction can replace the layers that the commit was first located in with one that holds later commits. The
 /// commit is then located again, from an earlier restore point and the segments after it.
@@ -63,7 +62,9 @@ impl CommitPages {
 impl PageSource for CommitPages {
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
         Box::pin(
-            self.archive.spawn_operation(limit_restore_time(self.clone().read_chunk(page_index))).err_into(),
+            self.archive
+                .spawn_operation(self.archive.limit_restore_time(self.clone().read_chunk(page_index)))
+                .err_into(),
         )
     }
 }

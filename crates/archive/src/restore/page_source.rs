@@ -15,7 +15,6 @@ use super::run::Run;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::CHUNK_PAGES;
-use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 
 const CONCURRENT_CHUNK_READS: usize = 32;
@@ -131,7 +130,7 @@ impl PageSource for ArchivedPages {
             return Box::pin(std::future::ready(Ok(pages)));
         }
         let source = self.clone();
-        let read = self.archive.spawn_operation(limit_restore_time(async move {
+        let read = self.archive.spawn_operation(self.archive.limit_restore_time(async move {
             let read_chunk = || source.read_chunk(page_index / CHUNK_PAGES);
             let pages = match &source.basis {
                 Basis::Current(reader) => reader.read_with_reload(read_chunk).await?,

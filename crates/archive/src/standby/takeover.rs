@@ -22,7 +22,6 @@ use crate::disk_cache::{DiskAccess, convert_disk_error};
 use crate::error::{ArchiveError, Result};
 use crate::restore::entities::is_restored_completely;
 use crate::restore::reader::{PartitionReader, ReaderState};
-use crate::store::hedging::limit_restore_time;
 use crate::store::read_cache::ReadMode;
 
 /// Yields the entity at the commit that its partition was opened with, or `None` if it must be restored.
@@ -132,7 +131,7 @@ impl PageSource for PreparedPages {
         if let Ok(pages) = self.read_local_page(page_index, DiskAccess::NonBlocking) {
             return std::future::ready(Ok(pages)).boxed();
         }
-        let read = limit_restore_time(self.clone().read_from_disk_or_archive(page_index));
+        let read = self.reader.archive.limit_restore_time(self.clone().read_from_disk_or_archive(page_index));
         self.reader.archive.spawn_operation(read).err_into().boxed()
     }
 

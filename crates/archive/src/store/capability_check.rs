@@ -88,7 +88,7 @@ impl Archive {
         mode: PutMode,
     ) -> Result<Option<UpdateVersion>> {
         use object_store::Error::{AlreadyExists, Precondition};
-        apply_timeout(0, async {
+        apply_timeout(async {
             match self.shared.store.put_opts(path, payload.clone(), mode.into()).await {
                 // A 409 asks for a retry, and says nothing about the precondition.
                 Err(error @ AlreadyExists { .. }) if error.to_string().contains("409 Conflict") => Err(error),

@@ -14,7 +14,7 @@ impl Archive {
     pub async fn read_object_store_time(&self) -> Result<Duration> {
         let path = Path::from(format!("checks/{:016x}", self.generate_random()));
         self.put_object(path.as_ref(), "time").await?;
-        let metadata = self.retry_request(|| apply_timeout(0, self.shared.store.head(&path))).await;
+        let metadata = self.retry_request(|| apply_timeout(self.shared.store.head(&path))).await;
         if let Err(error) = self.delete_object(path.as_ref()).await {
             tracing::debug!(%error, %path, "cannot delete the object of the clock check");
         }

@@ -26,7 +26,7 @@ const MIN_HEDGE_BALANCE: f64 = -16.0;
 /// A request is overdue this many hedge delays after its first duplicate.
 const OVERDUE_DELAY_COUNT: u32 = 2;
 const HEDGE_CREDIT_DECAY_TIME: Duration = Duration::from_secs(2);
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running estimate of the median latency. It rises under overload, which makes duplicates rarer.
 pub(crate) struct LatencyEstimate {
@@ -112,23 +112,11 @@ impl HedgeCredit {
     }
 }
 
-/// Fails `request` after 10 s, plus 2 s for each MiB of `transfer_bytes`.
-pub(crate) async fn apply_timeout<T>(
-    transfer_bytes: u64,
-    request: impl Future<Output = object_store::Result<T>>,
-) -> Result<T> {
-    let timeout = Duration::from_secs(10 + (transfer_bytes >> 19));
-    match tokio::time::timeout(timeout, request).await {
+pub(crate) async fn apply_timeout<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
         Ok(response) => Ok(response?),
-        Err(_) => Err(ArchiveError::Unavailable(format!("no response within {timeout:?}"))),
+        Err(_) => Err(ArchiveError::Unavailable(format!("no response within {REQUEST_TIMEOUT:?}"))),
     }
-}
-
-/// Bounds the waits between a restore's requests too. An entity starts no other restore while one is running.
-pub(crate) async fn limit_restore_time<T>(restore: impl Future<Output = Result<T>>) -> Result<T> {
-    let report_timeout =
-        |_| ArchiveError::Unavailable(format!("a restore did not end within {RESTORE_TIMEOUT:?}"));
-    tokio::time::timeout(RESTORE_TIMEOUT, restore).await.map_err(report_timeout)?
 }
 
 impl Archive {

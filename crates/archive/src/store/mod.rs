@@ -13,4 +13,5 @@ pub mod objects;
 pub mod partition_manifests;
 pub mod read_cache;
 pub mod segments;
+pub mod transfers;
 pub mod version_records;

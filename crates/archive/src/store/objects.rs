@@ -8,13 +8,18 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use pindb_protocol::NodeId;
 
 use super::hedging::apply_timeout;
+use super::listing_check::read_next_object;
+use super::transfers::{MAX_SMALL_BODY_BYTES, Transfer};
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
-/// A duplicate of a larger upload would compete with the original for bandwidth.
+/// With more bytes in transfer, a duplicate of a large upload would compete with them for bandwidth.
 const MAX_HEDGED_PUT_BYTES: u64 = 8 << 20;
+/// Expedited duplicates need no hedge credit, and several relays may be uploading the same tail.
+const MAX_EXPEDITED_HEDGED_PUT_BYTES: u64 = 4 << 20;
 const CONCURRENT_DELETES: usize = 32;
 
 impl Archive {
@@ -22,6 +27,11 @@ impl Archive {
     pub async fn put_object(&self, path: &str, content: impl Into<PutPayload>) -> Result<()> {
         let (path, payload) = (Path::from(path), content.into());
         self.retry_request(|| self.send_put(&path, &payload, PutMode::Overwrite)).await.map(drop)
+    }
+
+    /// Succeeds only if the object store accepts a put. Each node overwrites one small object with the same content.
+    pub async fn probe_puts(&self, node_id: &NodeId) -> Result<()> {
+        self.put_object(&format!("checks/puts-{node_id}"), "probe").await
     }
 
     /// Overwrites an object with a conditional put, so that no late duplicate can undo a later change.
@@ -77,7 +87,7 @@ impl Archive {
     fn read_object_size(&self, path: &Path) -> BoxFuture<'static, Result<u64>> {
         let (store, path) = (self.get_client().store.clone(), path.clone());
         count_request("get", 0);
-        self.spawn_operation(async move { Ok(apply_timeout(0, store.head(&path)).await?.size) })
+        self.spawn_operation(async move { Ok(apply_timeout(store.head(&path)).await?.size) })
     }
 
     /// Deletes an object, if it exists. R11 says when that is allowed.
@@ -85,7 +95,7 @@ impl Archive {
         let path = Path::from(path);
         self.check_write_fence().await?;
         count_request("delete", 0);
-        match self.retry_request(|| apply_timeout(0, self.shared.store.delete(&path))).await {
+        match self.retry_request(|| apply_timeout(self.shared.store.delete(&path))).await {
             Err(ArchiveError::NotFound(_)) => Ok(()),
             result => result,
         }
@@ -124,7 +134,7 @@ impl Archive {
             }
             .fuse();
             let mut objects = Vec::new();
-            while let Some(object) = apply_timeout(0, listing.try_next()).await?
+            while let Some(object) = read_next_object(listing.try_next()).await?
                 && bounds.as_ref().is_none_or(|bounds| object.location.as_ref() < bounds.end.as_str())
             {
                 objects.push(object);
@@ -171,23 +181,38 @@ impl Archive {
             false => client.get_latency.get_hedge_delay(2),
         };
         let request = self.hedge_request(delay, || client.store.get_opts(path, options.clone()));
-        let response = apply_timeout(0, request).await?;
+        let response = apply_timeout(request).await?;
         client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         let version =
             UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };
         let content_bytes = response.range.end.saturating_sub(response.range.start);
         count_request("get", content_bytes);
-        Ok((apply_timeout(content_bytes, response.bytes()).await?, version))
+        let transfer = Transfer::start(self, path, content_bytes);
+        let (mut body, mut chunks) = (response.into_stream(), Vec::new());
+        while let Some(chunk) = transfer.wait_for_progress(body.try_next()).await? {
+            transfer.record_received_bytes();
+            chunks.push(chunk);
+        }
+        Ok((if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() }, version))
     }
 
     async fn execute_put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<UpdateVersion> {
-        let _permit = self.shared.request_permits.acquire().await;
-        let content_bytes = payload.content_length() as u64;
+        let (transfers, content_bytes) = (&self.shared.transfers, payload.content_length() as u64);
+        let _permit = match content_bytes > MAX_SMALL_BODY_BYTES && mode == PutMode::Overwrite {
+            true => Ok(transfers.admit_upload(content_bytes).await),
+            false => self.shared.request_permits.acquire().await,
+        };
+        let max_pending_bytes =
+            if self.is_expedited() { MAX_EXPEDITED_HEDGED_PUT_BYTES } else { MAX_HEDGED_PUT_BYTES };
+        let has_spare_bandwidth = transfers.has_spare_bandwidth(content_bytes, max_pending_bytes);
+        let transfer = Transfer::start(self, path, content_bytes);
         count_request("put", content_bytes);
         let attempt = || self.get_client().store.put_opts(path, payload.clone(), mode.clone().into());
         // No request waits for a background upload, and its pacing would distort `put_latency`.
-        if self.is_background || content_bytes > MAX_HEDGED_PUT_BYTES {
-            return Ok(apply_timeout(content_bytes, attempt()).await?.into());
+        if self.is_background || !has_spare_bandwidth {
+            let response = transfer.wait_for_progress(attempt()).await?;
+            transfer.record_completed_upload();
+            return Ok(response.into());
         }
         // The time that the transfer takes at 50 MB/s.
         let transfer_time = Duration::from_micros(content_bytes / 50);
@@ -197,7 +222,8 @@ impl Archive {
             true => self.shared.put_latency.get_hedge_delay(1) / 3,
             false => self.shared.put_latency.get_hedge_delay(3),
         } + transfer_time;
-        let response = apply_timeout(content_bytes, self.hedge_request(delay, attempt)).await?;
+        let response = transfer.wait_for_progress(self.hedge_request(delay, attempt)).await?;
+        transfer.record_completed_upload();
         self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         Ok(response.into())
     }

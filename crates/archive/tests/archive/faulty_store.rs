@@ -33,6 +33,10 @@ pub struct StoreState {
     pub slow_prefix: Option<&'static str>,
     /// Puts of compacted layers fail after this long.
     pub compaction_failure_delay: Option<Duration>,
+    /// The bandwidth that the bodies of all requests share.
+    pub bytes_per_second: Option<u64>,
+    /// Requests that begin meanwhile get no response.
+    pub is_silent: bool,
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
@@ -47,16 +51,30 @@ pub struct FaultyStore {
     pub objects: Arc<InMemory>,
     pub state: Mutex<StoreState>,
     random: Mutex<StdRng>,
+    link: Arc<tokio::sync::Mutex<()>>,
 }
 
 fn create_error() -> Error {
     Error::Generic { store: "faulty", source: "injected fault".into() }
 }
 
+const PACKET_BYTES: usize = 8 << 10;
+
+async fn transmit_packet(link: &tokio::sync::Mutex<()>, bytes_per_second: u64) {
+    let _guard = link.lock().await;
+    tokio::time::sleep(Duration::from_micros(PACKET_BYTES as u64 * 1_000_000 / bytes_per_second)).await;
+}
+
 impl FaultyStore {
+    async fn wait_if_silent(&self) {
+        if self.state.lock().is_silent {
+            std::future::pending().await
+        }
+    }
+
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
-        Arc::new(Self { objects: Arc::default(), state: Mutex::default(), random })
+        Arc::new(Self { objects: Arc::default(), state: Mutex::default(), random, link: Arc::default() })
     }
 
     pub async fn list_objects(&self, directory: &str) -> Vec<ObjectMeta> {
@@ -99,6 +117,13 @@ impl fmt::Display for FaultyStore {
 #[async_trait]
 impl ObjectStore for FaultyStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        self.wait_if_silent().await;
+        let bandwidth = self.state.lock().bytes_per_second;
+        if let Some(bytes_per_second) = bandwidth {
+            for _ in 0..payload.content_length().div_ceil(PACKET_BYTES) {
+                transmit_packet(&self.link, bytes_per_second).await;
+            }
+        }
         let failure_delay = self.state.lock().compaction_failure_delay;
         if let Some(delay) = failure_delay
             && path.extension() == Some("compaction")
@@ -141,6 +166,7 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, mut options: GetOptions) -> Result<GetResult> {
+        self.wait_if_silent().await;
         self.state.lock().get_count += 1;
         self.wait_if_slow(path).await;
         tokio::time::sleep(self.sample_latency()).await;
@@ -151,7 +177,24 @@ impl ObjectStore for FaultyStore {
         let result = self.objects.get_opts(path, options).await?;
         tokio::time::sleep(self.sample_latency()).await;
         self.state.lock().get_bytes += result.range.end - result.range.start;
-        Ok(result)
+        let Some(bytes_per_second) = self.state.lock().bytes_per_second else { return Ok(result) };
+        let (meta, range, link) = (result.meta.clone(), result.range.clone(), self.link.clone());
+        let packets = Vec::from_iter(result.bytes().await?.chunks(PACKET_BYTES).map(Bytes::copy_from_slice));
+        let packets = futures::stream::iter(packets).then(move |packet| {
+            let link = link.clone();
+            async move {
+                transmit_packet(&link, bytes_per_second).await;
+                Ok(packet)
+            }
+        });
+        let payload = GetResultPayload::Stream(packets.boxed());
+        Ok(GetResult {
+            payload,
+            meta,
+            range,
+            attributes: Attributes::default(),
+            extensions: Default::default(),
+        })
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

@@ -17,3 +17,4 @@ mod repair;
 mod restore;
 mod s3;
 mod standbys;
+mod transfers;

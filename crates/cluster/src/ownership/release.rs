@@ -30,6 +30,8 @@ const CLOSE_WINDOW: Duration = Duration::from_millis(100);
 /// postponed, unless the object store has been that slow for `MAX_POSTPONEMENT`.
 const MAX_OPTIONAL_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
+/// The time between a failed request to the object store and the caller's next attempt.
+const POSTPONEMENT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MoveKind {
@@ -62,8 +64,24 @@ pub(crate) async fn move_partitions(
     {
         return refusals;
     }
-    let _ = owned.tasks.spawn(close_and_hand_over(cluster.clone(), owned.clone(), assignment)).await;
+    if is_object_store_usable(cluster, owned).await {
+        let _ = owned.tasks.spawn(close_and_hand_over(cluster.clone(), owned.clone(), assignment)).await;
+    }
     refusals
+}
+
+/// A closed partition is served again only after reads and a put, and an idle log may have sent neither for long.
+async fn is_object_store_usable(cluster: &Cluster, owned: &OwnedLog) -> bool {
+    let (membership, archive) = (&cluster.membership, &cluster.archive);
+    let result = futures::try_join!(
+        archive.probe_puts(membership.node_id()),
+        archive.read_log_manifest(owned.log_id())
+    );
+    if let Err(error) = &result {
+        tracing::warn!(%error, "postponing a move or a split until the object store works");
+        membership.sleep_with_jitter(POSTPONEMENT_DELAY).await;
+    }
+    result.is_ok()
 }
 
 async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assignment: Assignment) {
@@ -144,6 +162,8 @@ pub(crate) async fn split_partition(
     let (cluster, task_owned) = (cluster.clone(), owned.clone());
     let task = owned.tasks.spawn(async move {
         let (owned, _guard) = (task_owned, cluster.archive.expedite_requests());
+        owned.log.archive_all().await.ok()?;
+        is_object_store_usable(&cluster, &owned).await.then_some(())?;
         let epoch = close_partition(&cluster, &owned, partition).await?.epoch;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use pindb_archive::{Archive, CatchUpMode};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{LogManifest, PartitionId};
@@ -131,6 +131,7 @@ pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, pre
 }
 
 /// Catches up with the partitions of a planned move. Returns `false` if that is still going on after a timeout.
+/// A host that cannot read a partition's manifest does not accept the move.
 pub(crate) async fn prepare_standby(
     cluster: &Cluster,
     request: PrepareStandby,
@@ -142,15 +143,18 @@ pub(crate) async fn prepare_standby(
     let preparations = partitions.into_iter().map(async |partition| {
         let catch_up = cluster.followers.wait_until_finished(partition);
         if !is_urgent {
-            return catch_up.await;
+            catch_up.await;
+            return Ok(());
         }
-        futures::join!(catch_up, read_manifest(cluster, partition));
+        futures::join!(catch_up, read_manifest(cluster, partition)).1.ok_or(NotAccepting)?;
         // The disk cache has no room for the partition.
         if !cluster.followers.is_seeded(partition) {
             prepare_move(cluster, &[partition]).await;
         }
+        Ok(())
     });
-    let is_finished = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, join_all(preparations)).await.is_ok();
+    let result = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, try_join_all(preparations)).await;
+    let is_finished = result.ok().transpose()?.is_some();
     cluster.get_accepting_log().map(|_| is_finished).ok_or(NotAccepting)
 }
 

@@ -19,7 +19,7 @@ const SUSPICION_PERCENT: u32 = 34;
 const PREPARATION_PERCENT: u32 = 45;
 /// After this percentage a log counts as silent.
 const SILENCE_PERCENT: u32 = 60;
-/// How many manifest reads in a row must succeed while the writer reports that its own reads fail.
+/// How many manifest reads in a row must succeed while the writer reports that its own requests fail.
 const REQUIRED_READ_COUNT: u32 = 5;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 const ABANDONMENT_TIMEOUT_COUNT: u32 = 6;
@@ -117,6 +117,10 @@ impl FailureDetector {
         self.is_port_closed = false;
         self.successful_read_count =
             is_object_store_unreachable.then(|| self.successful_read_count.unwrap_or(0));
+    }
+
+    pub fn is_writer_without_store(&self) -> bool {
+        self.successful_read_count.is_some()
     }
 
     pub fn handle_closed_port(&mut self, process: &NodeInstance) {

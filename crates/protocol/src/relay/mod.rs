@@ -156,6 +156,12 @@ impl RelayCore {
         log.map_or(Duration::MAX, |log| log.detector.get_silence(now))
     }
 
+    /// Whether the writer reports that it cannot reach the object store. A read of the manifest then counts only if a
+    /// put succeeds too, since this relay could otherwise seal the log but not close it.
+    pub fn is_writer_without_store(&self, log_id: LogId) -> bool {
+        self.logs.get(&log_id).is_some_and(|log| log.detector.is_writer_without_store())
+    }
+
     /// Sets the earlier runs of whose files the disk has only a copy.
     pub fn set_copied_boot_ids(&mut self, boot_ids: Vec<BootId>) {
         self.copied_boot_ids = boot_ids;

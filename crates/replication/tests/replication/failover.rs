@@ -201,6 +201,46 @@ async fn relays_recover_the_log_of_an_owner_that_cannot_reach_the_object_store()
 }
 
 #[tokio::test(start_paused = true)]
+async fn relays_recover_the_log_of_an_owner_whose_puts_fail_only_if_their_own_succeed() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster
+        .get_node(0)
+        .context
+        .network
+        .accepted_peers()
+        .raise_cluster_version(pindb_protocol::ProtocolVersion::V3);
+    cluster.get_nodes().iter().for_each(|node| node.set_put_latency(ONE_DAY));
+    sleep(90 * SECOND).await;
+    assert!(log.has_recent_quorum());
+    cluster.get_nodes()[1..].iter().for_each(|node| node.set_put_latency(STORE_LATENCY));
+    entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), 40 * SECOND).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_completes_if_every_read_from_a_relay_takes_seconds() {
+    let (cluster, log, entity) = start_writing().await;
+    cluster.network.set_delivery_policy(|message| {
+        vec![if message.lane == pindb_transport::Lane::Bulk { 2 * SECOND } else { ONE_WAY_DELAY }]
+    });
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    for index in 0..6 {
+        cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
+    }
+    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_without_a_relay_counts_as_lost() {
+    let (cluster, log, entity) = start_writing().await;
+    for index in 0..6 {
+        cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
+    }
+    pindb_replication::answer_as_lost_relay(&cluster.get_node(1).context);
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_of_the_object_store_causes_no_failover() {
     let (cluster, log, entity) = start_writing().await;
     cluster.set_store_latency(ONE_DAY);

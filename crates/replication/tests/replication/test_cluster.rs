@@ -34,6 +34,10 @@ impl TestNode {
             .config_mut(|config| (config.wait_get_per_call, config.wait_put_per_call) = (latency, latency));
     }
 
+    pub fn set_put_latency(&self, latency: Duration) {
+        self.store.config_mut(|config| config.wait_put_per_call = latency);
+    }
+
     pub fn crash(&self) {
         self.context.tasks.cancel();
         self.disk.lose_power(|| self.context.environment.generate_random());

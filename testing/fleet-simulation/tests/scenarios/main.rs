@@ -3,6 +3,7 @@
 
 mod failover;
 mod membership;
+mod outages;
 mod placement;
 mod saturation;
 mod support;
