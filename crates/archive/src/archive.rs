@@ -1,5 +1,6 @@
 //! One node's handle on the object store.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -60,6 +61,7 @@ pub(crate) struct SharedState {
     pub put_latency: LatencyEstimate,
     pub retry_budget: RetryBudget,
     pub hedge_credit: HedgeCredit,
+    pub are_duplicates_suspended: AtomicBool,
     pub request_permits: Semaphore,
     pub transfers: Transfers,
     pub manifests: ManifestCache,
@@ -117,6 +119,7 @@ impl Archive {
             put_latency: LatencyEstimate::default(),
             retry_budget: RetryBudget::default(),
             hedge_credit: HedgeCredit::default(),
+            are_duplicates_suspended: AtomicBool::new(false),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
             transfers: Transfers::default(),
             manifests: ManifestCache::default(),

@@ -137,6 +137,7 @@ impl Cluster {
         tasks.spawn(synchronize_clock(membership.clone(), self.clock.clone()));
         tasks.spawn(request_missing_vouchers(membership.clone()));
         tasks.spawn(update_gauges(self.clone()));
+        tasks.spawn(self.clone().suspend_duplicates_in_overload());
         tasks.spawn(track_absent_nodes(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
@@ -175,6 +176,14 @@ impl Cluster {
                 retry_until_success(membership, "load the pins", || self.load_pins()),
             );
             membership.sleep_with_jitter(RELOAD_INTERVAL).await;
+        }
+    }
+
+    /// In an overloaded cluster every log is suspected, and no duplicate request would shorten a failover.
+    async fn suspend_duplicates_in_overload(self: Arc<Self>) {
+        loop {
+            self.archive.set_duplicates_suspended(self.membership.is_overloaded());
+            tokio::time::sleep(self.membership.config.get_heartbeat_interval()).await;
         }
     }
 

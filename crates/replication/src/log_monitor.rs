@@ -79,19 +79,27 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
 /// Awaits an object store `request` of `log`. If it stalls and reads or puts fail too, the writer tells its relays,
 /// which recover the log if they can reach the object store.
 pub async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output = T>) -> T {
+    let mut is_probing = false;
+    let probe = async {
+        tokio::time::sleep(STALL_THRESHOLD).await;
+        let _permit = log.store_probe_permit.acquire().await;
+        is_probing = true;
+        probe_object_store(log).await
+    };
     let response = tokio::select! {
         biased;
         response = request => response,
-        never = probe_object_store(log) => match never {},
+        never = probe => match never {},
     };
-    log.update_writer(|writer, _| writer.set_object_store_unreachable(false));
+    // The end of another request does not show that puts succeed: a claim also ends if it reads that it has lost.
+    if is_probing {
+        log.update_writer(|writer, _| writer.set_object_store_unreachable(false));
+    }
     response
 }
 
 /// The requests overlap and have no timeout of their own, so an object store that is only slow stays reachable.
 async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
-    tokio::time::sleep(STALL_THRESHOLD).await;
-    let _permit = log.store_probe_permit.acquire().await;
     let (mut reads, mut puts) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut unanswered_count, mut time_without_put) = (0, 0_u32);
     loop {

@@ -126,7 +126,15 @@ impl Archive {
         !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
     }
 
+    /// While this is set, no slow request is duplicated. Failed requests are still retried.
+    pub fn set_duplicates_suspended(&self, are_suspended: bool) {
+        self.shared.are_duplicates_suspended.store(are_suspended, Ordering::Relaxed);
+    }
+
     pub(super) fn try_pay_for_duplicate(&self) -> bool {
+        if self.shared.are_duplicates_suspended.load(Ordering::Relaxed) {
+            return false;
+        }
         // Half of the budget is kept for retries, without which a request fails.
         (self.is_expedited() || self.shared.hedge_credit.try_withdraw(self.get_monotonic_time()))
             && self.shared.retry_budget.try_withdraw(MAX_TOKENS / 2)

@@ -279,6 +279,12 @@ impl Membership {
         idle_timeout.max(3 * *self.recent_round_trip.lock())
     }
 
+    /// Like [`Self::is_congested`], but the distance to other sites does not count.
+    pub fn is_overloaded(&self) -> bool {
+        let idle_round_trip = self.directory.read().site_view().round_trips.values().max().copied();
+        *self.recent_round_trip.lock() > MIN_REPLY_TIMEOUT + idle_round_trip.unwrap_or_default()
+    }
+
     /// Whether messages are so slow that a short silence says nothing about a node's health.
     pub fn is_congested(&self) -> bool {
         *self.recent_round_trip.lock() > MIN_REPLY_TIMEOUT

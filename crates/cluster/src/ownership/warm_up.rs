@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use pindb_archive::{Archive, CatchUpMode};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 use pindb_protocol::{LogManifest, PartitionId};
@@ -131,7 +131,7 @@ pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, pre
 }
 
 /// Catches up with the partitions of a planned move. Returns `false` if that is still going on after a timeout.
-/// A host that cannot read a partition's manifest does not accept the move.
+/// A host that cannot read a partition's manifest, or whose puts fail, does not accept the move.
 pub(crate) async fn prepare_standby(
     cluster: &Cluster,
     request: PrepareStandby,
@@ -153,7 +153,15 @@ pub(crate) async fn prepare_standby(
         }
         Ok(())
     });
-    let result = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, try_join_all(preparations)).await;
+    let check_puts = async {
+        match is_urgent {
+            true => cluster.archive.probe_puts(cluster.membership.node_id()).await.map_err(|_| NotAccepting),
+            false => Ok(()),
+        }
+    };
+    let result =
+        tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, try_join(check_puts, try_join_all(preparations)))
+            .await;
     let is_finished = result.ok().transpose()?.is_some();
     cluster.get_accepting_log().map(|_| is_finished).ok_or(NotAccepting)
 }

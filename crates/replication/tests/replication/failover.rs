@@ -212,6 +212,12 @@ async fn relays_recover_the_log_of_an_owner_whose_puts_fail_only_if_their_own_su
     cluster.get_nodes().iter().for_each(|node| node.set_put_latency(ONE_DAY));
     sleep(90 * SECOND).await;
     assert!(log.has_recent_quorum());
+    let other_log = log.clone();
+    tokio::spawn(async move {
+        loop {
+            pindb_replication::monitor_request(&other_log, sleep(SECOND / 3)).await;
+        }
+    });
     cluster.get_nodes()[1..].iter().for_each(|node| node.set_put_latency(STORE_LATENCY));
     entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), 40 * SECOND).await).await;
 }
