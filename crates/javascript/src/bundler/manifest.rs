@@ -10,7 +10,6 @@ use super::{BundleError, read_text_file};
 const MANIFEST_FILE_NAME: &str = "pindb.toml";
 const SECRETS_FILE_NAME: &str = "secrets.toml";
 const FORMAT_VERSION: u32 = 1;
-const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,13 +44,9 @@ fn convert_value(key: &str, value: toml::Value) -> Result<serde_json::Value, Str
         String(text) => text.into(),
         Boolean(flag) => flag.into(),
         Datetime(time) => time.to_string().into(),
-        Integer(number) if number.unsigned_abs() <= MAX_SAFE_INTEGER => number.into(),
+        Integer(number) => number.into(),
         Float(number) if number.is_finite() => number.into(),
-        Integer(_) | Float(_) => {
-            return Err(format!(
-                "{key} is {value}, which is not finite or not a safe integer; write it in quotes"
-            ));
-        }
+        Float(_) => return Err(format!("{key} is {value}, which is not finite; write it in quotes")),
         Array(values) => {
             values.into_iter().map(|value| convert_value(key, value)).collect::<Result<_, _>>()?
         }
@@ -108,7 +103,8 @@ mod tests {
         };
         assert_eq!(parse_variable("2020-03-01T10:00:00Z").unwrap(), r#""2020-03-01T10:00:00Z""#);
         assert_eq!(parse_variable("[{ b = 2020-03-01 }, 1, 1.5]").unwrap(), r#"[{"b":"2020-03-01"},1,1.5]"#);
-        for text in ["inf", "[nan]", "9007199254740993"] {
+        assert_eq!(parse_variable("9007199254740993").unwrap(), "9007199254740993");
+        for text in ["inf", "[nan]"] {
             assert!(parse_variable(text).unwrap_err().to_string().contains("vars.A is"), "{text}");
         }
     }
