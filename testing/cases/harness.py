@@ -17,9 +17,7 @@ import sys
 import tempfile
 import time
 import traceback
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 from urllib.parse import urlsplit
@@ -27,7 +25,6 @@ from urllib.parse import urlsplit
 BINARY = str(Path(os.environ.get("PINDB_BINARY", "target/release/pindb")).resolve())
 LABELS = ["PASS", "FAIL", "BROKEN"]  # Indexed by exit code.
 CASE_TIMEOUT_S = 150
-PARALLEL_CASE_COUNT = int(os.environ.get("PARALLEL_CASE_COUNT", 3))
 PREPARED_DIRECTORY = Path("target/cases").resolve()  # Written by scripts/test-cases.
 SERIAL_MARKER = "# run: serial"  # A case with this line generates or measures load, and runs alone.
 MAX_HOST_RSS_MIB = 1536  # The 1 GiB target for a host, plus a 50% margin.
@@ -332,38 +329,8 @@ def run_case(check_case: Callable[[], Verdict]) -> NoReturn:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         is_correct, observation = check_case()
         exit_code = 0 if is_correct else 1
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001  Any error makes the case BROKEN.
         traceback.print_exc()
         exit_code, observation = 2, f"{type(error).__name__}: {error}"
     print(f"{LABELS[exit_code]}: {' '.join(observation.split())}", flush=True)
     sys.exit(exit_code)
-
-
-def run_cases(directory: Path, names: Sequence[str]) -> NoReturn:
-    """Run the cases or groups `names` (default: all) under `directory`, and exit with their highest exit code."""
-    paths = [path for path in sorted(directory.rglob("*.py")) if not path.stem.endswith("harness")]
-    if selected_names := {Path(name).stem for name in names}:
-        if unknown_names := selected_names - {name for path in paths for name in (path.stem, path.parent.name)}:
-            sys.exit(f"unknown cases or groups: {sorted(unknown_names)}")
-        paths = [path for path in paths if selected_names & {path.stem, path.parent.name}]
-    module_directories = [Path(__file__).resolve().parent, PREPARED_DIRECTORY / "python"]
-    environment = {
-        "PINDB_PREVIOUS_BINARY": str(PREPARED_DIRECTORY / "pindb-0.2.0"),
-        **os.environ,
-        "PYTHONPATH": os.pathsep.join(map(str, module_directories)),
-    }
-
-    def run_file(path: Path) -> int:
-        process = subprocess.run([sys.executable, "-B", path], capture_output=True, text=True, env=environment)
-        exit_code, last_line = process.returncode, (process.stdout or process.stderr).strip().rpartition("\n")[2]
-        if exit_code not in range(len(LABELS)) or not last_line.startswith(LABELS[exit_code]):
-            exit_code, last_line = 2, f"BROKEN: exit code {exit_code} without a verdict: {last_line}"
-        print(f"{path.stem}: {last_line}\n", end="", flush=True)
-        return exit_code
-
-    serial_paths = [path for path in paths if SERIAL_MARKER in path.read_text().splitlines()]
-    with ThreadPoolExecutor(PARALLEL_CASE_COUNT) as executor:
-        counts = Counter(executor.map(run_file, [path for path in paths if path not in serial_paths]))
-    counts.update(map(run_file, serial_paths))
-    print(f"{counts[0]} of {len(paths)} passed, {counts[1]} failed, {counts[2]} broken")
-    sys.exit(max(counts))
