@@ -387,11 +387,14 @@ async fn the_backoff_of_an_alarm_does_not_grow_while_its_handler_runs() {
 
 #[tokio::test]
 async fn two_calls_that_cancel_each_other_both_finish() {
-    let host = start_host(
+    let members = format_members(
         "try { this.ctx.storage.transactionSync(() => { this.wake?.(); throw new Error(); }); } catch {}
          await Promise.race([new Promise((wake) => this.wake = wake), scheduler.wait(300)]);
          this.append('done');",
     );
+    // A run must be longer than the first delay, and shorter than the longest.
+    let config = HostConfig { alarm_retry_delay_ms: 20, ..HostConfig::default() };
+    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
     _ = tokio::join!(call_method(&host, "a", "run"), call_method(&host, "a", "run"));
     assert_eq!(wait_for_log(&host, 2).await, ["done", "done"]);
 }
