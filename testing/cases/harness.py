@@ -129,6 +129,7 @@ class Cluster:
         process = subprocess.run(
             [BINARY, *arguments, "--cluster-file", ".pindb"],
             input=stdin,
+            check=False,
             cwd=self.directory,
             env=self.environment,
             capture_output=True,
