@@ -32,12 +32,15 @@ fn partitions_return_home_only_once_puts_succeed() {
 #[test]
 fn a_partition_is_split_only_once_puts_succeed() {
     run_scenario(6, 6, async |fleet| {
+        fleet.set_writing(false);
+        sleep(Duration::from_secs(15)).await;
         let partition_count = fleet.get_cluster(0).count_partitions();
         let (keys, cluster) = (list_owned_keys(fleet, 2), fleet.get_cluster(0));
         let hot_keys =
             keys.windows(2).find(|keys| cluster.get_partition(&keys[0]) == cluster.get_partition(&keys[1]));
         hot_keys.unwrap().iter().for_each(|key| fleet.set_call_rate(key, 3_000.0));
         assert_served_while_puts_fail(fleet).await;
+        fleet.set_writing(true);
         let is_split = |fleet: &Fleet| fleet.get_cluster(0).count_partitions() > partition_count;
         assert_within(fleet, 40, "the split", is_split).await;
     });
