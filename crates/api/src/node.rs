@@ -10,6 +10,7 @@ use pindb_cluster::Cluster;
 use pindb_flow_control::MemoryBudget;
 use pindb_runtime::{CallError, Runtime};
 use pindb_transport::NodeContext;
+use tokio::sync::Semaphore;
 
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
@@ -18,6 +19,8 @@ use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
 use crate::shared_manifest::{LoadedManifests, SharedManifest, start_propagation};
 use crate::{Deployments, HttpConfig, OwnerProxy, TokenCache, routes};
+
+const CONCURRENT_HISTORY_READS: usize = 4;
 
 /// Reads the fault file of a local cluster's node again.
 pub type FaultReloader = Box<dyn Fn() -> anyhow::Result<()> + Send + Sync>;
@@ -56,6 +59,8 @@ pub struct Node {
     pub(crate) metrics: PrometheusHandle,
     pub(crate) metric_history: MetricHistory,
     pub(crate) reload_faults: Option<FaultReloader>,
+    /// Bounds the restores and forks that replay history, each of which buffers several segments.
+    pub(crate) history_read_permits: Semaphore,
     pub(crate) was_ready: AtomicBool,
     pub is_shutting_down: AtomicBool,
 }
@@ -103,6 +108,7 @@ impl Node {
             metrics,
             metric_history: MetricHistory::default(),
             reload_faults,
+            history_read_permits: Semaphore::new(CONCURRENT_HISTORY_READS),
             was_ready: AtomicBool::new(false),
             is_shutting_down: AtomicBool::new(false),
         });

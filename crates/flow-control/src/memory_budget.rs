@@ -36,9 +36,11 @@ impl MemoryBudget {
     /// it holds, so it cannot keep the others out.
     pub fn has_space(&self, byte_count: usize, held_bytes: usize) -> bool {
         let holder_bytes = held_bytes + byte_count;
-        let is_large = holder_bytes > MAX_SMALL_HOLDER_BYTES;
-        self.get_used_bytes() + holder_bytes
-            <= if is_large { self.get_unreserved_bytes() } else { self.max_bytes }
+        self.get_used_bytes() + holder_bytes <= self.get_limit_bytes(holder_bytes)
+    }
+
+    fn get_limit_bytes(&self, holder_bytes: usize) -> usize {
+        if holder_bytes > MAX_SMALL_HOLDER_BYTES { self.get_unreserved_bytes() } else { self.max_bytes }
     }
 
     /// The most that large charges can have together.
@@ -71,6 +73,16 @@ impl MemoryBudget {
 impl MemoryCharge {
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Grows the charge if that leaves `other_bytes`, its holder's other charges, free. Returns whether it did.
+    pub fn try_add_bytes(&mut self, byte_count: usize, other_bytes: usize) -> bool {
+        let limit_bytes = self.budget.get_limit_bytes(self.byte_count + byte_count + other_bytes);
+        let add_bytes =
+            |used_bytes: usize| Some(used_bytes + byte_count).filter(|sum| sum + other_bytes <= limit_bytes);
+        let is_granted = self.budget.used_bytes.fetch_update(Relaxed, Relaxed, add_bytes).is_ok();
+        self.byte_count += if is_granted { byte_count } else { 0 };
+        is_granted
     }
 
     pub fn add_bytes(&mut self, byte_count: usize) {

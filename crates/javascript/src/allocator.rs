@@ -110,6 +110,10 @@ impl HeapUsage {
         is_refused
     }
 
+    pub fn get_max_mib(&self) -> usize {
+        self.max_mib
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count.load(Relaxed)
     }

@@ -193,7 +193,10 @@ fn dispatch_completion(dispatch: &Object<'_>, operation_id: u64, output: Operati
         OperationOutput::Task(output) => {
             match *output.downcast::<FetchOutput>().expect("every task is a fetch") {
                 Ok(response) => call_export(dispatch, SUCCESS, (operation_id, response)),
-                Err(reason) => report_failure(&format!("TypeError: fetch failed: {reason}"), json!({})),
+                Err(error) => report_failure(
+                    &format!("TypeError: fetch failed: {}", error.reason),
+                    if error.is_overloaded { json!({ "overloaded": true }) } else { json!({}) },
+                ),
             }
         }
         OperationOutput::RolledBack => report_failure(

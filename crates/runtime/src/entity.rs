@@ -10,7 +10,7 @@ use pindb_protocol::EntityKey;
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallError, EntityError, Interrupt};
+use crate::{CallError, EntityError, Interrupt, TransferMemory};
 
 /// The in-memory instance of one entity. It handles one event at a time, on any worker thread.
 ///
@@ -266,6 +266,9 @@ pub trait Turn {
 
     /// [`Turn::start_task`] for I/O that has no effect, which a read-only call may start.
     fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError>;
+
+    /// Returns an empty reservation for the buffers of a task.
+    fn create_transfer_memory(&self) -> TransferMemory;
 
     /// Starts an operation that completes once the open transaction is durable.
     fn start_sync(&mut self) -> Result<OperationId, EntityError>;

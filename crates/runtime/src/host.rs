@@ -79,12 +79,17 @@ impl Host {
         }
     }
 
-    pub fn check_response_size(&self, byte_count: usize) -> Result<(), CallError> {
+    pub fn check_response_limit(&self, byte_count: usize) -> Result<(), CallError> {
         let limit_mib = self.config.max_response_mib;
         if byte_count as u64 > limit_mib << 20 {
             let message = format!("the response is larger than host.max_response_mib ({limit_mib} MiB)");
             return Err(CallError::not_applied(ErrorCode::TooLarge, message));
         }
+        Ok(())
+    }
+
+    pub fn check_response_size(&self, byte_count: usize) -> Result<(), CallError> {
+        self.check_response_limit(byte_count)?;
         if byte_count > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(byte_count, 0) {
             self.metrics.refused_requests.increment(1);
             return Err(CallError::out_of_memory());

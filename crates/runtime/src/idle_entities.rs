@@ -139,7 +139,6 @@ impl EntityState {
         let is_victim = match reason {
             _ if results.is_some() => reason == VisitReason::MemoryPressure && !self.is_recently_used,
             _ if self.instance.is_none() && !stored.exists() => true,
-            // An entity that fills the cache by itself can write again only after it has been dropped.
             VisitReason::SpillPressure => {
                 !self.is_recently_used
                     || stored.database.get_cached_bytes() > (slot.get_host().config.get_spill_mib() << 20) / 4
@@ -157,7 +156,11 @@ impl EntityState {
         };
         // An admission or a visit under pressure clears the reference bit of the CLOCK algorithm.
         self.is_recently_used &= reason == VisitReason::Inspection;
-        if is_victim && self.try_drop_database(slot) { 0 } else { counted_bytes }
+        if is_victim && self.try_drop_database(slot) {
+            return 0;
+        }
+        self.get_stored().start_page_release(slot);
+        counted_bytes
     }
 
     /// Whether there is a database that no work needs and whose latest commit the archive has.

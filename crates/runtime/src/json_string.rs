@@ -26,14 +26,29 @@ pub fn write_json_blob(output: &mut Vec<u8>, bytes: &[u8]) {
     output.extend_from_slice(br#""}"#);
 }
 
+/// The number of bytes that [`write_json_string`] writes for `text`.
+pub fn count_json_string_bytes(text: &[u8]) -> usize {
+    let count_escape_bytes = |byte: u8| match byte {
+        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 1,
+        ..0x20 => 5,
+        _ => 0,
+    };
+    let escaped_bytes = text.chunks(CHUNK_BYTES).filter(|chunk| needs_escapes(chunk)).flatten();
+    text.len() + 2 + escaped_bytes.map(|&byte| count_escape_bytes(byte)).sum::<usize>()
+}
+
+fn needs_escapes(text: &[u8]) -> bool {
+    // Without an early exit, this loop is vectorized.
+    text.iter().fold(false, |found, &byte| found | (byte < 0x20) | (byte == b'"') | (byte == b'\\'))
+}
+
 pub fn write_json_string(output: &mut Vec<u8>, mut text: &str) {
     output.reserve(text.len() + 2);
     output.push(b'"');
     while !text.is_empty() {
         let chunk;
         (chunk, text) = text.split_at(text.floor_char_boundary(CHUNK_BYTES));
-        // Without an early exit, this loop is vectorized.
-        if chunk.bytes().fold(false, |found, byte| found | (byte < 0x20) | (byte == b'"') | (byte == b'\\')) {
+        if needs_escapes(chunk.as_bytes()) {
             let quote_index = output.len();
             serde_json::to_writer(&mut *output, chunk).expect("serialization into memory cannot fail");
             output.pop();
@@ -57,6 +72,7 @@ mod tests {
                 let mut output = Vec::new();
                 write_json_string(&mut output, &text);
                 assert_eq!(output, serde_json::to_vec(&text).unwrap());
+                assert_eq!(output.len(), count_json_string_bytes(text.as_bytes()));
             }
         }
     }

@@ -30,9 +30,11 @@ mod job;
 mod json_string;
 mod large_buffer;
 mod maintenance;
+mod memory;
 mod migration_hash;
 mod migrations;
 mod native;
+mod page_release;
 mod panic_guard;
 mod partition;
 mod quarantine;
@@ -65,7 +67,8 @@ pub use handlers::compute_handler_id;
 pub use host::Router;
 pub use idempotency::Fingerprint;
 pub use interrupt::Interrupt;
-pub use json_string::{decode_base64, write_json_blob, write_json_string};
+pub use json_string::{count_json_string_bytes, decode_base64, write_json_blob, write_json_string};
+pub use memory::TransferMemory;
 pub use migration_hash::hash_migrations;
 pub use migrations::validate_migrations;
 pub use native::{NativeApplication, NativeClass};
@@ -76,7 +79,8 @@ pub use running_job::RunningJob;
 pub use runtime::Runtime;
 pub use rusqlite;
 pub use sql::{
-    DeclaredTransaction, SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, SqlStreamResponse,
-    SqlValue, StepCondition, StepError, StepOutput, TransactionControl, parse_transaction_control,
+    DeclaredTransaction, EncodedRows, SqlColumn, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest,
+    SqlStreamResponse, SqlValue, StepCondition, StepError, StepOutput, TransactionControl,
+    parse_transaction_control,
 };
 pub use web_socket::{RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};

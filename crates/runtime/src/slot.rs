@@ -62,6 +62,8 @@ pub(crate) struct Slot {
     pub gate: Mutex<OutputGate>,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
+    /// The sum of the entity's `TransferMemory`.
+    pub transfer_bytes: AtomicUsize,
     latest_slice_id: AtomicU64,
     /// Whether a restore is needed, and no task has started it yet.
     pub is_restore_queued: AtomicBool,
@@ -82,6 +84,7 @@ impl Slot {
             state: Mutex::default(),
             gate: Mutex::default(),
             request_bytes: AtomicUsize::new(0),
+            transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),
             is_restore_queued: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),

@@ -8,6 +8,7 @@ use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::application::Class;
 use crate::durable::RESUME_MARKER;
@@ -39,6 +40,8 @@ pub(crate) struct StoredEntity {
     pub lacks_deleted_keys: bool,
     /// False once the database is known to have no results that `deleteAll()` has yet to erase.
     pub may_have_pending_erasure: bool,
+    /// The task of the latest `start_page_release`.
+    pub page_release: Option<Box<AbortOnDropHandle<Option<()>>>>,
 }
 
 impl StoredEntity {
@@ -50,6 +53,7 @@ impl StoredEntity {
             unstored_results: None,
             lacks_deleted_keys: false,
             may_have_pending_erasure: metadata.exists(),
+            page_release: None,
         }
     }
 
@@ -81,6 +85,8 @@ impl StoredEntity {
                 "the entity's cached database is damaged, and takes no writes until it has been restored";
             return Err(CallError::not_applied(ErrorCode::Unavailable, message));
         }
+        // The eviction clock skips an entity that is always running.
+        self.start_page_release(slot);
         let (host, owned) = (slot.get_host(), &slot.partition.owned);
         let metadata = EntityMetadata {
             sequence: self.metadata.sequence.next(),

@@ -1,6 +1,7 @@
 //! The implementation of [`Turn`]: it ties responses, operations and messages to their transaction.
 
 use std::collections::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use crate::gate::Output;
 use crate::idempotency::{Progress, UnstoredResults, begin_erasure, finish_erasure};
 use crate::instance::{Activity, CallKind, OperationKind, PendingCall, PendingOperation};
 use crate::job::Job;
+use crate::memory::TransferMemory;
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::store::Store;
@@ -646,6 +648,10 @@ impl Turn for ActiveTurn<'_> {
 
     fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
         self.start_gated_operation(OperationKind::Task, task.map(OperationOutput::Task))
+    }
+
+    fn create_transfer_memory(&self) -> TransferMemory {
+        TransferMemory::new(self.store.slot.get_host(), Arc::downgrade(self.store.slot))
     }
 
     fn start_sync(&mut self) -> Result<OperationId, EntityError> {

@@ -37,7 +37,7 @@ pub struct Database(Arc<SharedDatabase>);
 struct SharedDatabase {
     id: u64,
     pages: Arc<PageTable>,
-    source: Option<Arc<dyn PageSource>>,
+    source: Mutex<Option<Arc<dyn PageSource>>>,
     is_damaged: AtomicBool,
     /// The number of times that a session has waited for `source`.
     fault_count: AtomicUsize,
@@ -80,7 +80,7 @@ impl Database {
         Self(Arc::new(SharedDatabase {
             id,
             pages,
-            source,
+            source: Mutex::new(source),
             is_damaged: AtomicBool::new(false),
             fault_count: AtomicUsize::new(0),
             state,
@@ -143,7 +143,9 @@ impl Database {
         should_continue: &dyn Fn() -> bool,
         get_max_concurrency: &dyn Fn() -> usize,
     ) -> Result<()> {
-        let Some(source) = &self.0.source else { return Ok(()) };
+        if self.get_source().is_none() {
+            return Ok(());
+        }
         let stripe_pages = self.lock_state().page_count.div_ceil(PAGE_IN_STRIPE_COUNT);
         let fetch_stripe = async |stripe_index: u32| {
             for page_index in stripe_index * stripe_pages..(stripe_index + 1) * stripe_pages {
@@ -157,6 +159,8 @@ impl Database {
                 {
                     break;
                 }
+                // Only the latest source has the pages that were released since the page-in began.
+                let source = self.get_source().expect("a database never loses its source");
                 self.store_fetched_pages(&source.read_pages(page_index).await?);
             }
             Ok(())
@@ -176,6 +180,23 @@ impl Database {
                 }
             }
         }))
+    }
+
+    /// Marks the pages of the published commits for [`Self::release_marked_pages`]. No commit may be published meanwhile.
+    pub fn mark_written_pages(&self) {
+        self.0.pages.mark_local_pages();
+    }
+
+    /// Lets the cache drop the marked pages that have not changed since. `source` must have the last commit that was
+    /// published before the latest [`Self::mark_written_pages`], or a later one. Sessions go on meanwhile.
+    pub fn release_marked_pages(&self, source: Arc<dyn PageSource>) {
+        // A reader gets the source after it has missed a page, so this must precede the release.
+        *self.0.source.lock() = Some(source);
+        self.0.pages.release_marked_pages();
+    }
+
+    pub(crate) fn get_source(&self) -> Option<Arc<dyn PageSource>> {
+        self.0.source.lock().clone()
     }
 
     pub(crate) fn get_id(&self) -> u64 {
@@ -231,7 +252,7 @@ impl Database {
     #[cold]
     fn fetch_page(&self, page_index: u32) -> Result<Box<Page>> {
         let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
-        let source = self.0.source.as_ref().ok_or_else(create_error)?;
+        let source = self.get_source().ok_or_else(create_error)?;
         let mut read = source.read_pages(page_index);
         let pages = source.is_local().then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {
             self.0.fault_count.fetch_add(1, Ordering::Relaxed);

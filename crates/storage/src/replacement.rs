@@ -189,6 +189,10 @@ impl Replacement {
 
     fn copy_chunk(&mut self, writer: &mut CommitWriter<'_>) -> Result<Progress> {
         if self.chunk.is_none() {
+            // Without space for its neighbors, each page of an archived source would need a fetch of its own.
+            if self.source.has_page_source() {
+                self.source.get_cache().check_space_for_fetches()?;
+            }
             self.chunk = self.source.read_chunk()?;
         }
         let pages: &[Page] = self.chunk.as_deref().unwrap_or_default().as_chunks().0;

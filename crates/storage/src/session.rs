@@ -126,6 +126,11 @@ impl Session {
         Ok(())
     }
 
+    /// The memory of the schema that the open transaction's connection has parsed.
+    pub fn measure_schema_bytes(&self) -> usize {
+        self.get_active_connection().map_or(0, |connection| connection.measure_schema_bytes())
+    }
+
     /// Whether `begin` has been called, and neither `rollback` nor `prepare_commit` since.
     pub fn is_in_transaction(&self) -> bool {
         self.is_in_transaction.get()

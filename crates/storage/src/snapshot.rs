@@ -9,13 +9,15 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
+use pindb_protocol::{PageSource, RestoreError};
 
 use crate::Database;
 use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
-const CHUNK_PAGES: u32 = 256;
+pub(crate) const CHUNK_PAGES: u32 = 256;
 
 pub(crate) struct PreservedPages {
     pages: Arc<PageTable>,
@@ -49,6 +51,35 @@ pub struct Snapshot {
     pub(crate) page_count: u32,
     /// The XOR of the checksums of the unread pages.
     remaining_checksum: u64,
+    /// Whether the pages that were read are removed from `database`.
+    is_consuming: bool,
+}
+
+fn check_remaining_checksum(remaining_checksum: u64) -> Result<()> {
+    match remaining_checksum {
+        0 => Ok(()),
+        _ => Err(StorageError::Corrupt("the snapshot does not match the rolling checksum".into())),
+    }
+}
+
+/// Serves the pages of an unread snapshot by their index in the file.
+impl PageSource for Snapshot {
+    fn read_pages(
+        &self,
+        page_index: u32,
+    ) -> BoxFuture<'static, std::result::Result<Vec<(u32, Bytes)>, RestoreError>> {
+        let result = match self.peek_page(page_index) {
+            Ok(page) => Ok(vec![(page_index, Bytes::copy_from_slice(&page))]),
+            Err(StorageError::Unavailable(message)) => Err(RestoreError::Unavailable(message)),
+            Err(StorageError::Corrupt(message)) => Err(RestoreError::Corrupt(message)),
+            Err(error) => Err(RestoreError::Unavailable(error.to_string())),
+        };
+        Box::pin(std::future::ready(result))
+    }
+
+    fn is_local(&self) -> bool {
+        true
+    }
 }
 
 impl Snapshot {
@@ -69,7 +100,14 @@ impl Snapshot {
             preserved,
             page_count: layout.file_page_count,
             remaining_checksum,
+            is_consuming: false,
         })
+    }
+
+    /// Frees each chunk's pages once they are read, which destroys the database. It must have no other use.
+    #[must_use]
+    pub fn into_consuming(self) -> Self {
+        Self { is_consuming: true, ..self }
     }
 
     /// The size of the whole file. It is 0 for an empty database, which SQLite accepts.
@@ -88,6 +126,10 @@ impl Snapshot {
 
     pub(crate) fn fits_in_one_chunk(&self) -> bool {
         self.page_count <= CHUNK_PAGES
+    }
+
+    pub(crate) fn has_page_source(&self) -> bool {
+        self.database.get_source().is_some()
     }
 
     pub(crate) fn get_cache(&self) -> &Arc<Cache> {
@@ -132,12 +174,30 @@ impl Snapshot {
                 self.read_page(index, page).map(|checksum| sum ^ checksum)
             });
         let remaining_checksum = self.check_failure().and(remaining_checksum)?;
-        if end == self.preserved.end_index && remaining_checksum != 0 {
-            return Err(StorageError::Corrupt("the snapshot does not match the rolling checksum".into()));
+        if end == self.preserved.end_index {
+            check_remaining_checksum(remaining_checksum)?;
+        }
+        if self.is_consuming {
+            self.database.get_page_table().discard_pages(start..end);
         }
         self.remaining_checksum = remaining_checksum;
         self.preserved.next_index.store(end, Ordering::Release);
         Ok(Some(pages.into_flattened().into()))
+    }
+
+    /// Passes each page of an unread snapshot to `visitor`, with its index in the file, and then verifies the rolling
+    /// checksum. The snapshot stays unread.
+    pub(crate) fn visit_pages(&self, mut visitor: impl FnMut(u32, &Page)) -> Result<()> {
+        let mut page = ZERO_PAGE;
+        let remaining_checksum =
+            (0..self.page_count).try_fold(self.remaining_checksum, |sum, file_page_index| {
+                self.get_cache().yield_during_bulk_work();
+                self.check_failure()?;
+                let checksum = self.read_page(self.get_file_start() + file_page_index, &mut page)?;
+                visitor(file_page_index, &page);
+                Ok(sum ^ checksum)
+            });
+        check_remaining_checksum(self.check_failure().and(remaining_checksum)?)
     }
 
     fn read_page(&self, page_index: u32, output: &mut Page) -> Result<u64> {

@@ -31,7 +31,7 @@ impl Storage {
     /// Creates the spill files and starts the eviction thread, which ends with the last `Database`.
     pub fn new(config: StorageConfig, observer: Option<Arc<dyn BlockingObserver>>) -> io::Result<Self> {
         configure_library();
-        let pool = ConnectionPool::new(config.max_idle_connections);
+        let pool = ConnectionPool::new(config.max_idle_connections, (config.cache_bytes / 8) as usize);
         let cache = Cache::start(config, observer)?;
         Ok(Self(Arc::new(SharedStorage { cache, pool, schema_hasher: RandomState::new() })))
     }

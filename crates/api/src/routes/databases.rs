@@ -209,6 +209,7 @@ async fn read_archived_entity(
         let message = format!("cannot archive the recent commits of {key}: {}", result.failures[&owner]);
         return Err(ApiError::new(ErrorCode::Unavailable, message));
     };
+    let _permit = node.history_read_permits.acquire().await;
     match node.archive.restore_entity_at(partition, key, target).await {
         Ok(restored) if restored.metadata.exists() => Ok(restored),
         Ok(_) => Err(ApiError::new(ErrorCode::NotFound, format!("{key} did not exist at that point"))),

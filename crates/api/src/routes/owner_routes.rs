@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use http_body_util::BodyExt;
 use pindb_cluster::Route;
+use pindb_flow_control::MemoryCharge;
 use pindb_runtime::{CallError, ErrorCode, Runtime};
 
 use super::deadlines::wait_for_silent_owner;
@@ -21,6 +24,25 @@ use crate::node::Node;
 const BOOT_ID_HEADER: &str = "pindb-owner-boot-id";
 /// Marks a response whose status the application has chosen. It passes from the owner to a forwarding node only.
 pub(super) const APPLICATION_RESPONSE_HEADER: &str = "pindb-application-response";
+
+/// The buffers of an import or export on the node that forwards it.
+const TRANSFER_BUFFER_BYTES: usize = 1 << 20;
+
+/// Returns `None` for a request that transfers no database file.
+fn reserve_transfer_memory(node: &Node, request: &Request) -> Result<Option<MemoryCharge>, CallError> {
+    if request.method() == Method::POST || request.headers().contains_key(header::UPGRADE) {
+        return Ok(None);
+    }
+    node.memory
+        .try_charge_waiting_request(TRANSFER_BUFFER_BYTES)
+        .map(Some)
+        .ok_or_else(CallError::out_of_memory)
+}
+
+/// Keeps `memory` until `body` is dropped.
+fn attach_memory(body: Body, memory: MemoryCharge) -> Body {
+    Body::new(body.inspect_frame(move |_| _ = memory.get_byte_count()))
+}
 
 pub(super) async fn forward_to_owner(
     State(node): State<Arc<Node>>,
@@ -54,9 +76,14 @@ pub(super) async fn forward_to_owner(
             let (router, key, route) = (node.router.clone(), target.key.clone(), route.clone());
             let replacement = async move { router.wait_until_owner_is_replaced(&key, &route).await };
             let silence = wait_for_silent_owner(&node, (node_id, url), &request, deadline);
-            tokio::select! {
+            let memory = reserve_transfer_memory(&node, &request)?;
+            let response = tokio::select! {
                 response = node.owner_proxy.forward_exchange(url, request, replacement) => response?,
                 error = silence => return Err(error.into()),
+            };
+            match memory {
+                Some(memory) => response.map(|body| attach_memory(body, memory)),
+                None => response,
             }
         }
         _ => next.run(request).await,

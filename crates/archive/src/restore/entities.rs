@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 
 use super::commit_pages::CommitPages;
+use super::history_deltas::HistoryDeltas;
 use super::page_source::ArchivedPages;
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
 use super::reader::{ArchivedEntity, PartitionReader};
@@ -129,6 +130,7 @@ impl PartitionReader {
         if self.is_snapshot {
             // Only the owner may read from later layers, because it has cached every page that they change.
             let (archive, layers) = (self.archive.clone(), self.get_view().layers.clone());
+            let overlay = HistoryDeltas::new(archive.clone(), key.clone(), overlay);
             let location =
                 ArchivedPages::pin_layers(archive.clone(), key.clone(), metadata.page_count, layers, overlay);
             let source = CommitPages::new(archive, self.partition, key.clone(), metadata.sequence, location);

@@ -14,6 +14,7 @@ use pindb_protocol::{
 
 use super::commit_pages::CommitPages;
 use super::entities::is_restored_completely;
+use super::history_deltas::HistoryDeltas;
 use super::page_source::{ArchivedPages, visit_pages};
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
 use super::replay::Replay;
@@ -127,11 +128,8 @@ impl Archive {
             }
             _ => target,
         };
-        let replay =
+        let (metadata, overlay) =
             self.replay_until(&view, checkpoint.replay_start, Replay::resume(key, base), key, target).await?;
-
-        let metadata = replay.metadata;
-        let overlay = self.run_decoder(move || replay.into_chunk_deltas()).await?;
         Ok((
             metadata,
             ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay),
@@ -247,7 +245,8 @@ impl Archive {
         mut replay: Replay,
         key: &EntityKey,
         target: RestoreTarget,
-    ) -> Result<Replay> {
+    ) -> Result<(EntityMetadata, HistoryDeltas)> {
+        let mut deltas = HistoryDeltas::new(self.clone(), key.clone(), Default::default());
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
         let mut reads = self.stream_log_blocks(view, start, key).await?;
         let mut is_next_commit_excluded = false;
@@ -263,17 +262,17 @@ impl Archive {
                     .partition(|piece| target.includes_commit(&piece.metadata));
                 if !included.is_empty() {
                     replay.add_pieces(included)?;
-                    replay.merge_log_deltas()?;
+                    deltas.add_chunks(replay.take_chunk_deltas()?)?;
                 }
                 let next_sequence = replay.metadata.sequence.next();
                 let is_finished = excluded
                     .iter()
                     .any(|piece| piece.metadata.sequence == next_sequence && piece.completes_commit());
-                Ok::<_, ArchiveError>((replay, is_finished))
+                Ok::<_, ArchiveError>((replay, deltas, is_finished))
             };
-            (replay, is_next_commit_excluded) = self.run_decoder(replay_segment).await?;
+            (replay, deltas, is_next_commit_excluded) = self.run_decoder(replay_segment).await?;
         }
-        Ok(replay)
+        Ok((replay.metadata, deltas))
     }
 
     /// The layers of `checkpoint`, and the entities of each in the same order.

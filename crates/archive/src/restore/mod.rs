@@ -4,6 +4,7 @@ mod commit_pages;
 pub mod entities;
 mod fingerprint_filter;
 pub mod history;
+mod history_deltas;
 mod index_rebuild;
 pub mod page_source;
 pub mod pieces;

@@ -8,9 +8,10 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pindb_protocol::page_delta::compute_page_checksum;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PageSource, RestoreError};
 
+use super::history_deltas::HistoryDeltas;
 use super::pieces::{BlockSet, IntactPieces, PieceQuery, collect_addresses};
 use super::reader::PartitionReader;
-use super::replay::{ChunkDeltas, build_pages, check_totals};
+use super::replay::{build_pages, check_totals};
 use super::run::Run;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
@@ -34,7 +35,7 @@ enum Basis {
     /// The partition's current layers, so that garbage collection never removes what a later read needs.
     Current(Arc<PartitionReader>),
     /// Fixed layers, and the deltas from them up to one sequence.
-    Pinned(Arc<(Vec<Run>, ChunkDeltas)>),
+    Pinned(Arc<(Vec<Run>, HistoryDeltas)>),
 }
 
 impl ArchivedPages {
@@ -52,7 +53,7 @@ impl ArchivedPages {
         key: EntityKey,
         page_count: u32,
         layers: Vec<Run>,
-        overlay: ChunkDeltas,
+        overlay: HistoryDeltas,
     ) -> Self {
         Self {
             archive,
@@ -73,10 +74,8 @@ impl ArchivedPages {
                 let overlay = state.overlays.get(&self.key).and_then(|(_, deltas)| deltas.get(&chunk_index));
                 (PieceQuery::new(&self.key, chunks, &state.view.layers), overlay.cloned())
             }
-            Basis::Pinned(pinned) => {
-                let (layers, overlay) = &**pinned;
-                (PieceQuery::new(&self.key, chunks, layers), overlay.get(&chunk_index).cloned())
-            }
+            // Its deltas may be in a file, so `decode_chunk` reads them.
+            Basis::Pinned(pinned) => (PieceQuery::new(&self.key, chunks, &pinned.0), None),
         }
     }
 
@@ -90,6 +89,10 @@ impl ArchivedPages {
         metrics::counter!("pindb_archive_chunk_reads_total").increment(1);
         let first_page = query.chunks.start() * CHUNK_PAGES;
         let range = first_page..first_page.saturating_add(CHUNK_PAGES).min(self.page_count);
+        let overlay = match &self.basis {
+            Basis::Current(_) => Vec::from_iter(overlay),
+            Basis::Pinned(pinned) => pinned.1.read_chunk(*query.chunks.start())?,
+        };
         let IntactPieces { damage, pieces } = blocks.take_intact_pieces(query);
         let pages =
             build_pages(&self.key, pieces.iter().map(|piece| &piece.data).chain(&overlay), range.clone());

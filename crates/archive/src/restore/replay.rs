@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pindb_protocol::page_delta::{
-    DeltaError, compute_page_checksum, iterate_deltas, merge_deltas, merge_deltas_into_chunks,
+    DeltaError, compute_page_checksum, iterate_deltas, merge_deltas_into_chunks,
 };
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
@@ -148,16 +148,6 @@ impl Replay {
             chunks.insert(delta.page_index / CHUNK_PAGES);
         }
         chunks
-    }
-
-    /// Replaces the deltas of the commits from segments with their merged form, and returns it.
-    pub fn merge_log_deltas(&mut self) -> Result<Bytes> {
-        if self.log_deltas.len() != 1 {
-            let merged =
-                merge_deltas(self.log_deltas.iter().map(|deltas| &deltas[..]), self.metadata.page_count);
-            self.log_deltas = vec![merged.map_err(|error| self.report_damage(error))?];
-        }
-        Ok(self.log_deltas[0].clone())
     }
 
     /// The merged deltas of the commits from segments.

@@ -5,7 +5,10 @@ use std::cell::RefCell;
 use encoding_rs::Encoding;
 use rquickjs::{ArrayBuffer, Ctx, Exception, Function, Result, TypedArray};
 
+use super::scope::check_native_size;
 use super::{HostObject, copy_bytes};
+
+const DECODER_SLICE_BYTES: usize = 1 << 20;
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("encodeText", |ctx: Ctx<'js>, text: String| ArrayBuffer::new_copy(ctx, text.as_bytes()))?;
@@ -37,11 +40,19 @@ fn create_decoder<'js>(
     Function::new(ctx, move |ctx: Ctx<'js>, chunk: TypedArray<'js, u8>, is_last: bool| {
         let mut decoder =
             open_decoder.take().ok_or_else(|| Exception::throw_type(&ctx, "the stream has ended"))?;
-        let bytes = copy_bytes(&chunk);
-        let mut text = String::with_capacity(
-            decoder.max_utf8_buffer_length(bytes.len()).ok_or(rquickjs::Error::Allocation)?,
-        );
-        let (_, _, has_replacements) = decoder.decode_to_string(&bytes, &mut text, is_last);
+        let (bytes, mut text, mut has_replacements) = (copy_bytes(&chunk), String::new(), false);
+        let mut input = &bytes[..];
+        // The text can be three times as large as its input, so its size is checked after each slice.
+        loop {
+            let slice;
+            (slice, input) = input.split_at(input.len().min(DECODER_SLICE_BYTES));
+            text.reserve(decoder.max_utf8_buffer_length(slice.len()).ok_or(rquickjs::Error::Allocation)?);
+            has_replacements |= decoder.decode_to_string(slice, &mut text, is_last && input.is_empty()).2;
+            check_native_size(&ctx, text.len())?;
+            if input.is_empty() {
+                break;
+            }
+        }
         open_decoder.replace((!is_last).then_some(decoder));
         if is_fatal && has_replacements {
             return Err(Exception::throw_type(&ctx, &format!("the data is not valid {}", encoding.name())));

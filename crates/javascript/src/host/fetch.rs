@@ -5,19 +5,39 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pindb_executor::APPLICATION_RESOLVER;
-use pindb_runtime::TaskOutput;
+use pindb_runtime::{CallError, TaskOutput, TransferMemory};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
-use rquickjs::{Ctx, IntoJs, Object, TypedArray, Value};
+use rquickjs::{Array, Ctx, IntoJs, Object, TypedArray, Value};
 
 use super::scope::{count_outgoing_message, with_turn};
-use super::{HostObject, copy_bytes};
+use super::{HostObject, copy_bytes, copy_strings};
 use crate::JavaScriptConfig;
 
 const MAX_REDIRECT_COUNT: usize = 20;
+/// The memory of a request in progress, beyond its URL, headers and body.
+const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 
-pub(crate) type FetchOutput = Result<FetchResponse, String>;
+pub(crate) type FetchOutput = Result<FetchResponse, FetchError>;
+
+pub(crate) struct FetchError {
+    pub reason: String,
+    /// Whether the node's request share had no space for the request or the response.
+    pub is_overloaded: bool,
+}
+
+impl FetchError {
+    fn from_refusal(effect: &str, refusal: &CallError) -> Self {
+        Self { reason: format!("{effect}, because {}", refusal.message), is_overloaded: true }
+    }
+}
+
+impl From<String> for FetchError {
+    fn from(reason: String) -> Self {
+        Self { reason, is_overloaded: false }
+    }
+}
 
 struct FetchRequest {
     method: String,
@@ -31,6 +51,8 @@ struct FetchRequest {
 pub(crate) struct FetchResponse {
     head: reqwest::Response,
     body: Vec<u8>,
+    /// Counts the request and `body` until the response is in the isolate's heap.
+    _memory: TransferMemory,
 }
 
 pub(crate) struct FetchClient {
@@ -55,20 +77,28 @@ pub(super) fn install_functions<'js>(
         move |ctx: Ctx<'js>,
               method: String,
               url: String,
-              headers: Vec<Vec<String>>,
+              headers: Vec<Array<'js>>,
               body: Option<TypedArray<'js, u8>>,
               follows_redirects: bool| {
-            let request =
-                FetchRequest { method, url, headers, body: body.as_ref().map(copy_bytes), follows_redirects };
-            let header_bytes: usize = request.headers.iter().flatten().map(String::len).sum();
-            count_outgoing_message(
-                request.url.len() + header_bytes + request.body.as_ref().map_or(0, Vec::len),
-            );
-            let is_read = matches!(request.method.as_str(), "GET" | "HEAD");
+            let mut byte_count = url.len();
+            let headers = headers.iter().map(|header| copy_strings(header, &mut byte_count));
+            let headers = headers.collect::<rquickjs::Result<_>>()?;
+            byte_count += body.as_ref().map_or(0, TypedArray::len);
+            count_outgoing_message(byte_count);
+            let is_read = matches!(method.as_str(), "GET" | "HEAD");
+            let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
+            let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))
+                .map(|()| FetchRequest {
+                    method,
+                    url,
+                    headers,
+                    body: body.as_ref().map(copy_bytes),
+                    follows_redirects,
+                })
+                .map_err(|error| FetchError::from_refusal("the request was not sent", &error));
             let client = client.clone();
-            let task =
-                async move { Box::<FetchOutput>::new(client.send_request(request).await) as TaskOutput };
-            let task = Box::pin(task);
+            let output = async move { client.send_request(request?, memory).await };
+            let task = Box::pin(async move { Box::<FetchOutput>::new(output.await) as TaskOutput });
             with_turn(&ctx, |turn| {
                 Ok(if is_read { turn.start_read_task(task) } else { turn.start_task(task) }?.0)
             })
@@ -107,7 +137,7 @@ impl FetchClient {
         Ok(cached_client.get_or_init(|| client))
     }
 
-    async fn send_request(&self, request: FetchRequest) -> FetchOutput {
+    async fn send_request(&self, request: FetchRequest, mut memory: TransferMemory) -> FetchOutput {
         let client = self.get_client(request.follows_redirects).map_err(|error| describe_causes(&error))?;
         let method = request.method.parse().map_err(|error| describe_causes(&error))?;
         let mut builder = client.request(method, request.url);
@@ -137,11 +167,15 @@ impl FetchClient {
                 return Err(format!(
                     "the response exceeds javascript.max_fetch_response_mib = {}",
                     self.max_response_mib
-                ));
+                )
+                .into());
             }
+            // Transfers that waited for memory with a part of their bodies could block each other.
+            (memory.reserve_bytes(chunk.len()))
+                .map_err(|error| FetchError::from_refusal("the response was dropped", &error))?;
             body.extend_from_slice(&chunk);
         }
-        Ok(FetchResponse { head, body })
+        Ok(FetchResponse { head, body, _memory: memory })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Writes the JSON of plain objects, arrays, buffers and primitives, several times faster than `JSON.stringify`
 //! with a replacer. Every other value goes to the general encoder in `builtins/json.ts`.
 
-use pindb_runtime::{write_json_blob, write_json_string};
+use pindb_runtime::{count_json_string_bytes, write_json_blob, write_json_string};
 use rquickjs::Exception;
 use rquickjs::atom::PredefinedAtom;
 
@@ -29,10 +29,7 @@ struct JsonWriter<'a> {
 impl JsonWriter<'_> {
     /// Returns false, and writes nothing, for a value that JSON omits.
     fn write_value(&mut self, value: RawValue<'_>, depth: usize) -> RawResult<bool> {
-        if self.output.len() > MAX_OUTPUT_BYTES {
-            Exception::throw_range(&value.context.to_ctx(), "the result is too large");
-            return Err(Thrown);
-        }
+        self.check_space(value, 0)?;
         self.value_count += 1;
         if self.value_count.is_multiple_of(VALUES_PER_INTERRUPT_CHECK) && super::should_stop() {
             return Err(value.context.throw_error("the instance has ended"));
@@ -50,6 +47,10 @@ impl JsonWriter<'_> {
                 self.output.extend_from_slice(&value.to_text()?)
             }
             Kind::String if let Some(text) = value.to_text()?.to_str() => {
+                // An escape has at most six bytes.
+                if self.output.len() + 6 * text.len() > MAX_OUTPUT_BYTES {
+                    self.check_space(value, count_json_string_bytes(text.as_bytes()))?;
+                }
                 write_json_string(&mut self.output, text)
             }
             Kind::Object if value.is_array() && has_default_json()? => self.write_array(value, depth)?,
@@ -59,6 +60,7 @@ impl JsonWriter<'_> {
             }
             // SAFETY: no JavaScript runs between `get_buffer_bytes` and the end of the arm.
             Kind::Object if value.is_array_buffer() && has_default_json()? => unsafe {
+                self.check_space(value, value.get_buffer_bytes()?.len() / 3 * 4)?;
                 write_json_blob(&mut self.output, value.get_buffer_bytes()?)
             },
             _ => {
@@ -70,6 +72,15 @@ impl JsonWriter<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Throws unless the output has space for `byte_count` more bytes of `value`.
+    fn check_space(&self, value: RawValue<'_>, byte_count: usize) -> RawResult<()> {
+        if self.output.len() + byte_count > MAX_OUTPUT_BYTES {
+            Exception::throw_range(&value.context.to_ctx(), "the result is too large");
+            return Err(Thrown);
+        }
+        Ok(())
     }
 
     fn write_value_or_null(&mut self, value: RawValue<'_>, depth: usize) -> RawResult<()> {

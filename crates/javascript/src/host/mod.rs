@@ -23,7 +23,7 @@ mod writes;
 use std::ffi::CStr;
 
 use rquickjs::function::IntoJsFunc;
-use rquickjs::{Ctx, Function, Object, Result, TypedArray, Value};
+use rquickjs::{Array, Ctx, Function, Object, Result, TypedArray, Value};
 
 pub(crate) use self::direct_call::DirectCall;
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
@@ -79,4 +79,14 @@ impl<'js> HostObject<'js> {
 fn copy_bytes(array: &TypedArray<'_, u8>) -> Vec<u8> {
     // SAFETY: no JavaScript runs before the copy is complete, so nothing resizes or detaches the buffer.
     unsafe { array.as_bytes() }.unwrap_or_default().to_vec()
+}
+
+/// Adds the size of the copies to `total_bytes`, and bounds that. An array can refer to one long string many times.
+fn copy_strings(array: &Array<'_>, total_bytes: &mut usize) -> Result<Vec<String>> {
+    let copy_string = |text: Result<String>| {
+        let text = text?;
+        *total_bytes += size_of::<String>() + text.len();
+        scope::check_native_size(array.ctx(), *total_bytes).map(|()| text)
+    };
+    array.iter().map(copy_string).collect()
 }

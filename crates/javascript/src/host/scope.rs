@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use pindb_runtime::{EntityError, ErrorCode, Turn};
 use rquickjs::function::Opt;
-use rquickjs::{Ctx, Result};
+use rquickjs::{Ctx, Exception, Result};
 
 use super::direct_call::DirectPhase;
 use super::jobs::UnhandledRejections;
@@ -142,6 +142,17 @@ pub(super) fn count_outgoing_bytes(payload_bytes: usize) {
             scope.failure.get_or_insert(EntityError::new(message).with_code(ErrorCode::LimitExceeded));
         }
     });
+}
+
+/// Throws before a host function builds a value of `byte_count` outside the heap that the heap could never hold.
+pub(super) fn check_native_size(ctx: &Ctx<'_>, byte_count: usize) -> Result<()> {
+    match with_scope(|scope| scope.heap_usage.get_max_mib()) {
+        Some(max_mib) if byte_count > max_mib.saturating_mul(1 << 20) => {
+            let message = format!("the value needs more memory than javascript.max_heap_mib ({max_mib} MiB)");
+            Err(Exception::throw_range(ctx, &message))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// [`count_outgoing_bytes`] for a message or request, which is part of the open transaction.

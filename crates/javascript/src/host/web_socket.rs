@@ -2,12 +2,12 @@
 
 use pindb_runtime::{EntityError, WebSocketId, WebSocketMessage, WebSocketState};
 use rquickjs::convert::List;
-use rquickjs::{Ctx, Result, Value};
+use rquickjs::{Array, Ctx, Result, Value};
 
 use super::entity::use_turn;
 use super::scope::{count_outgoing_message, with_raw_turn, with_turn};
 use super::writes::count_writes;
-use super::{HostObject, copy_bytes};
+use super::{HostObject, copy_bytes, copy_strings};
 use crate::raw::{Call, OwnedValue, RawResult};
 
 fn has_web_sockets<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
@@ -37,7 +37,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define(
         "setWebSocketState",
-        |ctx: Ctx<'js>, socket_id: u64, tags: Vec<String>, attachment: String| {
+        |ctx: Ctx<'js>, socket_id: u64, tags: Array<'js>, attachment: String| {
+            let tags = copy_strings(&tags, &mut 0)?;
             count_writes(1);
             use_turn(&ctx, |turn| turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into()))
         },

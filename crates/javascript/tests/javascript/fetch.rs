@@ -77,3 +77,18 @@ async fn fetch_works_after_a_lack_of_file_descriptors() {
     result.unwrap_err();
     host.call_method("Test", "a", "send", arguments).await.unwrap();
 }
+
+#[tokio::test]
+async fn request_and_response_count_toward_the_request_share() {
+    let members = "async send(url, size) { return (await (await fetch(url, { method: 'POST', body: 'a'.repeat(size) })).text()).length > size; }";
+    let (host, url) = (start_class(members), start_echo_server());
+    let other_requests = host.memory.charge_bytes(host.memory.get_unreserved_bytes() - (3 << 20));
+    for (size, expected) in [(4 << 20, "the request was not sent"), (2 << 20, "the response was dropped")] {
+        let error = host.call_method("Test", "a", "send", json!([url, size])).await.unwrap_err();
+        assert_contains(&error.message, expected);
+        assert_contains(&error.message, "node.memory_mib");
+    }
+    assert_eq!(host.call_method("Test", "a", "send", json!([url, 1 << 20])).await.unwrap(), true);
+    drop(other_requests);
+    assert_eq!(host.call_method("Test", "a", "send", json!([url, 4 << 20])).await.unwrap(), true);
+}

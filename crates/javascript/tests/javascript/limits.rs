@@ -185,3 +185,25 @@ async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
         assert_eq!(call_method(&host, "a", "countLiveObjects").await.unwrap(), 0, "{body}");
     }
 }
+
+/// It reads the peak size of its process, and so needs a runner that gives each test its own.
+#[tokio::test]
+async fn host_functions_allocate_little_outside_the_heap() {
+    let read_peak_mib = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let size_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        size_kib.unwrap().trim().parse::<usize>().unwrap() >> 10
+    };
+    let shared_headers = "Array.from({ length: 500 }, (_, index) => ['name-' + index, text])";
+    for (max_heap_mib, body) in [
+        (32, "new URLSearchParams('a&'.repeat(8e6));".to_owned()),
+        (32, format!("const text = 'a'.repeat(1e6); await fetch('', {{ headers: {shared_headers} }});")),
+        (128, "return '\\0'.repeat(6e7);".to_owned()),
+    ] {
+        let config = JavaScriptConfig { max_heap_mib, ..JavaScriptConfig::default() };
+        let host = TestHost::start(load_class(&format!("async run() {{ {body} }}"), &config));
+        let initial_mib = read_peak_mib();
+        call_method(&host, "a", "run").await.unwrap_err();
+        assert!(read_peak_mib() < initial_mib + 200, "{body}: from {initial_mib} to {} MiB", read_peak_mib());
+    }
+}

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
-use pindb_storage::PendingExport;
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
+use pindb_storage::{Export, PendingExport};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -16,7 +16,12 @@ use crate::host::Host;
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
-use crate::{CallError, ErrorCode, Operation, Request, Response, Runtime};
+use crate::{CallError, ErrorCode, Operation, Request, Response, Runtime, TransferMemory};
+
+/// The memory of an export that waits for its client, and what it keeps about each page.
+const EXPORT_OVERHEAD_BYTES: usize = 32 << 10;
+const PAGE_OVERHEAD_BYTES: usize = 8;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -26,6 +31,41 @@ pub struct DatabaseExport {
     pub size_bytes: u64,
     /// The file. The last chunk comes only if the whole file matches its checksum.
     pub chunks: BoxStream<'static, Result<Bytes, CallError>>,
+}
+
+struct ChunkReader {
+    host: Arc<Host>,
+    slot: Weak<Slot>,
+    export: Export,
+    chunk_bytes: usize,
+    /// The reservation for the first chunk, without which the export is refused.
+    chunk_memory: Option<TransferMemory>,
+    _memory: TransferMemory,
+}
+
+impl ChunkReader {
+    /// No export holds a chunk while it waits here, so exports cannot block each other for good.
+    async fn reserve_chunk_memory(&mut self) -> Result<TransferMemory, CallError> {
+        if let Some(memory) = self.chunk_memory.take() {
+            return Ok(memory);
+        }
+        let mut memory = TransferMemory::new(&self.host, self.slot.clone());
+        let deadline = Instant::now() + Duration::from_millis(self.host.config.default_timeout_ms);
+        loop {
+            match memory.reserve_bytes(self.chunk_bytes) {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(MEMORY_POLL_INTERVAL).await,
+                result => return result.map(|()| memory),
+            }
+        }
+    }
+
+    /// The chunk's reservation must last until the connection that sends it counts its memory.
+    async fn read_chunk(mut self) -> Result<Option<(Bytes, TransferMemory, Self)>, CallError> {
+        let chunk_memory = self.reserve_chunk_memory().await?;
+        let scheduler = self.host.scheduler.clone();
+        let (chunk, reader) = scheduler.run_closure(move || (self.export.read_chunk(), self)).await;
+        Ok(chunk?.map(|chunk| (chunk, chunk_memory, reader)))
+    }
 }
 
 fn create_export(slot: &Slot, stored: &StoredEntity) -> Result<PendingExport, CallError> {
@@ -72,6 +112,7 @@ impl Runtime {
     pub async fn export_database(&self, request: &Request) -> Result<DatabaseExport, CallError> {
         let (export_sender, export_receiver) = oneshot::channel::<(PendingExport, EntityMetadata)>();
         let slot = self.get_slot(&request.key)?;
+        let mut memory = slot.reserve_transfer_memory(EXPORT_OVERHEAD_BYTES)?;
         let partition = Arc::downgrade(&slot.partition);
         let &Request { timeout_ms, is_quorum_read, sender_time_ms, .. } = request;
         let read_policy = ReadPolicy { is_quorum_read, sender_time_ms };
@@ -85,6 +126,10 @@ impl Runtime {
         });
         confirmation.await?;
         let (export, metadata) = export_receiver.await.expect("the export is sent before the response");
+        let page_count = metadata.page_count as usize;
+        memory.reserve_bytes(page_count * PAGE_OVERHEAD_BYTES)?;
+        let chunk_bytes = (page_count * PAGE_BYTES).min(Export::MAX_CHUNK_BYTES);
+        let chunk_memory = Some(slot.reserve_transfer_memory(chunk_bytes)?);
         let export = self.host.scheduler.run_closure(move || export.prepare_file()).await?;
         let size_bytes = export.get_size_bytes();
         let check = MoveCheck {
@@ -95,12 +140,12 @@ impl Runtime {
             remaining_bytes: size_bytes,
             next_check_time: Instant::now(),
         };
-        let chunks = stream::try_unfold((export, check), async |(mut export, mut check)| {
-            let (chunk, export) =
-                check.host.scheduler.run_closure(move || (export.read_chunk(), export)).await;
-            let Some(chunk) = chunk? else { return Ok(None) };
+        let (host, slot) = (self.host.clone(), Arc::downgrade(&slot));
+        let reader = ChunkReader { host, slot, export, chunk_bytes, chunk_memory, _memory: memory };
+        let chunks = stream::try_unfold((reader, check), async |(reader, mut check)| {
+            let Some((chunk, _chunk_memory, reader)) = reader.read_chunk().await? else { return Ok(None) };
             check.check_chunk(&chunk).await?;
-            Ok(Some((chunk, (export, check))))
+            Ok(Some((chunk, (reader, check))))
         });
         Ok(DatabaseExport { metadata, size_bytes, chunks: chunks.boxed() })
     }

@@ -16,6 +16,9 @@ use crate::application::Class;
 use crate::migration_hash::UNKNOWN_HASH;
 use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, durable, migrations};
 
+/// What a connection buffers of one upload: the flow-control window of an HTTP/2 stream.
+const UPLOAD_BUFFER_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ImportOptions {
     /// The number of the class's migrations that an uploaded file already has. By default an exported file says so
@@ -132,8 +135,9 @@ impl Runtime {
         chunks: impl Stream<Item = Result<Bytes, CallError>>,
         mut options: ImportOptions,
     ) -> Result<Response, CallError> {
-        self.get_slot(key)?;
+        let slot = self.get_slot(key)?;
         self.host.find_class(key.class())?;
+        let memory = slot.reserve_transfer_memory(UPLOAD_BUFFER_BYTES)?;
         let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
         let (mut hasher, mut size_bytes) = (Xxh3Default::new(), 0);
         while let Some(chunk) = chunks.try_next().await? {
@@ -141,6 +145,7 @@ impl Runtime {
             size_bytes += chunk.len() as u64;
             import = self.host.scheduler.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
+        drop((memory, slot));
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
         let timeout_ms = self.host.config.max_migration_cpu_ms.saturating_mul(1 + (size_bytes >> 30));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pindb_protocol::Sequence;
-use pindb_storage::{Database, Session, Snapshot};
+use pindb_storage::{Database, Session, Snapshot, StorageError};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -24,6 +24,8 @@ use crate::{CallError, ErrorCode, Fingerprint};
 const MAX_UNCONFIRMED_COMMITS: usize = 4;
 /// The delay that the log suggests is meant for many clients. One segment upload usually frees space much sooner.
 const MAX_BACKLOG_DELAY_MS: u64 = 50;
+/// Several times the default `log.segment_interval_ms`, after which a commit is archived.
+const FULL_CACHE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Replacement {
     session: Session,
@@ -31,15 +33,26 @@ pub(crate) struct Replacement {
     final_alarm_time_ms: Option<u64>,
     previous_sequence: Sequence,
     size_bytes: u64,
+    /// When the replacement began, or last prepared a commit.
+    progress_time: Instant,
 }
 
 impl Replacement {
     /// Appends the next commit, and returns whether it was the last.
-    fn append_next_commit(&self, slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<bool, CallError> {
+    fn append_next_commit(&mut self, slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<bool, CallError> {
         if self.responder.is_abandoned() {
             return Err(CallError::deadline_exceeded());
         }
-        let commit = self.session.prepare_replacement()?.expect("a replacement ends with its last commit");
+        let commit = match self.session.prepare_replacement() {
+            // The earlier commits' pages are freed once they are archived.
+            Err(error @ StorageError::CacheFull) if self.progress_time.elapsed() < FULL_CACHE_TIMEOUT => {
+                stored.start_page_release(slot);
+                let error = CallError::not_applied(ErrorCode::ArchiveBacklog, error.to_string());
+                return Err(CallError { retry_after_ms: Some(MAX_BACKLOG_DELAY_MS), ..error });
+            }
+            result => result?.expect("a replacement ends with its last commit"),
+        };
+        self.progress_time = Instant::now();
         let is_last = self.session.is_last_replacement_commit();
         if is_last {
             self.responder.claim()?;
@@ -117,7 +130,7 @@ fn open_replacement(
         create_source_snapshot(slot, source.database, stored.metadata.sequence, options.fingerprint)?;
     let size_bytes = snapshot.get_size_bytes();
     let session = slot.get_host().storage.open(&stored.database)?;
-    session.begin_replacement(snapshot)?;
+    session.begin_replacement(snapshot.into_consuming())?;
     if options.requires_new_entity && stored.exists() {
         return Err(CallError::not_applied(
             ErrorCode::AlreadyExists,
@@ -159,6 +172,7 @@ impl EntityState {
             final_alarm_time_ms,
             previous_sequence: metadata.sequence,
             size_bytes,
+            progress_time: Instant::now(),
         };
         self.exclusive_work = Some(ExclusiveWork::Replacement(Box::new(replacement)));
         (0..MAX_UNCONFIRMED_COMMITS).for_each(|_| slot.enqueue(Job::ContinueReplacement));
@@ -166,7 +180,7 @@ impl EntityState {
 
     pub fn continue_replacement(&mut self, slot: &Arc<Slot>) {
         let is_replacement = |work: &mut ExclusiveWork| matches!(work, ExclusiveWork::Replacement(_));
-        let Some(ExclusiveWork::Replacement(replacement)) = self.exclusive_work.take_if(is_replacement)
+        let Some(ExclusiveWork::Replacement(mut replacement)) = self.exclusive_work.take_if(is_replacement)
         else {
             return;
         };

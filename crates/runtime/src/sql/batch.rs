@@ -8,11 +8,11 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::json::{parse_value, write_json, write_value};
+use super::json::{count_large_value_bytes, parse_value, write_json, write_value};
 use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
-use crate::host::Host;
 use crate::idempotency::{Fingerprint, Progress, combine_hashes, hash_json_value};
+use crate::memory::ResponseMemory;
 use crate::responder::{CallResult, Responder};
 use crate::store::Store;
 use crate::{CallError, Response};
@@ -86,7 +86,7 @@ fn close_array(output: &mut Vec<u8>) {
 
 /// Writes the statement's result. If its text holds several statements, the last one gives the result.
 fn run_statement(
-    host: &Host,
+    memory: &mut ResponseMemory<'_>,
     session: &Session,
     statement: &SqlStatement,
     read_only: bool,
@@ -112,9 +112,10 @@ fn run_statement(
         let changed_row_count = statement.execute::<CallError>(session, &mut prepared, |row| {
             output.push(b'[');
             for index in 0..row.as_ref().column_count() {
-                write_value(output, row.get_ref(index)?);
+                let value = row.get_ref(index)?;
+                memory.reserve_total(output.len() + count_large_value_bytes(value))?;
+                write_value(output, value);
                 output.push(b',');
-                host.check_response_size(output.len())?;
             }
             close_array(output);
             output.push(b',');
@@ -123,7 +124,10 @@ fn run_statement(
         close_array(output);
         // A cached statement's columns are current only after it has run.
         output.extend_from_slice(br#","columns":"#);
-        write_json(output, &prepared.column_names().collect::<Vec<_>>());
+        let column_names: Vec<_> = prepared.column_names().collect();
+        let name_bytes = column_names.iter().map(|name| crate::count_json_string_bytes(name.as_bytes()));
+        memory.reserve_total(output.len() + name_bytes.sum::<usize>())?;
+        write_json(output, &column_names);
         output.extend_from_slice(br#","rows_affected":"#);
         write_json(output, &changed_row_count);
         output.push(b'}');
@@ -153,7 +157,7 @@ pub(crate) fn run_batch(
         return result;
     }
 
-    let (host, interrupt) = (store.slot.get_host(), store.interrupt.clone());
+    let (mut memory, interrupt) = (ResponseMemory::new(store.slot.get_host()), store.interrupt.clone());
     // An abandoned batch can neither commit nor be answered.
     interrupt.stop_when_abandoned(responder.get_abandonment_flag());
     let session = store.begin()?;
@@ -163,7 +167,7 @@ pub(crate) fn run_batch(
         if interrupt.should_stop() {
             return Err(CallError::deadline_exceeded());
         }
-        run_statement(host, session, statement, read_only, &mut transaction, &mut output).map_err(
+        run_statement(&mut memory, session, statement, read_only, &mut transaction, &mut output).map_err(
             |error| match statements.len() {
                 1 => error,
                 _ => CallError { message: format!("statements[{index}]: {error}"), ..error },
@@ -187,7 +191,7 @@ pub(crate) fn run_batch(
         ));
     }
     close_array(&mut output);
-    host.check_response_size(output.len())?;
+    memory.reserve_total(output.len())?;
 
     let body = Bytes::from(output);
     match fingerprint {

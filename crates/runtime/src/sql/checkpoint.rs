@@ -61,10 +61,10 @@ impl SqlStep {
     }
 }
 
-impl SqlStreamResponse {
+impl<Rows: IntoIterator<Item = Vec<SqlValue>>> SqlStreamResponse<Rows> {
     /// Removes the result of [`SqlStep::resume_stream`], and returns the checkpoint for the next request.
     pub fn take_checkpoint(&mut self) -> Option<String> {
-        match self.results.remove(0)?.ok()?.rows.pop()?.pop()? {
+        match self.results.remove(0)?.ok()?.rows.into_iter().last()?.pop()? {
             SqlValue::Text(checkpoint) => Some(checkpoint),
             _ => None,
         }

@@ -64,3 +64,15 @@ pub(super) fn write_value(output: &mut Vec<u8>, value: ValueRef<'_>) {
         ValueRef::Text(bytes) | ValueRef::Blob(bytes) => crate::write_json_blob(output, bytes),
     }
 }
+
+/// The size of a long text or blob in JSON, and 0 for a value that is small enough to be written before it is counted.
+pub(super) fn count_large_value_bytes(value: ValueRef<'_>) -> usize {
+    const MAX_SMALL_BYTES: usize = 16 << 10;
+    match value {
+        ValueRef::Text(bytes) if bytes.len() > MAX_SMALL_BYTES && std::str::from_utf8(bytes).is_ok() => {
+            crate::count_json_string_bytes(bytes)
+        }
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) if bytes.len() > MAX_SMALL_BYTES => bytes.len() / 3 * 4,
+        _ => 0,
+    }
+}

@@ -2,6 +2,7 @@
 
 mod batch;
 mod checkpoint;
+mod encoded_rows;
 mod json;
 mod migration_script;
 mod statement;
@@ -11,6 +12,7 @@ mod transaction_control;
 
 pub(crate) use batch::run_batch;
 pub(crate) use checkpoint::StreamRegistry;
+pub use encoded_rows::EncodedRows;
 pub(crate) use migration_script::run_migration_script;
 pub use statement::{SqlStatement, SqlValue};
 pub(crate) use stream::OpenTransaction;

@@ -1,9 +1,12 @@
 //! Execution of SQL streams, and the transactions that stay open between their requests.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_flow_control::MemoryCharge;
 use pindb_storage::{Session, SqlPermissions, split_first_statement};
+use rusqlite::types::ValueRef;
 use rusqlite::{Statement, ffi};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,11 +20,12 @@ use super::{SqlStatement, SqlValue};
 use crate::application::Class;
 use crate::gate::Output;
 use crate::job::Job;
+use crate::memory::ResponseMemory;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
 use crate::store::{DetachedStore, Store};
-use crate::{CallError, ErrorCode, Interrupt, Response, migrations};
+use crate::{CallError, ErrorCode, Interrupt, Response, count_json_string_bytes, migrations};
 
 /// A transaction that waits for its stream's next request.
 pub(crate) struct OpenTransaction {
@@ -33,9 +37,11 @@ pub(crate) struct OpenTransaction {
     start_time: Instant,
     _expiry_timer: AbortOnDropHandle<Option<()>>,
     _drain_token: TaskTrackerToken,
+    /// Counts the schema that the connection has parsed.
+    _schema_memory: MemoryCharge,
 }
 
-struct StreamRunner<'a> {
+struct StreamRunner<'a, 'size> {
     store: Store<'a>,
     responder: &'a Responder,
     read_only: bool,
@@ -43,20 +49,49 @@ struct StreamRunner<'a> {
     /// When `transaction` was opened.
     start_time: Instant,
     results: Vec<Option<Result<StepOutput, StepError>>>,
-    response_bytes: usize,
+    response_size: &'size RefCell<ResponseSize<'a>>,
 }
 
-fn describe_statement(prepared: &Statement<'_>) -> StepOutput {
+/// The size of a response so far.
+struct ResponseSize<'a> {
+    memory: ResponseMemory<'a>,
+    byte_count: usize,
+}
+
+impl ResponseSize<'_> {
+    fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), CallError> {
+        self.byte_count += byte_count;
+        self.memory.reserve_total(self.byte_count)
+    }
+
+    /// A text counts with the escapes that it has in JSON.
+    fn copy_value(&mut self, value: ValueRef<'_>) -> Result<SqlValue, CallError> {
+        let content_bytes = match value {
+            ValueRef::Text(text) => count_json_string_bytes(text),
+            value => value.as_bytes().map_or(0, <[u8]>::len),
+        };
+        self.reserve_bytes(size_of::<SqlValue>() + content_bytes).map(|()| value.into())
+    }
+}
+
+fn describe_statement(
+    prepared: &Statement<'_>,
+    size: &mut ResponseSize<'_>,
+) -> Result<StepOutput, CallError> {
+    let count_column_bytes = |column: rusqlite::Column<'_>| {
+        size_of::<SqlColumn>() + column.name().len() + column.decl_type().map_or(0, str::len)
+    };
+    size.reserve_bytes(prepared.columns().map(count_column_bytes).sum())?;
     let columns = prepared.columns().map(|column| SqlColumn {
         name: column.name().into(),
         declared_type: column.decl_type().map(String::from),
     });
-    StepOutput {
+    Ok(StepOutput {
         columns: columns.collect(),
         is_read_only: prepared.readonly(),
         is_explain: prepared.is_explain() != 0,
         ..Default::default()
-    }
+    })
 }
 
 fn has_multiple_statements(sql: &str) -> bool {
@@ -82,7 +117,7 @@ fn sets_only_pragmas(command: &SqlCommand) -> bool {
     }
 }
 
-impl StreamRunner<'_> {
+impl StreamRunner<'_, '_> {
     /// Fails the last statement of a stream that consists of `steps`, if it only turns foreign keys off. The client means
     /// the setting for its next streams, in which a table rebuild would then delete child rows.
     fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) {
@@ -136,6 +171,10 @@ impl StreamRunner<'_> {
             }
             result => result,
         };
+        if let Some(Err(failure)) = &result {
+            let reservation = self.response_size.borrow_mut().reserve_bytes(failure.error.message.len());
+            reservation.map_err(|error| self.store.abort(error))?;
+        }
         self.results.push(result);
         Ok(())
     }
@@ -153,11 +192,16 @@ impl StreamRunner<'_> {
             }
             SqlCommand::ExecuteScript(sql) => self.execute_script(sql)?,
             SqlCommand::Describe(sql) if parse_transaction_control(sql).is_none() => {
+                let size = self.response_size;
                 return self.run_in_transaction(|session, _| {
-                    let prepared = session.prepare(sql)?;
+                    let (prepared, size) = (session.prepare(sql)?, &mut *size.borrow_mut());
+                    size.reserve_bytes(prepared.parameter_count() * size_of::<Option<String>>())?;
                     let names = (1..=prepared.parameter_count())
                         .map(|index| prepared.parameter_name(index).map(String::from));
-                    Ok(StepOutput { parameter_names: names.collect(), ..describe_statement(&prepared) })
+                    Ok(StepOutput {
+                        parameter_names: names.collect(),
+                        ..describe_statement(&prepared, size)?
+                    })
                 });
             }
             SqlCommand::Close => self.roll_back(),
@@ -237,25 +281,30 @@ impl StreamRunner<'_> {
         statement: &SqlStatement,
         returns_rows: bool,
     ) -> Result<StepOutput, StepError> {
-        let (host, mut response_bytes) = (self.store.slot.get_host(), self.response_bytes);
-        let output = self.run_in_transaction(|session, _| {
+        let (size, initial_bytes) = (self.response_size, self.response_size.borrow().byte_count);
+        let result = self.run_in_transaction(|session, _| {
+            let size = &mut *size.borrow_mut();
             let (mut prepared, mut rows) = (session.prepare(&statement.sql)?, Vec::new());
             let changed_row_count = statement.execute::<StepError>(session, &mut prepared, |row| {
                 if returns_rows {
-                    let values = (0..row.as_ref().column_count()).map(|index| {
-                        let value = SqlValue::from(row.get_ref(index)?);
-                        response_bytes += value.get_memory_bytes();
-                        host.check_response_size(response_bytes).map(|()| value)
-                    });
-                    rows.push(values.collect::<Result<_, _>>()?);
+                    let column_count = row.as_ref().column_count();
+                    let mut values = Vec::with_capacity(column_count);
+                    for index in 0..column_count {
+                        values.push(size.copy_value(row.get_ref(index)?)?);
+                    }
+                    rows.push(values);
                 }
                 Ok(())
             })?;
             let last_insert_rowid = (!prepared.readonly()).then(|| session.get_last_insert_rowid());
-            Ok(StepOutput { rows, changed_row_count, last_insert_rowid, ..describe_statement(&prepared) })
-        })?;
-        self.response_bytes = response_bytes;
-        Ok(output)
+            Ok(StepOutput {
+                rows,
+                changed_row_count,
+                last_insert_rowid,
+                ..describe_statement(&prepared, size)?
+            })
+        });
+        result.inspect_err(|_| size.borrow_mut().byte_count = initial_bytes)
     }
 
     fn execute_script(&mut self, mut script: &str) -> Result<(), StepError> {
@@ -336,6 +385,8 @@ impl EntityState {
             store.session.set_connection_state(checkpoint.connection_state);
         }
         let initial_sequence = store.get_sequence();
+        let response_size =
+            RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count: 0 });
         let mut runner = StreamRunner {
             store,
             responder,
@@ -343,7 +394,7 @@ impl EntityState {
             transaction,
             start_time,
             results: Vec::new(),
-            response_bytes: 0,
+            response_size: &response_size,
         };
         let result = request.steps.iter().try_for_each(|step| runner.run_step(step));
         let is_first_request = has_checkpoint && checkpoint.request_count == 0;
@@ -366,8 +417,10 @@ impl EntityState {
             results[0] = Some(Ok(Checkpoint { request_count, sequence, connection_state }.to_step_output()));
         }
 
-        let (suspended, is_in_transaction) = (store.detach(), transaction.is_open());
+        let is_in_transaction = transaction.is_open();
         if is_in_transaction {
+            let schema_memory = slot.get_host().memory.charge_bytes(store.session.measure_schema_bytes());
+            let suspended = store.detach();
             let config = &slot.get_host().config;
             let expiry_time = (Instant::now() + Duration::from_millis(config.transaction_idle_timeout_ms))
                 .min(start_time + Duration::from_millis(config.transaction_timeout_ms));
@@ -379,6 +432,7 @@ impl EntityState {
                 transaction,
                 start_time,
                 _expiry_timer: AbortOnDropHandle::new(slot.enqueue_at(expiry_time, Job::CheckTimeouts)),
+                _schema_memory: schema_memory,
                 _drain_token: slot.partition.unfinished_work.token(),
             })));
         }

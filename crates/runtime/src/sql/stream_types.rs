@@ -1,5 +1,6 @@
 //! Requests and responses of a SQL stream: a client's connection, with interactive transactions.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{SqlStatement, SqlValue};
@@ -58,9 +59,9 @@ pub struct SqlColumn {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StepOutput {
+pub struct StepOutput<Rows = Vec<Vec<SqlValue>>> {
     pub columns: Vec<SqlColumn>,
-    pub rows: Vec<Vec<SqlValue>>,
+    pub rows: Rows,
     pub changed_row_count: u64,
     /// Present after a statement that can write.
     pub last_insert_rowid: Option<i64>,
@@ -98,9 +99,9 @@ impl From<rusqlite::Error> for StepError {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SqlStreamResponse {
+pub struct SqlStreamResponse<Rows = Vec<Vec<SqlValue>>> {
     /// One for each step; `None` if its condition was false.
-    pub results: Vec<Option<Result<StepOutput, StepError>>>,
+    pub results: Vec<Option<Result<StepOutput<Rows>, StepError>>>,
     pub is_in_transaction: bool,
 }
 
@@ -110,6 +111,12 @@ impl SqlStreamResponse {
     }
 
     pub fn decode(response: &Response) -> Result<Self, CallError> {
+        Self::decode_with_row_type(response)
+    }
+}
+
+impl<Rows: DeserializeOwned> SqlStreamResponse<Rows> {
+    pub fn decode_with_row_type(response: &Response) -> Result<Self, CallError> {
         pindb_protocol::decode_versioned(FORMAT_VERSION, &response.body).map_err(|error| {
             CallError::unknown(ErrorCode::Internal, format!("invalid SQL stream response: {error}"))
         })

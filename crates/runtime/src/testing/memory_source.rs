@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -10,8 +11,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
 use pindb_protocol::{
-    EntityFilter, EntityKey, EntityMetadata, LogRecord, PartitionSource, RestoreError, RestoredEntity,
-    RestoredPages, Sequence,
+    EntityFilter, EntityKey, EntityMetadata, LogRecord, PAGE_BYTES, PageSource, PartitionSource,
+    RestoreError, RestoredEntity, RestoredPages, Sequence,
 };
 
 #[derive(Default)]
@@ -22,6 +23,16 @@ struct SourceState {
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
+    has_pages_on_demand: bool,
+}
+
+struct ImagePages(Bytes);
+
+impl PageSource for ImagePages {
+    fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
+        let page = self.0.chunks(PAGE_BYTES).nth(page_index as usize);
+        ready(Ok(Vec::from_iter(page.map(|page| (page_index, self.0.slice_ref(page)))))).boxed()
+    }
 }
 
 impl SourceState {
@@ -29,7 +40,11 @@ impl SourceState {
         self.error.clone().map_or(Ok(()), Err)?;
         let (metadata, image) = self.entities.get(key).cloned().unwrap_or_default();
         verify_image(&image, metadata.checksum).expect("the image must have the recorded checksum");
-        Ok(RestoredEntity { key: key.clone(), metadata, pages: RestoredPages::Complete(Bytes::from(image)) })
+        let pages = match self.has_pages_on_demand {
+            true => RestoredPages::OnDemand(Arc::new(ImagePages(image.into()))),
+            false => RestoredPages::Complete(image.into()),
+        };
+        Ok(RestoredEntity { key: key.clone(), metadata, pages })
     }
 }
 
@@ -63,6 +78,11 @@ impl MemorySource {
     /// Makes every entity count as being on the local disk.
     pub fn enable_disk_cache(&self) {
         self.0.lock().has_disk_cache = true;
+    }
+
+    /// Makes every restore return its pages on demand, as the archive does for a large database.
+    pub fn enable_pages_on_demand(&self) {
+        self.0.lock().has_pages_on_demand = true;
     }
 
     /// The number of single entities that were requested.

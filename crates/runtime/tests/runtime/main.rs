@@ -8,6 +8,7 @@ mod idempotency;
 mod idle_entities;
 mod imported_files;
 mod isolation;
+mod memory_limits;
 mod migrations;
 mod output_gate;
 mod overload;

@@ -124,6 +124,20 @@ impl Cache {
         self.spill.count_pages_above(12) < 0 && !self.spill.is_failing()
     }
 
+    /// A release of archived pages goes on until the spill files are half empty.
+    fn needs_spill_space(&self) -> bool {
+        self.spill.count_pages_above(8) > 0 || self.spill.is_failing()
+    }
+
+    /// Fails unless the cache can keep the pages that bulk work is about to fetch.
+    pub fn check_space_for_fetches(&self) -> Result<()> {
+        if self.has_memory_for_bulk_data() || self.can_spill_fetched_pages() {
+            Ok(())
+        } else {
+            self.reclaim_memory()
+        }
+    }
+
     /// When the spill files are full, eviction can still free the memory of pages that they already hold.
     fn reclaim_memory(&self) -> Result<()> {
         self.run_blocking(|| self.evictor.wait_for_round());

@@ -3,6 +3,7 @@
 //! Databases, large transactions, snapshots and temporary files all keep their pages in such tables, so one
 //! budget bounds them all. Each table has its own lock, which is released during disk I/O.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -17,6 +18,7 @@ use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
 mod pin;
+mod release;
 
 pub(crate) use self::pin::PinnedTable;
 
@@ -222,16 +224,20 @@ impl PageTable {
     pub fn move_pages_from(self: &Arc<Self>, source: &Arc<Self>) {
         self.update_state(|state, unused| {
             source.update_state(|source_state, _| {
-                source_state
-                    .slots
-                    .take_slots(0, |page_index, slot| unused.extend(state.store_slot(page_index, slot)));
+                source_state.slots.take_slots(0..u32::MAX, |page_index, slot| {
+                    unused.extend(state.store_slot(page_index, slot))
+                });
             });
         });
     }
 
     pub fn truncate(self: &Arc<Self>, page_count: u32) {
+        self.discard_pages(page_count..u32::MAX);
+    }
+
+    pub fn discard_pages(self: &Arc<Self>, range: Range<u32>) {
         self.update_state(|state, unused| {
-            state.slots.take_slots(page_count, |_, slot| unused.extend(slot.address))
+            state.slots.take_slots(range, |_, slot| unused.extend(slot.address))
         });
     }
 
@@ -269,7 +275,7 @@ impl PageTable {
         let run_indexes = run_start..run_start + run.len() as u32;
         let can_spill_fetched = self.cache.can_spill_fetched_pages();
         let needs_write =
-            |slot: &Slot| slot.is_dirty && (can_spill_fetched || slot.origin == Some(Origin::Local));
+            |slot: &Slot| slot.is_dirty && (can_spill_fetched || slot.origin != Some(Origin::Fetched));
 
         pages.clear();
         let (mut written_indexes, mut addresses) = (Vec::new(), Vec::new());

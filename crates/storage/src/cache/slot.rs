@@ -1,11 +1,13 @@
 //! The state of one cached page, and a sparse array of such states.
 
+use std::ops::Range;
+
 use super::frame::Frame;
 use super::spill::SpillAddress;
 
 /// Aligned runs of this many pages are evicted, written and read ahead together.
 pub(super) const RUN_PAGES: usize = 16;
-const GROUP_PAGES: usize = 512;
+pub(super) const GROUP_PAGES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -13,6 +15,8 @@ pub(crate) enum Origin {
     Fetched,
     /// The cache has the only copy on this host.
     Local,
+    /// Like `Local`, and unchanged since `PageTable::mark_local_pages`.
+    Marked,
 }
 
 #[derive(Default)]
@@ -61,7 +65,7 @@ impl SlotArray {
             .get_mut(page_index as usize % GROUP_PAGES)
     }
 
-    /// Every change to a slot's frame or address goes through here or `take_slots`, which keeps the counts exact.
+    /// Every change to a slot's frame or address goes through here, which keeps the counts exact.
     pub fn update_slot<T>(&mut self, page_index: u32, update: impl FnOnce(&mut Slot) -> T) -> T {
         let group = grow_to_index(&mut self.groups, page_index as usize / GROUP_PAGES);
         let slot = grow_to_index(&mut group.slots, page_index as usize % GROUP_PAGES);
@@ -75,16 +79,28 @@ impl SlotArray {
         result
     }
 
-    pub fn take_slots(&mut self, first_index: u32, mut visitor: impl FnMut(u32, Slot)) {
-        for group_index in first_index as usize / GROUP_PAGES..self.groups.len() {
+    pub fn update_slots(&mut self, range: Range<u32>, mut update: impl FnMut(u32, &mut Slot)) {
+        let end_group_index = self.groups.len().min((range.end as usize).div_ceil(GROUP_PAGES));
+        for group_index in range.start as usize / GROUP_PAGES..end_group_index {
             let start = (group_index * GROUP_PAGES) as u32;
-            for page_index in start.max(first_index)..start + self.groups[group_index].slots.len() as u32 {
-                let slot = self.update_slot(page_index, std::mem::take);
-                if slot.origin.is_some() {
-                    visitor(page_index, slot);
-                }
+            let end = start + self.groups[group_index].slots.len() as u32;
+            for page_index in start.max(range.start)..end.min(range.end) {
+                self.update_slot(page_index, |slot| update(page_index, slot));
             }
         }
+    }
+
+    pub fn take_slots(&mut self, range: Range<u32>, mut visitor: impl FnMut(u32, Slot)) {
+        self.update_slots(range, |page_index, slot| {
+            if slot.origin.is_some() {
+                visitor(page_index, std::mem::take(slot));
+            }
+        });
+    }
+
+    /// No slot has this index or a higher one.
+    pub fn get_end_index(&self) -> u32 {
+        u32::try_from(self.groups.len() * GROUP_PAGES).unwrap_or(u32::MAX)
     }
 
     /// Returns the first run that starts at or after `page_index` and has a page in memory, with its first index.

@@ -1,5 +1,7 @@
 //! Removes what deleted rows leave in live records: in full-text indexes, R-tree nodes and index samples.
 
+use std::sync::Arc;
+
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 
@@ -7,22 +9,17 @@ use crate::Snapshot;
 use crate::error::Result;
 use crate::import::extract_database;
 use crate::sqlite::{
-    HeapLimit, TemporaryFile, VfsConnection, VirtualFile, VirtualTableDefinition, install_math_functions,
-    quote_identifier,
+    HeapLimit, TemporaryFile, VfsConnection, VirtualTableDefinition, install_math_functions, quote_identifier,
 };
 
-/// Purges a private copy of `snapshot` in the page cache. The entity's own database does not change.
-pub(super) fn create_purged_copy(snapshot: &mut Snapshot) -> Result<Snapshot> {
+/// Purges a private copy of `snapshot`, whose changed pages are in the page cache. The entity's own database does not change.
+pub(super) fn create_purged_copy(snapshot: Arc<Snapshot>) -> Result<Snapshot> {
     let cache = snapshot.get_cache().clone();
-    let mut file = TemporaryFile::new(&cache);
-    while let Some(chunk) = snapshot.read_chunk()? {
-        file.write(file.get_size_bytes(), &chunk)?;
-    }
     let _heap_limit = HeapLimit::new(cache.config.max_statement_memory_bytes);
-    let connection = VfsConnection::open(&cache, file)?;
+    let connection = VfsConnection::open(&cache, TemporaryFile::copy_on_write(snapshot))?;
     install_math_functions(&connection.sqlite)?;
     purge_tables(&connection.sqlite).map_err(|error| connection.get_files().explain_error(error))?;
-    Snapshot::create(&extract_database(&connection)?)
+    Snapshot::create(&extract_database(&connection)?).map(Snapshot::into_consuming)
 }
 
 fn purge_tables(connection: &Connection) -> rusqlite::Result<()> {

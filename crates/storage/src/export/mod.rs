@@ -8,10 +8,14 @@ mod derived_data;
 mod dividers;
 mod page_eraser;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use pindb_protocol::PAGE_BYTES;
 
 use self::page_eraser::PageEraser;
 use crate::error::Result;
+use crate::snapshot::CHUNK_PAGES;
 use crate::{Session, Snapshot};
 
 /// An export whose content is fixed, so that it needs its session no longer.
@@ -25,7 +29,7 @@ pub struct Export {
     snapshot: Snapshot,
     eraser: PageEraser,
     /// The entity's own snapshot, if `snapshot` is a purged copy. A deletion or a replacement fails only this one.
-    original: Option<Snapshot>,
+    original: Option<Arc<Snapshot>>,
 }
 
 impl Session {
@@ -45,10 +49,11 @@ impl Session {
 }
 
 impl PendingExport {
-    /// Blocks on page faults. A database with virtual tables or index samples is first copied whole.
-    pub fn prepare_file(mut self) -> Result<Export> {
+    /// Blocks on page faults. A database with virtual tables or index samples is first read whole.
+    pub fn prepare_file(self) -> Result<Export> {
         let (snapshot, original) = if self.has_derived_data {
-            (derived_data::create_purged_copy(&mut self.snapshot)?, Some(self.snapshot))
+            let original = Arc::new(self.snapshot);
+            (derived_data::create_purged_copy(original.clone())?, Some(original))
         } else {
             (self.snapshot, None)
         };
@@ -57,16 +62,25 @@ impl PendingExport {
 }
 
 impl Export {
+    pub const MAX_CHUNK_BYTES: usize = CHUNK_PAGES as usize * PAGE_BYTES;
+
     pub fn get_size_bytes(&self) -> u64 {
         self.snapshot.get_size_bytes()
     }
 
     /// Like [`Snapshot::read_chunk`], except that a failure ends the export.
     pub fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let result = self.read_erased_chunk();
+        if matches!(result, Ok(None)) {
+            return result;
+        }
+        self.original.as_deref().map_or(Ok(()), Snapshot::check_failure).and(result)
+    }
+
+    fn read_erased_chunk(&mut self) -> Result<Option<Bytes>> {
         let page_indexes = self.snapshot.get_next_chunk_range();
         self.eraser.analyze_pages(&self.snapshot, page_indexes.clone())?;
         let Some(chunk) = self.snapshot.read_chunk()? else { return Ok(None) };
-        self.original.as_ref().map_or(Ok(()), Snapshot::check_failure)?;
         let mut chunk = Vec::from(chunk);
         for (page_index, page) in page_indexes.zip(chunk.as_chunks_mut().0) {
             self.eraser.erase_page(&self.snapshot, page_index, page)?;

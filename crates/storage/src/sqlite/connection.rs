@@ -76,6 +76,8 @@ pub(crate) struct EntityConnection {
     /// The numbers of open application statements and open internal statements.
     open_statement_counts: Cell<[i32; 2]>,
     schema_key: SchemaKey,
+    /// The result of `get_schema_bytes`, or 0 until SQLite has parsed the schema.
+    schema_bytes: Cell<usize>,
     is_configured: Cell<bool>,
     /// Whether the latest transaction is known to have ended cleanly, with the schema of `schema_key`.
     is_reusable: Cell<bool>,
@@ -129,6 +131,7 @@ impl EntityConnection {
             interrupt_check,
             open_statement_counts: Cell::default(),
             schema_key,
+            schema_bytes: Cell::new(0),
             is_configured: Cell::new(false),
             is_reusable: Cell::new(false),
             cached_version: Cell::new(None),
@@ -142,6 +145,25 @@ impl EntityConnection {
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
         }))
+    }
+
+    /// The memory of the parsed schema of a reusable connection, whose schema never changes.
+    pub fn get_schema_bytes(&self) -> usize {
+        if self.schema_bytes.get() == 0 {
+            self.schema_bytes.set(self.measure_schema_bytes());
+        }
+        self.schema_bytes.get()
+    }
+
+    /// Visits every object of the parsed schema.
+    pub fn measure_schema_bytes(&self) -> usize {
+        let (mut byte_count, mut peak_bytes) = (0, 0);
+        // SAFETY: The connection is open, and both pointers are valid for a write.
+        unsafe {
+            let (handle, operation) = (self.inner.sqlite.handle(), ffi::SQLITE_DBSTATUS_SCHEMA_USED);
+            ffi::sqlite3_db_status(handle, operation, &raw mut byte_count, &raw mut peak_bytes, 0);
+        }
+        byte_count.cast_unsigned() as usize
     }
 
     /// `None` means that the connection must be closed.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
@@ -18,6 +18,8 @@ use crate::schema_key::SchemaKey;
 const SHARD_COUNT: u8 = 8;
 /// A database counts as busy after this many consecutive transactions on one connection. A first call makes several.
 const MIN_BUSY_REUSE_COUNT: u8 = 6;
+/// Only the number of connections bounds the schemas up to this size.
+const MAX_SMALL_SCHEMA_BYTES: usize = 128 << 10;
 
 static NEXT_SHARD_INDEX: AtomicU8 = AtomicU8::new(0);
 
@@ -29,6 +31,8 @@ struct IdleConnection {
     // These two are copies, so that a search does not touch the memory of each connection.
     key: ReuseKey,
     is_database_busy: bool,
+    /// The connection's part of `ConnectionPool::large_schema_bytes`.
+    large_schema_bytes: usize,
     connection: Rc<EntityConnection>,
 }
 
@@ -44,11 +48,20 @@ struct Shard(Mutex<VecDeque<IdleConnection>>);
 pub(crate) struct ConnectionPool {
     shards: [Shard; SHARD_COUNT as usize],
     shard_capacity: usize,
+    /// The memory of the idle connections' schemas above `MAX_SMALL_SCHEMA_BYTES`.
+    large_schema_bytes: AtomicUsize,
+    max_large_schema_bytes: usize,
 }
 
 impl ConnectionPool {
-    pub fn new(capacity: usize) -> Self {
-        Self { shards: Default::default(), shard_capacity: capacity.div_ceil(SHARD_COUNT.into()) }
+    pub fn new(capacity: usize, max_large_schema_bytes: usize) -> Self {
+        let shard_capacity = capacity.div_ceil(SHARD_COUNT.into());
+        Self {
+            shards: Default::default(),
+            shard_capacity,
+            large_schema_bytes: 0.into(),
+            max_large_schema_bytes,
+        }
     }
 
     pub fn take(
@@ -75,17 +88,48 @@ impl ConnectionPool {
     pub fn put(&self, connection: Rc<EntityConnection>) -> u8 {
         let shard_index = THREAD_SHARD_INDEX.with(u8::clone);
         if let (Some(key), 1) = (connection.get_reuse_key(), Rc::strong_count(&connection)) {
+            let large_schema_bytes = Some(connection.get_schema_bytes())
+                .filter(|bytes| *bytes > MAX_SMALL_SCHEMA_BYTES)
+                .unwrap_or(0);
+            if large_schema_bytes > 0 && !self.reserve_schema_bytes(large_schema_bytes, shard_index) {
+                return shard_index;
+            }
             let mut shard = self.shards[usize::from(shard_index)].0.lock();
             shard.push_back(IdleConnection {
                 key,
+                large_schema_bytes,
                 is_database_busy: connection.page_reuse_count.get() >= MIN_BUSY_REUSE_COUNT,
                 connection,
             });
             let evicted = if shard.len() > self.shard_capacity { shard.pop_front() } else { None };
             drop(shard);
-            drop(evicted);
+            drop(evicted.map(|idle| self.release_connection(idle)));
         }
         shard_index
+    }
+
+    /// Closes other connections with large schemas until `byte_count` fits, and returns whether it does.
+    fn reserve_schema_bytes(&self, byte_count: usize, first_shard_index: u8) -> bool {
+        let add_bytes =
+            |total: usize| Some(total + byte_count).filter(|sum| *sum <= self.max_large_schema_bytes);
+        let take_large = |offset| {
+            self.take_from_shard((first_shard_index + offset) % SHARD_COUNT, |shard| {
+                shard.iter().position(|idle| idle.large_schema_bytes > 0)
+            })
+        };
+        while self.large_schema_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_err() {
+            if byte_count > self.max_large_schema_bytes || (0..SHARD_COUNT).find_map(take_large).is_none() {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn release_connection(&self, idle: IdleConnection) -> Rc<EntityConnection> {
+        if idle.large_schema_bytes > 0 {
+            self.large_schema_bytes.fetch_sub(idle.large_schema_bytes, Ordering::Relaxed);
+        }
+        idle.connection
     }
 
     fn take_from_shard(
@@ -95,6 +139,37 @@ impl ConnectionPool {
     ) -> Option<Rc<EntityConnection>> {
         let mut shard = self.shards[usize::from(shard_index)].0.lock();
         let index = find_index(&shard)?;
-        shard.remove(index).map(|idle| idle.connection)
+        shard.remove(index).map(|idle| self.release_connection(idle))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{SqlPermissions, Storage, StorageConfig};
+
+    #[test]
+    fn idle_connections_hold_large_schemas_only_up_to_an_eighth_of_the_cache() {
+        let storage =
+            Storage::new(StorageConfig { cache_bytes: 16 << 20, ..Default::default() }, None).unwrap();
+        let values = vec!["'a'"; 10_000].join(",");
+        for index in 0..8 {
+            let session = storage.open(&storage.create_empty()).unwrap();
+            session.set_permissions(SqlPermissions { can_write: true, ..Default::default() });
+            session.begin().unwrap();
+            session
+                .prepare(&format!("CREATE VIEW view_{index} AS SELECT 1 IN ({values})"))
+                .unwrap()
+                .execute([])
+                .unwrap();
+            session.prepare_commit().unwrap();
+            session.publish();
+            session.begin().unwrap();
+            session.prepare("SELECT * FROM sqlite_schema").unwrap();
+        }
+        let schema_sizes = storage.0.pool.shards.iter().flat_map(|shard| {
+            Vec::from_iter(shard.0.lock().iter().map(|idle| idle.connection.measure_schema_bytes()))
+        });
+        let total_bytes: usize = schema_sizes.sum();
+        assert!((512 << 10..=2 << 20).contains(&total_bytes), "{total_bytes} bytes");
     }
 }

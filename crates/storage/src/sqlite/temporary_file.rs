@@ -1,32 +1,58 @@
-//! A file in the page cache, for sorts, statement journals and imports.
+//! A file in the page cache, for sorts, statement journals, imports and exports.
 
 use std::sync::Arc;
 
 use pindb_protocol::PAGE_BYTES;
-use pindb_protocol::page_delta::ZERO_PAGE;
+use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
 
 use super::{VirtualFile, split_at_pages};
-use crate::Database;
 use crate::cache::{Cache, Origin, PageTable};
 use crate::error::{Result, StorageError};
+use crate::{Database, Snapshot};
 
 pub(crate) struct TemporaryFile {
     pages: Arc<PageTable>,
     size_bytes: u64,
+    /// Has the unwritten pages below `base_page_count`.
+    base: Option<Arc<Snapshot>>,
+    base_page_count: u32,
 }
 
 impl TemporaryFile {
     pub fn new(cache: &Arc<Cache>) -> Self {
-        Self { pages: PageTable::new(cache), size_bytes: 0 }
+        Self { pages: PageTable::new(cache), size_bytes: 0, base: None, base_page_count: 0 }
+    }
+
+    /// A copy of `base`, an unread snapshot, that holds only the pages which are written to it.
+    pub fn copy_on_write(base: Arc<Snapshot>) -> Self {
+        let (pages, size_bytes) = (PageTable::new(base.get_cache()), base.get_size_bytes());
+        Self { pages, size_bytes, base_page_count: base.page_count, base: Some(base) }
     }
 
     pub fn into_database(self) -> Result<Database> {
         let page_count = (self.size_bytes / PAGE_BYTES as u64) as u32;
-        for page_index in (0..page_count).filter(|&page_index| !self.pages.contains_page(page_index)) {
+        let is_unwritten = |page_index: &u32| !self.pages.contains_page(*page_index);
+        for page_index in (self.base_page_count..page_count).filter(is_unwritten) {
             self.pages.write_pages(page_index, &[ZERO_PAGE], Origin::Local)?;
         }
-        let checksum = self.pages.list_pages().iter().fold(0, |sum, (_, checksum)| sum ^ checksum);
-        Ok(Database::new(self.pages, None, page_count, checksum))
+        let mut checksum = self.pages.list_pages().iter().fold(0, |sum, (_, checksum)| sum ^ checksum);
+        if let Some(base) = &self.base {
+            base.visit_pages(|page_index, page| {
+                if page_index < self.base_page_count && is_unwritten(&page_index) {
+                    checksum ^= compute_page_checksum(page_index, page);
+                }
+            })?;
+        }
+        Ok(Database::new(self.pages, self.base.map(|base| base as _), page_count, checksum))
+    }
+
+    fn read_page(&self, page_index: u32, mut reader: impl FnMut(&Page)) -> Result<()> {
+        match (self.pages.read_page(page_index, |page, _| reader(page))?, &self.base) {
+            (Some(()), _) => {}
+            (None, Some(base)) if page_index < self.base_page_count => reader(&base.peek_page(page_index)?),
+            (None, _) => reader(&ZERO_PAGE),
+        }
+        Ok(())
     }
 }
 
@@ -38,13 +64,7 @@ impl VirtualFile for TemporaryFile {
     fn read(&mut self, offset: u64, output: &mut [u8]) -> Result<()> {
         for (page_index, page_range, output_range) in split_at_pages(offset, output.len()) {
             let output = &mut output[output_range];
-            if self
-                .pages
-                .read_page(page_index, |page, _| output.copy_from_slice(&page[page_range]))?
-                .is_none()
-            {
-                output.fill(0);
-            }
+            self.read_page(page_index, |page| output.copy_from_slice(&page[page_range.clone()]))?;
         }
         Ok(())
     }
@@ -57,7 +77,7 @@ impl VirtualFile for TemporaryFile {
         for (page_index, page_range, input_range) in split_at_pages(offset, input.len()) {
             let mut page = ZERO_PAGE;
             if page_range.len() < PAGE_BYTES {
-                self.pages.read_page(page_index, |old_page, _| page = *old_page)?;
+                self.read_page(page_index, |old_page| page = *old_page)?;
             }
             page[page_range].copy_from_slice(&input[input_range]);
             self.pages.write_pages(page_index, std::slice::from_ref(&page), Origin::Local)?;
@@ -70,7 +90,9 @@ impl VirtualFile for TemporaryFile {
         if size_bytes < self.size_bytes {
             let page_end = size_bytes.next_multiple_of(PAGE_BYTES as u64);
             self.write(size_bytes, &ZERO_PAGE[..(page_end.min(self.size_bytes) - size_bytes) as usize])?;
-            self.pages.truncate((page_end / PAGE_BYTES as u64) as u32);
+            let page_count = (page_end / PAGE_BYTES as u64) as u32;
+            self.pages.truncate(page_count);
+            self.base_page_count = self.base_page_count.min(page_count);
             self.size_bytes = size_bytes;
         }
         Ok(())

@@ -14,6 +14,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
 use pindb_runtime::{Operation, SqlStreamRequest, SqlStreamResponse};
 use serde_json::json;
@@ -59,32 +60,32 @@ async fn execute_pipeline(
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
-    let (step_results, sequence) = run_steps(&node, &target, &mut pipeline).await?;
-    let mut step_results = step_results.into_iter();
-    let results: Vec<_> =
-        kinds.into_iter().map(|kind| responses::encode_stream_result(kind, &mut step_results)).collect();
-    let body = json!({ "baton": pipeline.encode_baton(), "base_url": null, "results": results });
+    let (results, sequence, memory) = run_steps(&node, &target, &mut pipeline).await?;
+    let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
     let headers = [("content-type", "application/json".into()), ("pindb-sequence", sequence.to_string())];
-    Ok((headers, responses::format_json(&body)).into_response())
+    Ok((headers, responses::create_body(responses::encode_pipeline(&head, kinds, results), memory))
+        .into_response())
 }
 
 async fn execute_cursor(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     JsonBody(body): JsonBody<CursorBody>,
-) -> ApiResult<String> {
+) -> ApiResult<Response> {
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
-    let entries = responses::encode_cursor_entries(run_steps(&node, &target, &mut pipeline).await?.0);
+    let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
-    Ok(std::iter::once(head).chain(entries).map(|line| responses::format_json(&line) + "\n").collect())
+    let headers = [("content-type", "text/plain; charset=utf-8")];
+    Ok((headers, responses::create_body(responses::encode_cursor(&head, results), memory)).into_response())
 }
 
+/// Also returns the charge for the results' memory.
 async fn run_steps(
     node: &Node,
     target: &EntityTarget,
     pipeline: &mut Pipeline,
-) -> ApiResult<(Vec<StepResult>, Sequence)> {
+) -> ApiResult<(Vec<StepResult>, Sequence, MemoryCharge)> {
     target.permissions.require_scope(Scope::SqlRead)?;
     let request = SqlStreamRequest {
         stream_id: pipeline.stream.id,
@@ -93,7 +94,9 @@ async fn run_steps(
         steps: std::mem::take(&mut pipeline.steps),
     };
     let response = execute_operation(node, target, Operation::SqlStream(request.into())).await.0?;
-    Ok((pipeline.apply_response(SqlStreamResponse::decode(&response)?), response.sequence))
+    let results = pipeline.apply_response(SqlStreamResponse::decode_with_row_type(&response)?);
+    let memory = node.memory.charge_bytes(response.body.len() + responses::count_overhead_bytes(&results));
+    Ok((results, response.sequence, memory))
 }
 
 #[cfg(test)]

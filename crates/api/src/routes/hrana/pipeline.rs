@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use pindb_runtime::{ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition};
+use pindb_runtime::{
+    EncodedRows, ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
+};
 use serde::{Deserialize, Serialize};
 
 use super::requests::{Condition, SqlSource, Statement, StreamRequest};
@@ -63,7 +65,7 @@ impl Pipeline {
     }
 
     /// Updates the stream's state from `response`, and returns the results of the client's steps.
-    pub fn apply_response(&mut self, mut response: SqlStreamResponse) -> Vec<StepResult> {
+    pub fn apply_response(&mut self, mut response: SqlStreamResponse<EncodedRows>) -> Vec<StepResult> {
         self.stream
             .stored_sql
             .extend(response.take_checkpoint().map(|checkpoint| (CHECKPOINT_ID, checkpoint)));
