@@ -234,3 +234,25 @@ async fn a_keyed_call_that_an_owner_without_a_quorum_refuses_is_unknown() {
     .await;
     assert_eq!(error["outcome"], "unknown");
 }
+
+#[tokio::test]
+async fn an_isolated_node_without_partitions_is_not_ready_and_closes_its_connections() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    let (status, body) =
+        send_request(cluster.build_request("node-1", Method::PUT, "/v1/nodes/node-2/drain")).await;
+    assert!(status < 300, "{body}");
+    pindb_test_support::wait_until("the drained node serves no partition", async || {
+        (cluster.get_metric("node-2", "pindb_cluster_owned_partitions").await == 0.0).then_some(())
+    })
+    .await;
+    cluster.wait_until_ready("node-2").await;
+    cluster.set_node_faults("node-2", json!({ "isolated": true })).await;
+    let response = pindb_test_support::wait_until("/readyz fails", async || {
+        let response = cluster.build_request("node-2", Method::GET, "/readyz").send().await.unwrap();
+        (response.status() == 503).then_some(response)
+    })
+    .await;
+    assert_eq!(response.headers()["connection"], "close");
+    cluster.set_node_faults("node-2", json!({})).await;
+    cluster.wait_until_ready("node-2").await;
+}

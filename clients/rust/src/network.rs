@@ -72,6 +72,9 @@ impl Network {
             .map_err(|_| Error::invalid_request("the token contains a control character"))?;
         authorization.set_sensitive(true);
         let tls_config = build_tls_config(config, has_tls_url).map_err(Error::invalid_request)?;
+        // A shared HTTP/2 connection would stay on a node that a TCP load balancer has dropped.
+        let mut http1_tls_config = tls_config.clone();
+        http1_tls_config.alpn_protocols = vec![b"http/1.1".into()];
         let http = reqwest::Client::builder()
             .default_headers([(AUTHORIZATION, authorization.clone())].into_iter().collect())
             .connect_timeout(config.attempt_timeout / 2)
@@ -79,7 +82,7 @@ impl Network {
             .no_proxy()
             // By default reqwest repeats a request after REFUSED_STREAM, although a proxy may have forwarded it.
             .retry(reqwest::retry::never())
-            .tls_backend_preconfigured(tls_config.clone())
+            .tls_backend_preconfigured(http1_tls_config)
             .build()?;
         Ok(Self {
             authorization,

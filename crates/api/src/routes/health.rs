@@ -13,6 +13,7 @@ use pindb_flow_control::MemoryBudget;
 use pindb_runtime::ErrorCode;
 use serde_json::{Value, json};
 
+use super::activity::detect_isolation;
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Administrator, Caller};
 use crate::node::Node;
@@ -36,6 +37,13 @@ pub(super) fn create_routes(node: &Node) -> Router<Arc<Node>> {
     }
 }
 
+/// A node without partitions must leave a load balancer too, since it could forward no request.
+async fn is_cut_off(node: &Node) -> bool {
+    node.cluster.is_in_idle_minority()
+        || (node.cluster.has_lost_contact()
+            && tokio::time::timeout(SERVING_TIMEOUT, detect_isolation(node)).await.unwrap_or(true))
+}
+
 async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     let reason = if node.is_shutting_down.load(Ordering::Relaxed) {
         "the node is shutting down"
@@ -47,6 +55,8 @@ async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) 
         "some partitions have no serving owner"
     } else if !node.memory.has_space(2 * MemoryBudget::REQUEST_OVERHEAD_BYTES, 0) {
         "the node has no memory for another request"
+    } else if is_cut_off(&node).await {
+        "the node does not reach the rest of the cluster"
     } else if let Some(runtime) = &node.runtime
         && tokio::time::timeout(SERVING_TIMEOUT, runtime.wait_until_serving()).await.is_err()
     {

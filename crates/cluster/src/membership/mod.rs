@@ -5,6 +5,7 @@ pub(crate) mod acceptance;
 mod change_feed;
 mod coordinator;
 mod election;
+mod isolation;
 mod peers;
 pub(crate) mod registration;
 mod subscription;
