@@ -105,7 +105,13 @@ def test_the_examples_reports_follow_the_change_feed(cluster: Cluster, tmp_path:
 
     asyncio.run(asyncio.wait_for(wait_for_events(9), 180))
     for _ in range(2):
-        command: list[str | Path] = [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path]
+        command: list[str | Path] = [
+            sys.executable,
+            REPORTS_SCRIPT,
+            database_path,
+            "--cluster-file",
+            cluster_path,
+        ]
         subprocess.run(command, check=True)
         with closing(sqlite3.connect(database_path)) as database, database:
             holds = database.execute("SELECT seat, status FROM holds WHERE passenger = 'Grace' ORDER BY seat")
@@ -120,7 +126,13 @@ def test_the_examples_reports_cover_changes_without_events(cluster: Cluster, tmp
     cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": [{"url": cluster.urls[0]}]}))
 
     def read_reports() -> list[tuple[str, int]]:
-        command: list[str | Path] = [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path]
+        command: list[str | Path] = [
+            sys.executable,
+            REPORTS_SCRIPT,
+            database_path,
+            "--cluster-file",
+            cluster_path,
+        ]
         subprocess.run(command, check=True)
         with closing(sqlite3.connect(database_path)) as database:
             return database.execute(
