@@ -59,3 +59,18 @@ async fn a_running_node_is_never_removed() {
     let (status, body) = pindb_test_support::send_request(removal).await;
     assert_eq!(status, 400, "{body}");
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    let other_ids = ["node-1", "node-2", "node-3", "node-4"];
+    cluster.set_node_faults("node-5", serde_json::json!({ "blocked_nodes": other_ids })).await;
+    let body = wait_until("node-5 reports its isolation", async || {
+        let listing = cluster.build_request("node-5", Method::GET, "/v1/recoveries");
+        let (status, body) = pindb_test_support::send_request(listing).await;
+        assert!(status == 503 || body["recoveries"] == serde_json::json!([]), "{body}");
+        (status == 503).then_some(body)
+    })
+    .await;
+    assert!(body["error"]["message"].as_str().unwrap().contains("reaches no other node"), "{body}");
+}

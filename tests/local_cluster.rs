@@ -168,7 +168,7 @@ async fn node_waits_for_the_port_and_the_lock_of_its_killed_predecessor() {
 }
 
 #[tokio::test]
-async fn exit_process_holds_only_unlinked_files_and_ends_with_its_node() {
+async fn exit_process_holds_only_unlinked_files_and_the_catalog_and_records_the_exit() {
     let cluster = TestCluster::start(&["--nodes", "5"]).await;
     let read_status = |directory: &Path| std::fs::read_to_string(directory.join("stat")).unwrap_or_default();
     let expected_status = format!("(pindb-exit) S {} ", cluster.get_node("node-1").pid);
@@ -181,11 +181,17 @@ async fn exit_process_holds_only_unlinked_files_and_ends_with_its_node() {
         let entries = std::fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
         entries.flat_map(|entry| entry.path().read_link()).map(|path| path.display().to_string()).collect()
     };
-    let (unlinked, others): (Vec<_>, Vec<_>) =
+    let (unlinked, mut others): (Vec<_>, Vec<_>) =
         list_open_files().into_iter().partition(|path| path.ends_with("(deleted)"));
+    let catalog_path = others.extract_if(.., |path| path.ends_with("relay/catalog-a")).next().unwrap();
+    // The exit record is in the second sector of the file's last page.
+    let read_exit_record =
+        || std::fs::read(&catalog_path).unwrap().rchunks(4096).next().unwrap()[512..536].to_vec();
+    let initial_record = read_exit_record();
     assert!(!unlinked.is_empty() && others.len() == 1 && others[0].starts_with("pipe:"), "{others:?}");
     cluster.stop_process("node-1", Signal::KILL).await;
     wait_until("the exit process ends", async || list_open_files().is_empty().then_some(())).await;
+    assert_ne!(read_exit_record(), initial_record);
 }
 
 #[tokio::test]

@@ -4,11 +4,11 @@
 - **Symptom:** As the third relay loss, a copy from before a write silently dropped that write.
 - **Cause:** A copy taken during a run has the boot id of that run.
 - **Fix:** Partial. The relay records the creation time of `catalog-a`. If that differs at a start, the files are a copy, and
-  the relay answers seals of earlier runs with `Copied` (protocol version 3), which counts as lost unless all members are
-  copies, so that a moved cluster still starts. The cost: a current copy beside two other losses needs `accept-loss`, which
-  then loses nothing. No fix is possible for a volume snapshot or files overwritten in place: the owner keeps no log on its
+  the relay answers seals of earlier runs with `Copied` (protocol version 3), which counts as lost. A copy that was taken
+  after the node's exit is [trusted](old_copies_of_all_relay_disks_lose_writes.md).
+  No fix is possible for a volume snapshot or files overwritten in place: the owner keeps no log on its
   disk, so every surviving byte equals that of a history in which the write was never sent and only two disks were lost, and
   P1 requires that history to recover.
-- **Test:** `copied_files_are_reported_for_the_runs_before_the_copy` in crates/relay and
-  `a_copied_disk_counts_as_lost_unless_all_disks_are_copies` in crates/protocol. The case is
+- **Test:** `copied_files_are_reported_unless_their_last_run_had_ended` in crates/relay and
+  `a_copied_disk_counts_as_lost` in crates/protocol. The case is
   `known_old_relay_disk_loses_write`.

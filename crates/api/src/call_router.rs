@@ -193,12 +193,12 @@ impl CallRouter {
         Ok(route)
     }
 
-    pub async fn wait_until_owner_is_replaced(&self, key: &EntityKey, route: &Route) {
+    async fn wait_until_owner_is_replaced(&self, key: &EntityKey, route: &Route) {
         self.cluster.wait_until_route_changes(key, route, Instant::now()).await;
         tokio::time::sleep(REPLY_GRACE_PERIOD).await;
     }
 
-    async fn refresh_route(
+    pub async fn refresh_route(
         &self,
         key: &EntityKey,
         stale_route: &Route,

@@ -48,7 +48,7 @@ pub struct Node {
     pub(crate) archive: Archive,
     pub cluster: Arc<Cluster>,
     /// Present if the node has the `host` role.
-    pub(crate) runtime: Option<Arc<Runtime>>,
+    pub runtime: Option<Arc<Runtime>>,
     pub(crate) router: Arc<CallRouter>,
     pub(crate) owner_proxy: OwnerProxy,
     pub(crate) deployments: Arc<Deployments>,

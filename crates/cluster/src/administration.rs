@@ -1,10 +1,8 @@
 //! The operator's commands: drain a node, remove a node, pin an entity.
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{ArchiveError, UpdateError};
 use pindb_protocol::{BootId, EntityKey, NodeId, PlacementGroup, SiteId};
-use pindb_replication::{BlockedRecovery, list_blocked_recoveries, list_unrecovered_logs};
 use std::sync::Arc;
 
 use crate::Cluster;
@@ -17,7 +15,6 @@ use crate::node_record::{NodeRecord, NodeState};
 pub const PINS_PATH: &str = "cluster/pins";
 /// Every node holds the list, and every change sends all of it.
 const MAX_PINS: usize = 2_000;
-const MAX_CONCURRENT_READS: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AdministrationError {
@@ -106,21 +103,6 @@ impl Cluster {
         let _ = tokio::time::timeout(timeout, self.membership.wait_for_directory(has_all)).await;
         unknown_ids.retain(is_unknown);
         Ok(unknown_ids)
-    }
-
-    /// Lists every open log whose writer is not heard, whether or not a node has attempted its recovery.
-    pub async fn list_blocked_recoveries(&self) -> Result<Vec<BlockedRecovery>, ArchiveError> {
-        let (context, archive) = (&self.membership.context, &self.archive);
-        let mut reports = list_blocked_recoveries(context, archive).await?;
-        let reads = stream::iter(list_registered_nodes(archive).await?).map(|node_id| async move {
-            archive.read_manifest::<Registration>(&format_registration_path(&node_id)).await
-        });
-        let registrations: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
-        let log_ids = registrations.into_iter().flatten().flat_map(|registration| registration.log_ids);
-        let log_ids =
-            log_ids.filter(|&log_id| reports.iter().all(|report| report.log_id != log_id)).collect();
-        reports.extend(list_unrecovered_logs(context, archive, log_ids).await?);
-        Ok(reports)
     }
 
     async fn change_registration(

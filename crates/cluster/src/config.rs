@@ -32,7 +32,7 @@ pub struct ClusterConfig {
     /// The number of hosts over which the standbys of this host's partitions are spread. With 0, a successor reads
     /// all data from the object store after the failure.
     pub standby_hosts: usize,
-    /// The longest time that a node spends on handing off its work before it exits.
+    /// The longest time that a node spends on handing off its work, and then again on requests in progress, before it exits.
     pub shutdown_timeout_ms: u64,
 }
 

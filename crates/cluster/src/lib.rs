@@ -20,6 +20,7 @@ mod node_record;
 mod ownership;
 mod partition_directory;
 mod placement;
+mod recovery_list;
 mod retry;
 mod route_waiters;
 mod routing;

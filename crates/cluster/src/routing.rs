@@ -10,6 +10,7 @@ use pindb_protocol::{EntityKey, Epoch, NodeId, PartitionId, PlacementGroup};
 
 use crate::Cluster;
 use crate::directory::Directory;
+use crate::fact::Fact;
 use crate::groups::read_group;
 use crate::messages::{Claim, Locate, send_message, send_request};
 use crate::routing_table::RouteEntry;
@@ -26,6 +27,8 @@ const FIRST_RELAY_LOOKUP: u64 = 5;
 /// Without these limits, an outage of many hosts would multiply into requests from every node for every partition.
 const MAX_RECENT_LOOKUPS: usize = 128;
 const MANIFEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
+/// The reply timeout for a host that is known to have survived a move, so that one slow reply ends no long transfer.
+const FORMER_OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Route {
@@ -95,6 +98,32 @@ impl Cluster {
             tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale, arrival_time))
                 .await;
         Ok(self.get_route(key))
+    }
+
+    /// Returns once the remote host of `route` has lost `key`, and does not answer or does not know that. A host that has
+    /// handed the entity over finishes its exchanges by itself. Each check follows a pause of `interval`.
+    pub async fn wait_until_owner_has_failed(&self, key: &EntityKey, mut route: Route, interval: Duration) {
+        let Route::Remote { node_id: host, .. } = route.clone() else { return std::future::pending().await };
+        let is_routed_to_host =
+            |route: &Route| matches!(route, Route::Remote { node_id, .. } if *node_id == host);
+        let membership = &self.membership;
+        let mut timeout = membership.get_reply_timeout(&host);
+        loop {
+            if is_routed_to_host(&route) {
+                self.wait_until_route_changes(key, &route, tokio::time::Instant::now()).await;
+            }
+            tokio::time::sleep(interval).await;
+            let request = Locate { group: key.placement_group(), hash: key.partition_hash() };
+            let Ok(facts) = send_request(&membership.context, &host, request, timeout).await else { return };
+            timeout = timeout.max(FORMER_OWNER_TIMEOUT);
+            let claims_entity =
+                facts.iter().any(|fact| matches!(fact, Fact::Node(owner) if *owner.node_id() == host));
+            membership.apply_facts(facts);
+            route = self.get_route(key);
+            if claims_entity && !is_routed_to_host(&route) {
+                return;
+            }
+        }
     }
 
     /// A starting node knows no group. It reads one manifest at a time, so that the calls which wait for a route

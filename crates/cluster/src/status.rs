@@ -130,10 +130,15 @@ impl Cluster {
 
     /// Every node in the directory that was not removed, ordered by id.
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
+        // This node has no route for a partition that it has closed and not yet handed over.
+        let held_count = self.get_owned_log().map_or(0, |owned| owned.list_held_partitions().len());
         let directory = self.membership.read_directory();
         let entries = directory.iter_nodes().filter(|entry| entry.get_state() != NodeState::Removed);
         let statuses = entries.map(|entry| {
             let record = &entry.record;
+            let is_own_drain =
+                record.node_id() == self.membership.node_id() && record.state == NodeState::Draining;
+            let route_count = entry.get_open_log().map_or(0, |log_id| directory.count_routes(log_id));
             let roles = [record.is_host.then_some(Role::Host), record.is_relay.then_some(Role::Relay)];
             NodeStatus {
                 id: record.node_id().clone(),
@@ -142,7 +147,7 @@ impl Cluster {
                 url: record.url.to_string(),
                 state: entry.get_state(),
                 is_coordinator: record.is_coordinator && entry.get_state().is_running(),
-                partition_count: entry.get_open_log().map_or(0, |log_id| directory.count_routes(log_id)),
+                partition_count: if is_own_drain { route_count.max(held_count) } else { route_count },
                 relays: entry.get_open_log().map_or_else(Vec::new, |_| record.relays.clone()),
                 relayed_log_count: directory.count_relayed_logs(record.node_id()),
             }

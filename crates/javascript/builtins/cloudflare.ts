@@ -1,6 +1,7 @@
 // The module "cloudflare:workers". Only Durable Objects run. The other classes exist so that a module that
 // declares subclasses of them loads.
 
+import { addBackgroundWork } from "./session.ts";
 import { rejectFeature, defineTag } from "./web-idl.ts";
 
 export { DurableObject, env, namespaces as exports } from "./classes.ts";
@@ -49,6 +50,6 @@ export const [cache, tracing] = ["cache", "tracing"].map(createUnsupportedObject
 
 export const restore = Symbol("cloudflare:workers:restore");
 
-export function waitUntil(): void {
-  // An instance stays in memory for as long as it has an unfinished operation.
+export function waitUntil(promise: unknown): void {
+  addBackgroundWork(promise);
 }

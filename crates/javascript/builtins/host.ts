@@ -12,6 +12,7 @@ export interface Host {
   resolveImport(importer: string, specifier: string): string;
   isCommonJs(name: string): boolean;
   mapPosition(moduleName: string, line: number, column: number): string;
+  isPending(promise: Promise<unknown>): boolean;
   isRejected(promise: Promise<unknown>): boolean;
   getClassId(value: unknown): number;
 
@@ -68,6 +69,7 @@ export interface Host {
   endConstructor(): void;
   endInstance(): void;
   retireInstance(): void;
+  setBackgroundWork(isRunning: boolean): void;
   abort(message: string, exceptionJson?: string): void;
 
   // sql.rs

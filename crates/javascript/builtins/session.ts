@@ -6,6 +6,7 @@ import {
   currentSession,
   enqueueJob,
   getContext,
+  type Handler,
   trackDirectCall,
 } from "./context.ts";
 import type { Gate } from "./gate.ts";
@@ -22,6 +23,10 @@ export interface EntityClass {
   isDurableObject: boolean;
 }
 
+type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
+
+const MIN_BACKGROUND_SWEEP_COUNT = 16;
+
 /** The life of one instance. Module-level variables are shared by all sessions of the isolate. */
 export interface Session {
   id: number;
@@ -37,6 +42,10 @@ export interface Session {
   webSockets?: WebSocketRegistry;
   /** The jobs that the turns of other sessions have caused, through a promise in a module-level variable. */
   postponedJobs?: [context: Context, job: () => void][];
+  /** The pending promises of handlers whose events are answered already, and those passed to `waitUntil`. */
+  backgroundWork?: BackgroundWork[];
+  /** The length past which `backgroundWork` drops all finished entries. */
+  backgroundSweepCount?: number;
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether an alarm has been delivered, and its handler waits for the constructor. */
@@ -58,7 +67,7 @@ export interface Operation {
 
 export function closeSession(session: Session): void {
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
-  session.instance = undefined;
+  session.instance = session.backgroundWork = undefined;
   if (session.operations?.size || session.postponedJobs) discardWork(session);
 }
 
@@ -81,6 +90,33 @@ export function getSession(): Session {
     throw new Error("timers, fetch and entity calls are not available at the top level of a module");
   trackDirectCall();
   return currentSession;
+}
+
+/** Makes a deploy and a planned move wait for `result`, if it is a promise. It adds no reaction to the promise. */
+export function addBackgroundWork(result: unknown): void {
+  if (currentSession === undefined || !(result instanceof Promise) || !host.isPending(result)) return;
+  const session = getSession();
+  if (session.backgroundWork === undefined) host.setBackgroundWork(true);
+  (session.backgroundWork ??= []).push([result, getContext().handler]);
+}
+
+function isUnfinished([promise, handler]: BackgroundWork): boolean {
+  return !handler.isCancelled && host.isPending(promise);
+}
+
+/** Stops at the newest unfinished entry, so that a turn does not visit them all. */
+export function removeFinishedBackgroundWork(session: Session): void {
+  const work = session.backgroundWork ?? [];
+  const index = work.findLastIndex(isUnfinished);
+  work.length = index + 1;
+  // An entry that stays behind a newer one is removed by a full pass, whose cost the additions amortize.
+  if (work.length > (session.backgroundSweepCount ?? MIN_BACKGROUND_SWEEP_COUNT)) {
+    session.backgroundWork = work.filter(isUnfinished);
+    session.backgroundSweepCount = MIN_BACKGROUND_SWEEP_COUNT + 2 * session.backgroundWork.length;
+  }
+  if (index >= 0) return;
+  session.backgroundWork = undefined;
+  host.setBackgroundWork(false);
 }
 
 export function watchOperation(operationId: number, operation: Operation): void {

@@ -5,7 +5,7 @@ import { blockEvents } from "./gate.ts";
 import { host, loadModule } from "./host.ts";
 import { emitEvent } from "./json.ts";
 import { EntityId } from "./namespace.ts";
-import type { Session } from "./session.ts";
+import { addBackgroundWork, type Session } from "./session.ts";
 import type { StepCallback, StepOptions } from "./steps.ts";
 import { EntityStorage } from "./storage.ts";
 import { enterTransaction } from "./transaction.ts";
@@ -60,8 +60,8 @@ export class EntityState {
     return loadModule("steps").runStep(name, callback, options);
   }
 
-  waitUntil(): void {
-    // An instance stays in memory for as long as it has an unfinished operation.
+  waitUntil(promise: unknown): void {
+    addBackgroundWork(promise);
   }
 
   abort(reason = "the entity called abort()"): never {

@@ -26,7 +26,7 @@ import {
   turnFailures,
 } from "./handler.ts";
 import { host } from "./host.ts";
-import { isSessionOpen, type Session } from "./session.ts";
+import { isSessionOpen, removeFinishedBackgroundWork, type Session } from "./session.ts";
 import {
   clearSavepoints,
   openSavepoints,
@@ -149,6 +149,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
     const refusal = host.commitTurn();
     if (refusal !== undefined) failRefusedTurn(refusal);
   }
+  if (session.backgroundWork !== undefined) removeFinishedBackgroundWork(session);
   clearTurn();
 
   if (session.gate !== undefined) deferBlockedOperations(session, session.gate);

@@ -14,7 +14,7 @@ import {
 } from "./events.ts";
 import { host, viewBytes } from "./host.ts";
 import { packResponse, type Request, requireResponse, unpackRequest } from "./http.ts";
-import { getSession, type Instance, type Session } from "./session.ts";
+import { addBackgroundWork, getSession, type Instance, type Session } from "./session.ts";
 import { clearInterval, clearTimeout, setInterval, setTimeout } from "./timers.ts";
 import { enterTransaction } from "./transaction.ts";
 import { recordUndo } from "./undo-log.ts";
@@ -445,7 +445,7 @@ export function deliverClose(instance: Instance, socketId: number, code: number,
  */
 function runMethod(callMethod: () => unknown): unknown {
   if (!getSession().entityClass.isDurableObject) return applyEventTimeout(callMethod());
-  return void Promise.try(() => applyEventTimeout(callMethod())).catch(reportError);
+  return addBackgroundWork(Promise.try(() => applyEventTimeout(callMethod())).catch(reportError));
 }
 
 /** Ends the instance if `result` is a promise that is still pending after the event timeout. Returns `result`. */
@@ -464,6 +464,7 @@ function deliverEvent(socket: WebSocket, event: Event): unknown {
   const results = callListeners(socket, event, true, (error) => {
     throw error;
   });
+  for (const result of results) addBackgroundWork(result);
   if (getSession().entityClass.isDurableObject) return undefined;
   return results.find((result) => result instanceof Promise && host.isRejected(result));
 }

@@ -1,21 +1,23 @@
 //! A node as an operating system process: its threads, signals and exit.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_executor::{Scheduler, count_cores, is_in_slice};
+use pindb_protocol::BootId;
+use pindb_relay::ExitRecord;
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::NodeConfig;
 use crate::data_directory::lock_data_directory;
-use crate::startup::start_node;
+use crate::startup::{RELAY_DIRECTORY, start_node};
 use crate::supersession::record_supersession;
 
 const MAX_DEFAULT_CALL_LOOPS: usize = 4;
 const EXIT_TIMEOUT_SECONDS: u32 = 5;
-const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a node until SIGTERM or SIGINT, then hands its partitions off. Call it once per process, outside of
 /// an async runtime.
@@ -48,11 +50,13 @@ async fn serve_until_signal(
         }
     };
     let data_directory = config.node.data_directory.clone();
+    let shutdown_timeout = Duration::from_millis(config.cluster.shutdown_timeout_ms);
     let (node, server) = tokio::select! {
         started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
-    if let Err(error) = crate::exit_process::start_exit_process() {
+    let exit_record = prepare_exit_record(&data_directory, node.context.instance.boot_id);
+    if let Err(error) = crate::exit_process::start_exit_process(exit_record) {
         tracing::warn!(%error, "cannot start the pindb-exit process, so a crash will be detected later");
     }
     tokio::select! {
@@ -65,14 +69,37 @@ async fn serve_until_signal(
     node.is_shutting_down.store(true, Ordering::Relaxed);
     let shut_down = async {
         node.cluster.shut_down().await;
-        let _ = tokio::time::timeout(CONNECTION_DRAIN_TIMEOUT, server.shut_down()).await;
+        let finish_requests = async {
+            server.shut_down().await;
+            if let Some(runtime) = &node.runtime {
+                runtime.wait_for_outgoing_calls().await;
+            }
+        };
+        let _ = tokio::time::timeout(shutdown_timeout, finish_requests).await;
     };
     tokio::select! {
         () = shut_down => {}
         () = wait_for_signal() => {}
     }
+    // A service manager or a container runtime may kill the child together with this process.
+    node.context.tasks.cancel();
+    if let Some(Err(error)) = exit_record.map(ExitRecord::write) {
+        tracing::warn!(%error, "cannot record the exit, so a copy of the relay's files will count as lost");
+    }
     tracing::info!("the node has stopped");
     Ok(())
+}
+
+/// Returns `None` if the node has no usable relay files.
+fn prepare_exit_record(data_directory: &Path, boot_id: BootId) -> Option<&'static ExitRecord> {
+    match ExitRecord::prepare(&data_directory.join(RELAY_DIRECTORY), boot_id) {
+        Ok(record) => Some(Box::leak(Box::new(record))),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        Err(error) => {
+            tracing::warn!(%error, "cannot open the relay's catalog, so a copy of its files will count as lost");
+            None
+        }
+    }
 }
 
 /// A crash is a fault that the protocol tolerates. A node that runs on with a broken invariant is not.

@@ -30,6 +30,8 @@ use crate::paced_uploads::PacedConnector;
 use crate::secret_rotation::{apply_recorded_rotation, complete_rotation};
 use crate::{NodeConfig, SecurityConfig, identity};
 
+pub(crate) const RELAY_DIRECTORY: &str = "relay";
+
 const LISTEN_BACKLOG: u32 = 8192;
 const STARTUP_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -72,7 +74,7 @@ pub(crate) async fn start_node(
         StartupServer::start(client_listener, create_acceptor(&config.security)?, node_id, metrics.clone());
 
     // A former relay gets no new logs, but recoveries need those on its disk.
-    let relay_directory = data_directory.join("relay");
+    let relay_directory = data_directory.join(RELAY_DIRECTORY);
     let relay_disk = match has_role(Role::Relay) || relay_directory.is_dir() {
         true => tolerate_disk_failure(LocalDisk::open(&relay_directory))
             .context("cannot open the relay's directory")?,

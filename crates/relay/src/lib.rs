@@ -23,3 +23,4 @@ pub use local_disk::LocalDisk;
 pub use memory_disk::MemoryDisk;
 pub use replay::DiskContents;
 pub use state::DiskLimits;
+pub use watermarks::ExitRecord;

@@ -1,16 +1,21 @@
-//! Two records that reveal the loss of synced frames: the end of the last one, and whether the files are a copy.
+//! Three records that reveal the loss of synced frames: the end of the last one, whether the files are a copy, and
+//! whether their last run had ended when they were copied.
 //!
 //! Each is `checksum: u64, value: u64, value: u64` in a sector of its own, behind the catalog in `catalog-a`, so it
 //! needs no free space. A record with a wrong checksum, as on the disk of an earlier release, means no information.
 
+use std::fs::File;
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use pindb_protocol::BootId;
 
-use crate::catalog::MAX_ENCODED_CATALOG_BYTES;
+use crate::catalog::{COPY_NAMES, MAX_ENCODED_CATALOG_BYTES};
 use crate::frame::{has_valid_checksum, write_checksum};
 use crate::{DiskFile, SECTOR_BYTES};
 
@@ -18,6 +23,39 @@ const RECORD_BYTES: usize = 24;
 const ORIGIN_OFFSET: usize = MAX_ENCODED_CATALOG_BYTES;
 /// In another page than the origin, which is rarely written.
 const SYNCED_END_OFFSET: usize = ORIGIN_OFFSET + 4096;
+const EXIT_OFFSET: usize = SYNCED_END_OFFSET + SECTOR_BYTES;
+
+/// The record that a run has ended. A copy that has it holds every batch that the run acknowledged.
+pub struct ExitRecord {
+    /// Opened in advance, because its path may name an older copy by the time of the exit.
+    file: File,
+    sector: [u8; SECTOR_BYTES],
+}
+
+impl ExitRecord {
+    /// `directory` is that of the [`crate::LocalDisk`] on which the run `boot_id` has opened its disk log.
+    pub fn prepare(directory: &Path, boot_id: BootId) -> io::Result<Self> {
+        let file = File::options().write(true).open(directory.join(COPY_NAMES[0]))?;
+        Ok(Self { file, sector: encode_record(EXIT_OFFSET, [boot_id.0, 0]) })
+    }
+
+    pub fn get_descriptor(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+
+    /// Call it only once the run can store no further batch. It neither allocates nor locks.
+    pub fn write(&self) -> io::Result<()> {
+        self.file.write_all_at(&self.sector, EXIT_OFFSET as u64)
+    }
+}
+
+fn encode_record(offset: usize, values: [u64; 2]) -> [u8; SECTOR_BYTES] {
+    let mut sector = [0; SECTOR_BYTES];
+    let mut body = &mut sector[8..];
+    values.into_iter().for_each(|value| body.put_u64_le(value));
+    write_checksum(0, offset, &mut sector[..RECORD_BYTES]);
+    sector
+}
 
 /// The data file with `salt` was synced at least up to `end_offset`.
 #[derive(Clone, Copy)]
@@ -46,7 +84,7 @@ impl Watermarks {
         self.write_record(SYNCED_END_OFFSET, [end.salt, end.end_offset as u64])
     }
 
-    /// Returns those of `boot_ids` that ran before the files were last copied, and records them for later runs.
+    /// Returns `boot_ids` up to the last run that may have outlived a copy of the files, and records it for later runs.
     /// A copy of a file has a new creation time. A snapshot of a volume has not, so it is not detected.
     pub async fn detect_copied_boots(&self, boot_ids: &[BootId]) -> io::Result<Vec<BootId>> {
         let origin = self.read_record(ORIGIN_OFFSET)?;
@@ -54,7 +92,10 @@ impl Watermarks {
         if let Some(creation_time_ns) = self.file.get_creation_time_ns()
             && origin.is_none_or(|[recorded_time_ns, _]| recorded_time_ns != creation_time_ns)
         {
-            last_copied_boot_id = origin.and(boot_ids.last().copied());
+            let exited_boot_id = self.read_record(EXIT_OFFSET)?.map(|[boot_id, _]| BootId(boot_id));
+            if exited_boot_id != boot_ids.last().copied() {
+                last_copied_boot_id = origin.and(boot_ids.last().copied());
+            }
             let stored_id = last_copied_boot_id.map_or(0, |boot_id| boot_id.0);
             self.write_record(ORIGIN_OFFSET, [creation_time_ns, stored_id])?;
             self.sync_records().await?;
@@ -77,11 +118,7 @@ impl Watermarks {
     }
 
     fn write_record(&self, offset: usize, values: [u64; 2]) -> io::Result<()> {
-        let mut sector = [0; SECTOR_BYTES];
-        let mut body = &mut sector[8..];
-        values.into_iter().for_each(|value| body.put_u64_le(value));
-        write_checksum(0, offset, &mut sector[..RECORD_BYTES]);
-        self.file.write_at(offset as u64, &sector)?;
+        self.file.write_at(offset as u64, &encode_record(offset, values))?;
         self.has_unsynced_write.store(true, Ordering::Release);
         Ok(())
     }

@@ -301,26 +301,35 @@ async fn damage_up_to_the_last_synced_frame_is_corruption() {
 }
 
 #[tokio::test]
-async fn copied_files_are_reported_for_the_runs_before_the_copy() {
-    let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let disk = LocalDisk::open(original.path()).unwrap();
-    let open_log = async |disk: &Arc<LocalDisk>, boot_id| {
-        let environment = Arc::new(SystemEnvironment::default());
-        DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), environment, TaskScope::new()).await.unwrap().1
-    };
-    for boot_id in [1, 2] {
-        assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, []);
-    }
-    // Creation times have the resolution of the kernel's tick.
-    tokio::time::sleep(Duration::from_millis(30)).await;
-    for name in disk.list_files().unwrap() {
-        std::fs::copy(original.path().join(&name), copy.path().join(&name)).unwrap();
-    }
-    let has_creation_times = copy.path().metadata().unwrap().created().is_ok();
-    let expected = if has_creation_times { vec![BootId(1), BootId(2)] } else { Vec::new() };
-    let disk = LocalDisk::open(copy.path()).unwrap();
-    for boot_id in [3, 4] {
-        assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, expected);
+async fn copied_files_are_reported_unless_their_last_run_had_ended() {
+    for (exited_boot_id, copied_boot_ids) in [(None, &[1, 2][..]), (Some(1), &[1, 2]), (Some(2), &[])] {
+        let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let disk = LocalDisk::open(original.path()).unwrap();
+        let open_log = async |disk: &Arc<LocalDisk>, boot_id| {
+            let environment = Arc::new(SystemEnvironment::default());
+            DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), environment, TaskScope::new())
+                .await
+                .unwrap()
+                .1
+        };
+        for boot_id in [1, 2] {
+            assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, []);
+            if exited_boot_id == Some(boot_id) {
+                pindb_relay::ExitRecord::prepare(original.path(), BootId(boot_id)).unwrap().write().unwrap();
+            }
+        }
+        // Creation times have the resolution of the kernel's tick.
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        for name in disk.list_files().unwrap() {
+            std::fs::copy(original.path().join(&name), copy.path().join(&name)).unwrap();
+        }
+        let has_creation_times = copy.path().metadata().unwrap().created().is_ok();
+        let expected: Vec<_> =
+            copied_boot_ids.iter().copied().filter(|_| has_creation_times).map(BootId).collect();
+        let disk = LocalDisk::open(copy.path()).unwrap();
+        for boot_id in [3, 4] {
+            assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, expected);
+        }
     }
 }
 

@@ -26,6 +26,12 @@ pub struct BlockedRecovery {
     pub message: String,
 }
 
+fn create_report(context: &NodeContext, log_id: LogId, writer: NodeId, message: String) -> BlockedRecovery {
+    let (reporter, report_time_ms) =
+        (context.instance.node_id.clone(), context.environment.get_wall_time_ms());
+    BlockedRecovery { log_id, writer, reporter, report_time_ms, message }
+}
+
 pub(crate) async fn report_blocked_recovery(
     context: &NodeContext,
     archive: &Archive,
@@ -34,13 +40,7 @@ pub(crate) async fn report_blocked_recovery(
     blocked: &RecoveryBlocked,
 ) {
     metrics::counter!("pindb_recovery_blocked_total").increment(1);
-    let report = BlockedRecovery {
-        log_id,
-        writer,
-        reporter: context.instance.node_id.clone(),
-        report_time_ms: context.environment.get_wall_time_ms(),
-        message: blocked.to_string(),
-    };
+    let report = create_report(context, log_id, writer, blocked.to_string());
     let path = format!("{REPORT_DIRECTORY}/{log_id}");
     if let Err(error) = archive.put_object(&path, encode_versioned(FORMAT_VERSION, &report)).await {
         tracing::warn!(%log_id, %error, "cannot store the report of a blocked recovery");
@@ -53,21 +53,35 @@ pub async fn list_blocked_recoveries(
     archive: &Archive,
 ) -> Result<Vec<BlockedRecovery>, ArchiveError> {
     let paths = archive.list_paths(REPORT_DIRECTORY).await?;
-    let reads =
-        stream::iter(paths).map(|path| read_report(context, archive, path)).buffered(MAX_CONCURRENT_READS);
+    let read_intact_report = |path| async move {
+        match read_report(context, archive, path).await {
+            // `list_unrecovered_logs` describes the log instead.
+            Err(error) if error.is_damage() => Ok(None),
+            result => result,
+        }
+    };
+    let reads = stream::iter(paths).map(read_intact_report).buffered(MAX_CONCURRENT_READS);
     Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
-/// Describes those of `log_ids` that are open although no relay hears their writers. Such a log has no report while
-/// no node attempts its recovery, as when too few nodes are left for a quorum.
+/// Describes those of `logs`, given with their writers, that are open although no relay hears the writer, or whose
+/// manifest is damaged. Such a log has no report while no node attempts its recovery, as when too few nodes are left for
+/// a quorum.
 pub async fn list_unrecovered_logs(
     context: &NodeContext,
     archive: &Archive,
-    log_ids: Vec<LogId>,
+    logs: Vec<(LogId, NodeId)>,
 ) -> Result<Vec<BlockedRecovery>, ArchiveError> {
-    let probes = stream::iter(log_ids)
-        .map(|log_id| probe_log(context, archive, log_id))
-        .buffered(MAX_CONCURRENT_READS);
+    let describe_log = |(log_id, writer)| async move {
+        let message = match probe_log(context, archive, log_id).await {
+            Err(error) if error.is_damage() => {
+                Some(format!("log {log_id} cannot be recovered until its manifest is repaired: {error}"))
+            }
+            result => result?,
+        };
+        Ok::<_, ArchiveError>(message.map(|message| create_report(context, log_id, writer, message)))
+    };
+    let probes = stream::iter(logs).map(describe_log).buffered(MAX_CONCURRENT_READS);
     Ok(probes.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
@@ -75,7 +89,7 @@ async fn probe_log(
     context: &NodeContext,
     archive: &Archive,
     log_id: LogId,
-) -> Result<Option<BlockedRecovery>, ArchiveError> {
+) -> Result<Option<String>, ArchiveError> {
     let read_open_manifest = || async {
         Ok::<_, ArchiveError>(
             archive.read_log_manifest(log_id).await?.filter(|manifest| !manifest.is_closed()),
@@ -85,7 +99,11 @@ async fn probe_log(
     let message = match probe_writer_liveness(context, &manifest).await {
         WriterLiveness::Heard => return Ok(None),
         WriterLiveness::Unknown { unreachable_nodes } => {
-            RecoveryBlocked::Unreachable { log_id, unreachable_nodes }.to_string()
+            let (node_id, blocked) =
+                (&context.instance.node_id, RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
+            format!(
+                "unless {node_id} is itself cut off from the relays (ask another node to rule that out), {blocked}"
+            )
         }
         WriterLiveness::Silent => {
             let relays: Vec<_> =
@@ -98,13 +116,7 @@ async fn probe_log(
         }
     };
     // A recovery may have ended during the probe.
-    Ok(read_open_manifest().await?.map(|manifest| BlockedRecovery {
-        log_id,
-        writer: manifest.writer.node_id,
-        reporter: context.instance.node_id.clone(),
-        report_time_ms: context.environment.get_wall_time_ms(),
-        message,
-    }))
+    Ok(read_open_manifest().await?.map(|_| message))
 }
 
 async fn read_report(

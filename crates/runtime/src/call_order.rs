@@ -17,9 +17,11 @@ use pindb_protocol::EntityKey;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::host::Host;
+use crate::drain::Drain;
 use crate::responder::CallResult;
+use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Operation, Outcome, Request, Router};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
@@ -78,11 +80,16 @@ pub(crate) struct OutgoingCall {
     index: u64,
     key: EntityKey,
     timeout: Duration,
+    call_depth: u32,
+    drain: Arc<Drain>,
+    _shutdown_token: TaskTrackerToken,
 }
 
 impl OutgoingStreams {
-    pub fn begin_call(&self, host: &Host, sender: &EntityKey, key: EntityKey) -> OutgoingCall {
-        let (mut streams, endpoints) = (self.0.lock(), (sender.clone(), key.clone()));
+    pub fn begin_call(&self, sender: &Slot, key: EntityKey, call_depth: u32) -> OutgoingCall {
+        let (host, drain) = (sender.get_host(), sender.partition.drain.clone());
+        drain.add_outgoing_call(call_depth);
+        let (mut streams, endpoints) = (self.0.lock(), (sender.key.clone(), key.clone()));
         let stream = streams.get(&endpoints).and_then(Weak::upgrade).unwrap_or_else(|| {
             if streams.len() == streams.capacity() {
                 streams.retain(|_, stream| stream.strong_count() > 0);
@@ -97,7 +104,15 @@ impl OutgoingStreams {
         });
         let index = host.allocate_id();
         stream.unfinished_indexes.lock().insert(index);
-        OutgoingCall { stream, index, key, timeout: Duration::from_millis(host.config.default_timeout_ms) }
+        OutgoingCall {
+            stream,
+            index,
+            key,
+            timeout: Duration::from_millis(host.config.default_timeout_ms),
+            call_depth,
+            drain,
+            _shutdown_token: host.outgoing_calls.token(),
+        }
     }
 }
 
@@ -116,7 +131,6 @@ impl OutgoingCall {
         router: &dyn Router,
         method: String,
         arguments: Bytes,
-        call_depth: u32,
         is_read_only: bool,
     ) -> CallResult {
         let start_time = Instant::now();
@@ -128,7 +142,7 @@ impl OutgoingCall {
                 Operation::OrderedCall { method, arguments, order }
             };
             let mut request = Request::new(self.key.clone(), operation);
-            (request.call_depth, request.timeout_ms) = (call_depth, Some(timeout.as_millis() as u64));
+            (request.call_depth, request.timeout_ms) = (self.call_depth, Some(timeout.as_millis() as u64));
             match router.route_request(request).await {
                 Err(error) if MissingPredecessor::matches_error(&error) => {}
                 result => return result,
@@ -141,12 +155,15 @@ impl OutgoingCall {
 impl Drop for OutgoingCall {
     fn drop(&mut self) {
         self.stream.unfinished_indexes.lock().remove(&self.index);
+        self.drain.remove_outgoing_call(self.call_depth);
     }
 }
 
 #[derive(Default)]
 struct StreamPosition {
     arrived_index: u64,
+    /// The greatest index that was admitted. That call waits for the earlier ones, so a drain admits those too.
+    admitted_index: u64,
     /// The greatest index of a call that has ended with an outcome other than `not_applied`.
     applied_index: u64,
     running_count: usize,
@@ -169,6 +186,14 @@ impl IncomingStream {
             }
             changed.await;
         }
+    }
+
+    fn admit_call(&self, index: u64, is_admitted: bool) -> bool {
+        let mut position = self.position.lock();
+        if is_admitted {
+            position.admitted_index = position.admitted_index.max(index);
+        }
+        index <= position.admitted_index
     }
 
     fn record_arrival(&self, index: u64) {
@@ -214,12 +239,17 @@ impl IncomingStreams {
     }
 
     /// Runs `submission` once the call's predecessor has arrived. Its first poll must queue or refuse the call.
+    /// A call that is refused for lack of `is_admitted` has not arrived, so no later one overtakes it.
     pub async fn submit_in_order(
         &self,
         order: CallOrder,
+        is_admitted: bool,
         submission: impl Future<Output = CallResult>,
     ) -> CallResult {
         let stream = self.get_stream(order.stream_id);
+        if !stream.admit_call(order.index, is_admitted) {
+            return Err(CallError::not_owner());
+        }
         let predecessor = stream.wait_until(|position| position.arrived_index >= order.predecessor_index);
         if tokio::time::timeout(PREDECESSOR_TIMEOUT, predecessor).await.is_err() {
             return Err(MissingPredecessor::create_error());

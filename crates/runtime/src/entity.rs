@@ -297,6 +297,10 @@ pub trait Turn {
     /// Lets the unanswered calls finish, and then gives later events to a new instance, as a deploy does.
     fn retire_instance(&mut self);
 
+    /// Says whether the instance runs a handler whose event is answered already. A deploy and a planned move wait for
+    /// it as for a call, while the instance has an unfinished operation.
+    fn set_background_work(&mut self, is_running: bool);
+
     /// The open WebSockets, or those that have `tag`.
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId>;
 

@@ -39,10 +39,10 @@ impl EntityState {
         slot.send_output(self.get_stored().metadata.sequence, false, Output::Response(responder, result));
     }
 
-    /// Returns the class that runs the next event: the deployed one, unless older code has unanswered calls.
+    /// Returns the class that runs the next event: the deployed one, unless older code has a running handler.
     pub fn select_class(&mut self, slot: &Slot) -> Result<Arc<Class>, CallError> {
         if let Some(instance) = &self.instance
-            && !instance.activity.calls.is_empty()
+            && instance.activity.has_running_handler()
         {
             return Ok(instance.class.clone());
         }
@@ -229,7 +229,7 @@ impl EntityState {
         };
         let (call_id, call_depth) = (CallId(host.allocate_id()), call.call_depth);
         if call.kind == CallKind::Alarm {
-            let _drain_token = slot.partition.unfinished_work.token();
+            let _drain_token = slot.partition.drain.track_work();
             activity.running_alarm = Some(RunningAlarm { is_superseded: false, _drain_token });
         }
         if let (Some(state), Some(run)) = (&mut activity.durable_state, &call.durable_run) {
@@ -273,6 +273,8 @@ impl EntityState {
 
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
+        // A handler that was cancelled, or that waits for a later event, cannot finish by itself.
+        activity.track_background_work(slot, activity.has_background_work && !activity.operations.is_empty());
         if let Err(error) = result {
             self.reset_after_turn(slot, &error);
         } else if activity.is_blocked_without_operation() {

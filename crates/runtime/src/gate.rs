@@ -124,8 +124,11 @@ impl Slot {
         if let OwnershipProof::QuorumRound(round) = proof {
             self.get_host().metrics.quorum_reads.increment(1);
             let slot = self.clone();
+            // A shutdown closes the log after the move, which would drop the output.
+            let token = self.partition.begin_commit().ok();
             log.confirm_quorum(Box::new(move |result| {
                 slot.advance_gate(result, |gate| gate.confirmed_round = gate.confirmed_round.max(round));
+                drop(token);
             }));
         }
     }

@@ -14,6 +14,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Clients choose the names, so past this many handlers the new ones share an entry.
 const MAX_HANDLER_COUNT: usize = 1024;
 const SHARED_HANDLER_ID: u64 = 1;
+/// The mean time from a request's arrival to its response, below which a draining partition still serves a handler.
+const MAX_SHORT_DURATION_US: u64 = 500_000;
+/// A duration has the weight 1 / this in the mean.
+const DURATION_WEIGHT_DIVISOR: u64 = 8;
 
 const QUEUED: u8 = 0;
 const STARTED: u8 = 1;
@@ -29,10 +33,26 @@ pub(crate) struct Handler {
     pub id: u64,
     request_count: AtomicU64,
     started_count: AtomicU64,
+    /// 0 until a request has succeeded.
+    mean_duration_us: AtomicU64,
     detector: Mutex<OverloadDetector>,
 }
 
 impl Handler {
+    /// Concurrent calls may overwrite each other's samples.
+    pub fn record_duration(&self, duration: Duration) {
+        let duration_us = duration.as_micros() as u64;
+        let mean_us = match self.mean_duration_us.load(Relaxed) {
+            0 => duration_us,
+            mean_us => (mean_us * (DURATION_WEIGHT_DIVISOR - 1) + duration_us) / DURATION_WEIGHT_DIVISOR,
+        };
+        self.mean_duration_us.store(mean_us.max(1), Relaxed);
+    }
+
+    pub fn is_short(&self) -> bool {
+        (1..MAX_SHORT_DURATION_US).contains(&self.mean_duration_us.load(Relaxed))
+    }
+
     /// Returns whether the handler is overloaded.
     pub fn record_late_request(&self, now: Instant, timeout: Duration, has_expired: bool) -> bool {
         let backlog = Backlog {

@@ -43,6 +43,7 @@ pub(crate) struct Host {
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
     pub sql_streams: crate::sql::StreamRegistry,
+    pub outgoing_calls: tokio_util::task::TaskTracker,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,
 }

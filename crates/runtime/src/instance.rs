@@ -127,6 +127,9 @@ pub(crate) struct Activity {
     pub has_discarded_code: bool,
     /// Whether [`Entity::poll_reserve`] has returned `Pending`, and the instance has not been woken since.
     pub is_waiting_for_reservation: bool,
+    /// See [`crate::Turn::set_background_work`].
+    pub has_background_work: bool,
+    background_drain_token: Option<TaskTrackerToken>,
 }
 
 impl Activity {
@@ -153,6 +156,17 @@ impl Activity {
     /// Without an operation, only a later event can finish the calls, so that event must not wait.
     fn is_draining(&self) -> bool {
         !self.operations.is_empty() && self.drain_deadline.is_some_and(|deadline| Instant::now() < deadline)
+    }
+
+    /// Whether a deploy must let the instance go on.
+    pub fn has_running_handler(&self) -> bool {
+        !self.calls.is_empty() || self.background_drain_token.is_some()
+    }
+
+    pub fn track_background_work(&mut self, slot: &Slot, is_running: bool) {
+        let token = self.background_drain_token.take();
+        self.background_drain_token =
+            is_running.then(|| token.unwrap_or_else(|| slot.partition.drain.track_work()));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -193,6 +207,11 @@ impl Instance {
                 .is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
     }
 
+    /// Whether new work waits for outdated code.
+    pub fn is_finishing_handlers(&self, slot: &Slot) -> bool {
+        self.activity.has_running_handler() && self.is_outdated(slot)
+    }
+
     /// Whether `job` may run now. After a deploy, new work waits until the old code has answered its calls, and
     /// the old code receives only what those calls may depend on.
     pub fn accepts(&self, slot: &Slot, job: &Job) -> bool {
@@ -201,12 +220,13 @@ impl Instance {
             (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
             (Job::Request(request), None)
-                if request.call_depth > 0 && self.may_be_caller(request.call_depth) =>
+                if request.may_be_awaited
+                    || (request.call_depth > 0 && self.may_be_caller(request.call_depth)) =>
             {
                 true
             }
             _ if self.activity.is_draining() => false,
-            _ => self.activity.calls.is_empty() || !self.is_outdated(slot),
+            _ => !self.is_finishing_handlers(slot),
         }
     }
 

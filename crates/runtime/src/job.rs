@@ -18,6 +18,8 @@ pub(crate) struct RequestJob {
     pub operation: Operation,
     pub idempotency_key: Option<String>,
     pub call_depth: u32,
+    /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
+    pub may_be_awaited: bool,
     pub responder: Responder,
 }
 

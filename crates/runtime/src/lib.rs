@@ -11,6 +11,7 @@ mod arguments;
 mod call_order;
 mod call_timings;
 mod config;
+mod drain;
 mod durable;
 mod emitted_events;
 mod entity;

@@ -160,6 +160,17 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
     if !stored.exists() || stored.migration_digest == Some(class.migration_digest) {
         return Ok(());
     }
+    slot.set_paused(true);
+    let result = commit_pending_migrations(slot, stored, class);
+    slot.set_paused(false);
+    result
+}
+
+fn commit_pending_migrations(
+    slot: &Arc<Slot>,
+    stored: &mut StoredEntity,
+    class: &Class,
+) -> Result<(), CallError> {
     let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
     let mut store = Store::open(slot, stored, class, cpu_time, None)?;
     store.begin()?;

@@ -16,6 +16,7 @@ use crate::CallError;
 use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
+use crate::drain::Drain;
 use crate::host::Host;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
@@ -46,12 +47,11 @@ pub(crate) struct Partition {
     pub load: Mutex<PartitionLoad>,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
-    /// The requests and transactions that a planned move waits for.
-    pub unfinished_work: TaskTracker,
+    pub drain: Arc<Drain>,
+    /// Also counts the quorum rounds of outputs without a commit.
     unconfirmed_commits: TaskTracker,
     /// Held for reading while a commit registers itself, and for writing while the partition closes.
     commit_lock: RwLock<()>,
-    is_draining: AtomicBool,
     is_closed: AtomicBool,
     is_discarded: AtomicBool,
 }
@@ -71,18 +71,12 @@ impl Partition {
             outgoing_streams: OutgoingStreams::default(),
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
-            unfinished_work: TaskTracker::new(),
+            drain: Arc::default(),
             unconfirmed_commits: TaskTracker::new(),
             commit_lock: RwLock::new(()),
-            is_draining: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             is_discarded: AtomicBool::new(false),
         })
-    }
-
-    /// A draining partition finishes the work that has started, and refuses new requests.
-    pub fn is_draining(&self) -> bool {
-        self.is_draining.load(Ordering::SeqCst)
     }
 
     /// A closed partition appends no record and answers no read.
@@ -110,14 +104,9 @@ impl Partition {
         if self.is_closed() { Err(CallError::not_owner()) } else { Ok(self.unconfirmed_commits.token()) }
     }
 
-    pub fn start_draining(&self) {
-        self.is_draining.store(true, Ordering::SeqCst);
-        self.unfinished_work.close();
-    }
-
     pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
-        _ = tokio::time::timeout(drain_timeout, self.unfinished_work.wait()).await;
+        self.drain.wait_for_work(drain_timeout).await;
         self.close();
         self.unconfirmed_commits.wait().await;
         if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::call_timings::PhaseClock;
 use crate::gate::ReadPolicy;
-use crate::handlers::BacklogEntry;
+use crate::handlers::{BacklogEntry, Handler};
 use crate::submission::RequestMemory;
 use crate::{CallError, Response};
 
@@ -100,6 +100,10 @@ impl Responder {
 
     pub fn get_abandonment_flag(&self) -> AbandonmentFlag {
         AbandonmentFlag(self.state.clone())
+    }
+
+    pub fn get_handler(&self) -> &Handler {
+        &self.state.backlog_entry.handler
     }
 
     pub fn get_clock(&self) -> &PhaseClock {

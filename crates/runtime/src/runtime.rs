@@ -95,6 +95,7 @@ impl Runtime {
             cpu_usage: Default::default(),
             instances: Default::default(),
             sql_streams: Default::default(),
+            outgoing_calls: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });
@@ -184,15 +185,30 @@ impl Runtime {
             }
             let slot = self.get_slot(&key)?;
             let create_job = move |responder| {
-                Job::Request(RequestJob { operation, idempotency_key, call_depth, responder })
+                Job::Request(RequestJob {
+                    operation,
+                    idempotency_key,
+                    call_depth,
+                    may_be_awaited: false,
+                    responder,
+                })
             };
+            if call_depth == 0 && order.is_none() {
+                return slot.submit_request(submission, create_job).await;
+            }
+            let Partition { drain, incoming_streams, .. } = &*slot.partition;
+            // The token precedes the admission, so that the partition does not close under an admitted call.
+            let _drain_token = drain.track_work();
+            let is_admitted = !drain.is_started()
+                || drain.may_await_call(call_depth)
+                || drain.admit_request(&self.host.handlers.get_handler(handler_id));
+            let submission = slot.submit_request(submission, create_job);
             match order {
                 Some(order) => {
-                    let streams = &slot.partition.incoming_streams;
-                    Box::pin(streams.submit_in_order(order, slot.submit_request(submission, create_job)))
-                        .await
+                    Box::pin(incoming_streams.submit_in_order(order, is_admitted, submission)).await
                 }
-                None => slot.submit_request(submission, create_job).await,
+                None if is_admitted => Box::pin(submission).await,
+                None => Err(CallError::not_owner()),
             }
         }
     }
@@ -215,6 +231,12 @@ impl Runtime {
             partition.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
             _ = receiver.await;
         }
+    }
+
+    /// Returns once no call from this host's entities is unfinished. Such calls outlive a move of their sender.
+    pub async fn wait_for_outgoing_calls(&self) {
+        self.host.outgoing_calls.close();
+        self.host.outgoing_calls.wait().await;
     }
 
     /// Connects a WebSocket to an entity that this host owns. `url` and `headers` describe the client's request.
@@ -281,7 +303,7 @@ impl PartitionHost for Runtime {
         let Some(partition) = self.partitions.read().get(&partition_id).cloned() else {
             return std::future::ready(Err(LogEnded)).boxed();
         };
-        partition.start_draining();
+        partition.drain.start();
         let closing = self.host.tasks.spawn(async move { partition.close_after_draining().await });
         closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
     }

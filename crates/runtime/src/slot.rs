@@ -29,6 +29,8 @@ use crate::state::EntityState;
 const TRUSTED_SLICE_COUNT: u8 = 16;
 /// A slice that has blocked for this long has waited for the object store, and not only for the local disk.
 const MIN_RESTORE_DURATION: Duration = Duration::from_millis(20);
+/// Shorter pauses count as queue delay, so that an overload by transactions or event blocks is still detected.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Inbox {
@@ -49,6 +51,10 @@ struct Inbox {
     has_run: bool,
     /// The end of the latest slice that followed a restore or waited for pages.
     restore_time: Option<Instant>,
+    /// See [`Slot::set_paused`].
+    pause_start_time: Option<Instant>,
+    /// The end of the latest pause of at least `MIN_PAUSE_DURATION`.
+    pause_end_time: Option<Instant>,
     /// Set while an operator's request is the first of `jobs` and has waited too long.
     interruption: Option<Interruption>,
 }
@@ -157,6 +163,23 @@ impl Slot {
                 .is_some_and(|state| state.is_restoring || (!has_run && self.is_only_archived()))
     }
 
+    /// Records whether a deploy, a migration, a transaction, an import or an event block keeps requests from starting.
+    pub fn set_paused(&self, is_paused: bool) {
+        let (mut inbox, now) = (self.inbox.lock(), Instant::now());
+        if is_paused {
+            inbox.pause_start_time.get_or_insert(now);
+        } else if inbox.pause_start_time.take().is_some_and(|time| now - time >= MIN_PAUSE_DURATION) {
+            inbox.pause_end_time = Some(now);
+        }
+    }
+
+    /// Whether a long pause has lasted past `time`. Refusing requests would not shorten it.
+    pub fn was_paused_since(&self, time: Instant) -> bool {
+        let Inbox { pause_start_time, pause_end_time, .. } = *self.inbox.lock();
+        pause_start_time.is_some_and(|start_time| start_time.elapsed() >= MIN_PAUSE_DURATION)
+            || pause_end_time.is_some_and(|end_time| end_time > time)
+    }
+
     /// Makes an operator's request the next job, and stops the turn that it waits for.
     pub fn interrupt_for_operator(self: &Arc<Self>) {
         let mut inbox = self.inbox.lock();
@@ -240,6 +263,7 @@ impl Task for Slot {
                 state.exclusive_work = None;
                 state.reset_instance(&self, &CallError::host_panicked());
             }
+            state.update_pause(&self);
             if start_time.elapsed() >= SLICE_DURATION {
                 break;
             }

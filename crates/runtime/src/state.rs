@@ -37,6 +37,8 @@ pub(crate) struct EntityState {
     /// The stored calls whose latest run was ended by a reset that it did not cause.
     pub exempt_durable_call_ids: Vec<i64>,
     pub is_restoring: bool,
+    /// The latest argument of [`Slot::set_paused`] from [`Self::update_pause`].
+    is_paused: bool,
     pub is_in_instance_cache: bool,
     /// Whether a job ran since the last scan for databases to drop.
     pub is_recently_used: bool,
@@ -49,6 +51,17 @@ impl EntityState {
             && self.deferred_jobs.is_empty()
             && self.exclusive_work.is_none()
             && !self.is_restoring
+    }
+
+    pub fn update_pause(&mut self, slot: &Slot) {
+        let is_deferring = |instance: &Instance| {
+            instance.activity.blocked_since_id.is_some() || instance.is_finishing_handlers(slot)
+        };
+        let is_paused = self.exclusive_work.is_some()
+            || (!self.deferred_jobs.is_empty() && self.instance.as_deref().is_some_and(is_deferring));
+        if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
+            slot.set_paused(is_paused);
+        }
     }
 
     fn continues_transaction(&self, job: &Job) -> bool {
@@ -70,7 +83,7 @@ impl EntityState {
     }
 
     pub fn has_resumable_job(&self, slot: &Slot) -> bool {
-        self.find_resumable_job(slot).is_some()
+        self.find_resumable_job(slot).or_else(|| self.find_awaited_call(slot)).is_some()
     }
 
     /// Returns an index in `deferred_jobs`. While events are blocked, a completion may pass earlier ones.
@@ -82,8 +95,46 @@ impl EntityState {
             .position(|(_, job)| self.can_run(slot, job))
     }
 
+    /// Returns the index of a deferred call that the outdated instance may have begun to wait for since.
+    fn find_awaited_call(&self, slot: &Slot) -> Option<usize> {
+        let is_waiting =
+            |instance: &Instance| instance.may_be_caller(u32::MAX) && instance.is_finishing_handlers(slot);
+        if self.deferred_jobs.is_empty() || !self.instance.as_deref().is_some_and(is_waiting) {
+            return None;
+        }
+        self.deferred_jobs.iter().position(|job| {
+            matches!(job, Job::Request(request) if request.call_depth > 0) && self.can_run(slot, job)
+        })
+    }
+
+    /// Moves the call at `index`, with the earlier ones of its stream, ahead of the other requests. Returns the index of
+    /// the first.
+    fn promote_call(&mut self, index: usize) -> usize {
+        let order = self.deferred_jobs[index].get_call_order();
+        let first_index =
+            self.deferred_jobs.iter().take_while(|job| matches!(job, Job::Completion(..))).count();
+        let mut next_index = first_index;
+        let jobs = self.deferred_jobs.make_contiguous();
+        for job_index in first_index..=index {
+            let orders = order.zip(jobs[job_index].get_call_order());
+            if let Job::Request(request) = &mut jobs[job_index]
+                && (job_index == index
+                    || orders.is_some_and(|(order, other)| order.is_in_same_stream(&other)))
+            {
+                request.may_be_awaited = true;
+                jobs[next_index..=job_index].rotate_right(1);
+                next_index += 1;
+            }
+        }
+        first_index
+    }
+
     pub fn resume_deferred_job(&mut self, slot: &Slot) -> Option<Job> {
-        let job = self.deferred_jobs.remove(self.find_resumable_job(slot)?);
+        let index = match self.find_resumable_job(slot) {
+            Some(index) => index,
+            None => self.promote_call(self.find_awaited_call(slot)?),
+        };
+        let job = self.deferred_jobs.remove(index);
         self.is_next_job_resumed = true;
         if self.deferred_jobs.is_empty() {
             self.deferred_jobs = VecDeque::new();
@@ -144,7 +195,7 @@ impl EntityState {
             *self = Self::default();
             return;
         }
-        if job.is_abandoned() || (slot.partition.is_draining() && self.starts_new_work(&job)) {
+        if job.is_abandoned() || self.is_refused_by_drain(slot, &job) {
             return;
         }
         if job.is_sql()
@@ -192,7 +243,18 @@ impl EntityState {
         }
     }
 
-    /// Calls from other entities are part of work that has started, which a drain or an overload must let finish.
+    /// The sender of a refused job repeats it, at the latest at the next owner.
+    fn is_refused_by_drain(&self, slot: &Slot, job: &Job) -> bool {
+        let drain = &slot.partition.drain;
+        if !drain.is_started() || !self.starts_new_work(job) {
+            return false;
+        }
+        let Job::Request(RequestJob { operation, responder, .. }) = job else { return true };
+        // An SQL stream may begin a transaction, which outlasts its request.
+        matches!(operation, Operation::SqlStream(_)) || !drain.admit_request(responder.get_handler())
+    }
+
+    /// A call from another entity was admitted by [`crate::Runtime::execute`].
     pub fn starts_new_work(&self, job: &Job) -> bool {
         match job {
             Job::Request(request) => request.call_depth == 0 && !self.continues_transaction(job),
@@ -206,7 +268,7 @@ impl EntityState {
     }
 
     fn handle_request(&mut self, slot: &Arc<Slot>, request: RequestJob) {
-        let RequestJob { operation, idempotency_key, call_depth, responder } = request;
+        let RequestJob { operation, idempotency_key, call_depth, responder, .. } = request;
         let idempotency_key = idempotency_key.as_deref();
         match operation {
             Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {

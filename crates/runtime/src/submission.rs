@@ -100,11 +100,14 @@ impl Slot {
             arrival_time..deadline,
             submission.read_policy,
         );
-        let drain_token = self.partition.unfinished_work.token();
+        let drain_token = self.partition.drain.track_work();
         self.enqueue(create_job(responder));
         let result =
             self.wait_for_response(&mut response, submission.late_policy, arrival_time, deadline).await;
         drop(drain_token);
+        if result.is_ok() {
+            response.get_backlog_entry().handler.record_duration(arrival_time.elapsed());
+        }
         response.publish_timings();
         if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Relaxed), deadline) {
             tokio::time::sleep(delay).await;
@@ -172,6 +175,7 @@ impl Slot {
             let is_overloaded = !entry.is_finished()
                 && now - arrival_time >= late_duration
                 && !self.has_waited_for_data_since(now - late_duration)
+                && !self.was_paused_since(now - late_duration)
                 && entry.handler.record_late_request(now, timeout, now >= deadline);
             match policy {
                 _ if now >= deadline => return Err(response.abandon(CallError::deadline_exceeded())),

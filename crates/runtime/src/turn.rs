@@ -621,11 +621,12 @@ impl Turn for ActiveTurn<'_> {
             .router
             .load_full()
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
-        let call = self.store.slot.partition.outgoing_streams.begin_call(host, &self.store.slot.key, key);
-        let (method, call_depth) = (method.to_owned(), self.call_depth + 1);
+        let call =
+            self.store.slot.partition.outgoing_streams.begin_call(self.store.slot, key, self.call_depth + 1);
+        let method = method.to_owned();
         let is_read_only = self.read_only_call_id.is_some();
         let operation = async move {
-            let result = call.send_request(&**router, method, arguments, call_depth, is_read_only).await;
+            let result = call.send_request(&**router, method, arguments, is_read_only).await;
             OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
@@ -694,6 +695,11 @@ impl Turn for ActiveTurn<'_> {
     fn end_instance(&mut self) {
         self.activity.is_stale = true;
         self.activity.operations.clear();
+    }
+
+    fn set_background_work(&mut self, is_running: bool) {
+        self.activity.has_background_work = is_running;
+        self.activity.track_background_work(self.store.slot, is_running);
     }
 
     fn retire_instance(&mut self) {

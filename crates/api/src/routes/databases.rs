@@ -157,7 +157,7 @@ async fn restore_database(
         ));
     }
     let fingerprint = compute_fingerprint(&target, json!(["restore", body.sequence, body.time_ms]))?;
-    let source = read_archived_entity(&node, &target.key, restore_target).await;
+    let source = read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await;
     let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.alarm_time_ms);
     let options =
         ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
@@ -176,7 +176,8 @@ async fn fork_database(
         })?;
     target.permissions.require_entity(&source_key)?;
     let fingerprint = compute_fingerprint(&target, json!(["fork", body.from, body.sequence, body.time_ms]))?;
-    let source = read_archived_entity(&node, &source_key, body.get_restore_target()?).await;
+    let source =
+        read_archived_entity(&node, &source_key, body.get_restore_target()?, target.timeout_ms).await;
     let options = ImportOptions { requires_new_entity: true, fingerprint, ..ImportOptions::default() };
     replace_database(&node, &target, source, options).await
 }
@@ -195,20 +196,43 @@ async fn replace_database(
     Ok(encode_response("result", response))
 }
 
+/// Has the owner of `key` archive its commits, across moves. Returns the entity's partition.
+async fn archive_entity(node: &Node, key: &EntityKey, timeout_ms: Option<u64>) -> ApiResult<PartitionId> {
+    /// After a move, the former owner's refusal can precede the new route by this much.
+    const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
+    let deadline = node.router.compute_deadline(timeout_ms);
+    loop {
+        let route = node.router.wait_for_route(key, deadline).await?;
+        let owner = match &route {
+            pindb_cluster::Route::Remote { node_id, .. } => node_id,
+            _ => &node.context.instance.node_id,
+        };
+        let result = node.query_groups(&ArchiveEntity(key.clone()), vec![vec![owner.clone()]]).await;
+        if let Some(&partition) = result.replies.get(owner) {
+            return Ok(partition);
+        }
+        let now = tokio::time::Instant::now();
+        loop {
+            match node.router.refresh_route(key, &route, now..deadline.min(now + ROUTE_TIMEOUT)).await {
+                Ok(next_route) if next_route == route => {}
+                Ok(_) => break,
+                Err(_) => {
+                    let message =
+                        format!("cannot archive the recent commits of {key}: {}", result.failures[owner]);
+                    return Err(ApiError::new(ErrorCode::Unavailable, message));
+                }
+            }
+        }
+    }
+}
+
 async fn read_archived_entity(
     node: &Node,
     key: &EntityKey,
     target: RestoreTarget,
+    timeout_ms: Option<u64>,
 ) -> ApiResult<RestoredEntity> {
-    let owner = match node.router.wait_for_route(key, node.router.compute_deadline(None)).await? {
-        pindb_cluster::Route::Remote { node_id, .. } => node_id,
-        _ => node.context.instance.node_id.clone(),
-    };
-    let result = node.query_groups(&ArchiveEntity(key.clone()), vec![vec![owner.clone()]]).await;
-    let Some(&partition) = result.replies.get(&owner) else {
-        let message = format!("cannot archive the recent commits of {key}: {}", result.failures[&owner]);
-        return Err(ApiError::new(ErrorCode::Unavailable, message));
-    };
+    let partition = archive_entity(node, key, timeout_ms).await?;
     let _permit = node.history_read_permits.acquire().await;
     match node.archive.restore_entity_at(partition, key, target).await {
         Ok(restored) if restored.metadata.exists() => Ok(restored),

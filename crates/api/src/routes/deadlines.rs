@@ -58,15 +58,20 @@ pub(super) async fn enforce_deadline(
     Ok(tokio::time::timeout_at(deadline, next.run(request)).await.map_err(|_| error)?)
 }
 
+/// The timeout of an import, restore or fork limits only its wait for an owner.
+pub(super) fn has_deadline(request: &Request) -> bool {
+    request.method().is_safe() || request.uri().path().ends_with("/query")
+}
+
 /// Yields the error for a proxied `request` once `deadline` has passed and its owner is silent. An owner that answers
-/// applies the deadline itself. An import, restore or fork has none.
+/// applies the deadline itself.
 pub(super) fn wait_for_silent_owner<'a>(
     node: &'a Node,
     (owner, url): (&'a NodeId, &'a str),
     request: &Request,
     deadline: Instant,
 ) -> impl Future<Output = CallError> + use<'a> {
-    let has_deadline = request.method().is_safe() || request.uri().path().ends_with("/query");
+    let has_deadline = has_deadline(request);
     let error = create_deadline_error(request);
     async move {
         if !has_deadline {

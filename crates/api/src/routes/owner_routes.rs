@@ -10,14 +10,18 @@ use axum::response::Response;
 use http_body_util::BodyExt;
 use pindb_cluster::Route;
 use pindb_flow_control::MemoryCharge;
-use pindb_runtime::{CallError, ErrorCode, Runtime};
+use pindb_runtime::{CallError, ErrorCode, Outcome, Runtime};
+use tokio::time::Instant;
 
-use super::deadlines::wait_for_silent_owner;
+use self::replayable_body::ReplayableBody;
+use super::deadlines::{has_deadline, wait_for_silent_owner};
 use super::entities::attach_owner;
 use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
-use crate::call_router::{Forwarding, create_not_owner_error};
+use crate::call_router::{Forwarding, REPLY_GRACE_PERIOD, create_not_owner_error};
 use crate::node::Node;
+
+mod replayable_body;
 
 /// Names the process that a proxied request is for. Another process at the same URL may have the cluster's secret and
 /// tokens, and yet run on a copy of its bucket (C1).
@@ -44,59 +48,92 @@ fn attach_memory(body: Body, memory: MemoryCharge) -> Body {
     Body::new(body.inspect_frame(move |_| _ = memory.get_byte_count()))
 }
 
+fn create_moving_error(target: &EntityTarget) -> ApiError {
+    ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key))
+}
+
+/// Repeats a request that has not reached the entity, until its timeout passes.
 pub(super) async fn forward_to_owner(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let create_moving_error =
-        || ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key));
-    let expected_boot_id = request.headers_mut().remove(BOOT_ID_HEADER);
+    let (mut parts, body) = request.into_parts();
+    let expected_boot_id = parts.headers.remove(BOOT_ID_HEADER);
     let own_boot_id = HeaderValue::from(node.context.instance.boot_id.0);
     let is_proxied = expected_boot_id.is_some();
     if expected_boot_id.is_some_and(|expected| expected != own_boot_id) {
-        return Err(create_moving_error());
+        return Err(create_moving_error(&target));
     }
-    let deadline = node.router.compute_deadline(target.timeout_ms);
-    let route = node.router.wait_for_route(&target.key, deadline).await?;
-    let mut response = match (&route, target.forwarding) {
-        (Route::Remote { .. }, Forwarding::Disabled) => {
+    let body = ReplayableBody::new(body, node.http_config.max_body_mib << 20, node.memory.clone());
+    let (arrival_time, mut deadline) = (Instant::now(), node.router.compute_deadline(target.timeout_ms));
+    let mut route = node.router.wait_for_route(&target.key, deadline).await?;
+    loop {
+        if target.forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. }) {
             return Err(attach_owner(&node, &target.key, create_not_owner_error(&target.key)));
         }
-        (Route::Remote { node_id, url, .. }, Forwarding::Enabled) => {
-            let owner = node.cluster.get_instance(node_id).ok_or_else(create_moving_error)?;
-            node.context
-                .network
-                .accepted_peers()
-                .accept_peer(&owner)
-                .await
-                .map_err(|_| create_moving_error())?;
-            request.headers_mut().insert(BOOT_ID_HEADER, owner.boot_id.0.into());
-            let (router, key, route) = (node.router.clone(), target.key.clone(), route.clone());
-            let replacement = async move { router.wait_until_owner_is_replaced(&key, &route).await };
-            let silence = wait_for_silent_owner(&node, (node_id, url), &request, deadline);
-            let memory = reserve_transfer_memory(&node, &request)?;
-            let response = tokio::select! {
-                response = node.owner_proxy.forward_exchange(url, request, replacement) => response?,
-                error = silence => return Err(error.into()),
-            };
-            match memory {
-                Some(memory) => response.map(|body| attach_memory(body, memory)),
-                None => response,
+        if route != Route::Unknown {
+            let attempt_body = body.begin_attempt().ok_or_else(|| create_moving_error(&target))?;
+            let request = Request::from_parts(parts.clone(), attempt_body);
+            let (start_time, is_limited) = (Instant::now(), has_deadline(&request));
+            if let Some(mut response) = send_request(&node, &target, &route, request, &next, deadline).await?
+            {
+                if !is_proxied {
+                    response.headers_mut().remove(APPLICATION_RESPONSE_HEADER);
+                }
+                return Ok(response);
+            }
+            if !is_limited {
+                deadline += start_time.elapsed();
             }
         }
-        _ => next.run(request).await,
+        route = node.router.refresh_route(&target.key, &route, arrival_time..deadline).await?;
+        let timeout_ms = ((deadline - Instant::now()).as_millis() as u64).max(1);
+        parts.headers.insert("pindb-timeout-ms", timeout_ms.into());
+    }
+}
+
+/// Returns `None` if `request` has had no effect, because `route` does not lead to the owner.
+async fn send_request(
+    node: &Arc<Node>,
+    target: &EntityTarget,
+    route: &Route,
+    mut request: Request,
+    next: &Next,
+    deadline: Instant,
+) -> ApiResult<Option<Response>> {
+    let response = if let Route::Remote { node_id, url, .. } = route {
+        let Some(owner) = node.cluster.get_instance(node_id) else { return Ok(None) };
+        if node.context.network.accepted_peers().accept_peer(&owner).await.is_err() {
+            return Ok(None);
+        }
+        request.headers_mut().insert(BOOT_ID_HEADER, owner.boot_id.0.into());
+        let (cluster, key, route) = (node.cluster.clone(), target.key.clone(), route.clone());
+        let replacement =
+            async move { cluster.wait_until_owner_has_failed(&key, route, REPLY_GRACE_PERIOD).await };
+        let silence = wait_for_silent_owner(node, (node_id, url), &request, deadline);
+        let memory = reserve_transfer_memory(node, &request)?;
+        let response = tokio::select! {
+            result = node.owner_proxy.forward_exchange(url, request, replacement) => match result {
+                Err(error) if error.outcome == Outcome::NotApplied => {
+                    tracing::debug!(entity = %target.key, %error, "cannot reach the owner");
+                    return Ok(None);
+                }
+                result => result?,
+            },
+            error = silence => return Err(error.into()),
+        };
+        match memory {
+            Some(memory) => response.map(|body| attach_memory(body, memory)),
+            None => response,
+        }
+    } else {
+        next.clone().run(request).await
     };
-    if response.status() == StatusCode::MISDIRECTED_REQUEST
-        && !response.headers().contains_key(APPLICATION_RESPONSE_HEADER)
-    {
-        return Err(create_moving_error());
-    }
-    if !is_proxied {
-        response.headers_mut().remove(APPLICATION_RESPONSE_HEADER);
-    }
-    Ok(response)
+    let is_misdirected = response.status() == StatusCode::MISDIRECTED_REQUEST
+        && !response.headers().contains_key(APPLICATION_RESPONSE_HEADER);
+    Ok((!is_misdirected).then_some(response))
 }
 
 /// For a handler behind [`forward_to_owner`].

@@ -186,10 +186,11 @@ async fn close_partition(
     partition: PartitionId,
 ) -> Option<ServedPartition> {
     let served = owned.lock_for_release(partition)?;
+    // The route stays until then, because the running calls may call entities of the same partition.
+    owned.host.close_partition(partition).await.ok()?;
     // Calls on this node now wait for the next route. Other nodes go on forwarding to this one.
     let route = build_route_fact(cluster, partition, served.epoch, None);
     cluster.membership.apply_private_facts(route.into_iter().collect());
-    owned.host.close_partition(partition).await.ok()?;
     served.source.stop();
     Some(served)
 }

@@ -18,6 +18,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>, modules: &ModuleTab
         }
         namespace
     })?;
+    host.define("isPending", |promise: Promise<'js>| promise.state() == PromiseState::Pending)?;
     host.define("isRejected", |promise: Promise<'js>| promise.state() == PromiseState::Rejected)?;
     // SAFETY: this only reads the class of a live value.
     host.define("getClassId", |value: Value<'js>| unsafe { qjs::JS_GetClassID(value.as_raw()) })?;

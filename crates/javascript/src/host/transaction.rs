@@ -48,6 +48,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("endConstructor", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_constructor()))?;
     host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
+    host.define("setBackgroundWork", |ctx: Ctx<'js>, is_running: bool| {
+        use_turn(&ctx, |turn| turn.set_background_work(is_running))
+    })?;
     host.define("retireInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.retire_instance()))?;
     host.define("abort", abort_instance)
 }

@@ -154,3 +154,33 @@ async fn calls_of_new_code_follow_those_of_the_replaced_instance() {
     finish_call(&host, &mut held_calls, sender_call).await;
     assert_eq!(call_method(&host, "receiver", "readLog").await.unwrap(), json!([1, 2]));
 }
+
+#[tokio::test]
+async fn callback_to_a_draining_partition_follows_the_call_that_the_drain_refused() {
+    use pindb_protocol::PartitionHost;
+    let host =
+        start_class("startCallback() { return this.env.Test.getByName('sender').callBack(); } callBack() {}");
+    // The sender is on another host, whose calls the test passes to `host`.
+    let sender_host = start_class(
+        "sendCall() { this.env.Test.getByName('receiver').append(1); }
+         callBack() { return this.env.Test.getByName('receiver').append(2); }",
+    );
+    let (mut outgoing_calls, mut incoming_calls) = (hold_calls(&host), hold_calls(&sender_host));
+    let mut request = create_call_request("Test", "receiver", "startCallback", &json!([]));
+    request.call_depth = 1;
+    let runtime = host.runtime.clone();
+    let call = tokio::spawn(async move { runtime.execute(request).await });
+    let awaited_call = outgoing_calls.recv().await.unwrap();
+    let closing = host.runtime.close_partition(pindb_runtime::testing::TEST_PARTITION);
+
+    call_method(&sender_host, "sender", "sendCall").await.unwrap();
+    let first_call = incoming_calls.recv().await.unwrap();
+    assert_eq!(host.runtime.execute(first_call.0.clone()).await.unwrap_err().code, ErrorCode::NotOwner);
+    deliver_call(&sender_host, awaited_call).await;
+    deliver_call(&host, incoming_calls.recv().await.unwrap()).await;
+    // The router repeats a call after `NotOwner`. Both calls are writes, so their sequences show their order.
+    let first_response = host.runtime.execute(first_call.0).await.unwrap();
+    assert_eq!(first_response.sequence.0, 1);
+    finish_call(&host, &mut incoming_calls, call).await;
+    closing.await.unwrap();
+}

@@ -80,3 +80,44 @@ async fn socket_that_breaks_during_its_handshake_gets_its_close_event() {
         async { while call_method(&host, "a", "readLog").await.unwrap() != json!([1006]) {} };
     tokio::time::timeout(Duration::from_secs(30), wait_for_close).await.unwrap();
 }
+
+#[tokio::test]
+async fn deploy_and_move_wait_for_handlers_whose_events_are_answered() {
+    use pindb_protocol::PartitionHost;
+    for (accept, handler) in [
+        ("this.ctx.acceptWebSocket(server)", "return this.reply(socket)"),
+        ("this.ctx.acceptWebSocket(server)", "this.ctx.waitUntil(this.reply(socket))"),
+        ("server.accept(); server.addEventListener('message', () => this.reply(server))", ""),
+    ] {
+        for is_moved in [false, true] {
+            let members = format!(
+                "fetch() {{
+                   const [client, server] = Object.values(new WebSocketPair());
+                   {accept};
+                   setInterval(() => {{}}, 1e6);
+                   return new Response(null, {{ status: 101, webSocket: client }});
+                 }}
+                 async reply(socket) {{ await scheduler.wait(200); this.append(1); socket.send('done'); }}
+                 webSocketMessage(socket) {{ {handler}; }}"
+            );
+            let (host, application) =
+                (start_durable_object(&members), load_class(&members, &Default::default()));
+            let (input, mut output) = open_socket(&host).await;
+            input.deliver_message(WebSocketMessage::Text(String::new())).await.unwrap();
+            if is_moved {
+                host.runtime.close_partition(pindb_runtime::testing::TEST_PARTITION).await.unwrap();
+            } else {
+                host.runtime.set_application(application);
+                assert_eq!(
+                    call_method(&host, "a", "readLog").await.unwrap(),
+                    json!([1]),
+                    "{accept}: {handler}"
+                );
+            }
+            assert_eq!(
+                output.receive_frame().await,
+                WebSocketFrame::Message(WebSocketMessage::Text("done".into()))
+            );
+        }
+    }
+}

@@ -36,8 +36,8 @@ pub enum RecoveryBlocked {
     )]
     Unreachable { log_id: LogId, unreachable_nodes: Vec<NodeId> },
     #[error(
-        "the relays {} have lost their copies of log {log_id}, so acknowledged writes may be missing; restore one of \
-         their disks, or run `pindb recovery accept-loss {log_id}`",
+        "the relays {} have lost their copies of log {log_id}, or run on files that may have been copied before their \
+         last write, so acknowledged writes may be missing; restore one of their disks, or run `pindb recovery accept-loss {log_id}`",
         join_nodes(lost_nodes)
     )]
     PossibleLoss { log_id: LogId, lost_nodes: Vec<NodeId> },
@@ -82,11 +82,7 @@ pub fn evaluate_seal(
         return Err(RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
     }
     let mut lost_nodes = find_nodes(Some(MemberStatus::Lost));
-    // A copy may lack acknowledged batches. If every member is a copy, the whole cluster was moved or restored.
-    let copied_nodes = find_nodes(Some(MemberStatus::Copied));
-    if copied_nodes.len() < replies.len() {
-        lost_nodes.extend(copied_nodes);
-    }
+    lost_nodes.extend(find_nodes(Some(MemberStatus::Copied)));
     if lost_nodes.len() >= WRITE_QUORUM && !accepts_loss {
         return Err(RecoveryBlocked::PossibleLoss { log_id, lost_nodes });
     }

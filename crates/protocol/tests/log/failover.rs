@@ -306,7 +306,7 @@ fn frequent_stalls_of_200_ms_do_not_delay_a_failover() {
 }
 
 #[test]
-fn a_copied_disk_counts_as_lost_unless_all_disks_are_copies() {
+fn a_copied_disk_counts_as_lost() {
     use MemberStatus::*;
     let manifest = Harness::start(5).manifest;
     for (statuses, is_loss_expected) in [
@@ -314,7 +314,7 @@ fn a_copied_disk_counts_as_lost_unless_all_disks_are_copies() {
         ([Copied, Copied, Copied, Restarted, Running], true),
         ([Lost, Lost, Restarted, Running, Running], false),
         ([Lost, Copied, Restarted, Running, Running], false),
-        ([Copied; 5], false),
+        ([Copied; 5], true),
     ] {
         let replies =
             statuses.map(|status| Some(SealedMember { status, last_index: BatchIndex(1), lease_end: ms(0) }));

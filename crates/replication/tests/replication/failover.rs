@@ -372,7 +372,8 @@ async fn a_recovery_that_needs_every_member_passes_over_an_unreadable_one() {
 async fn an_open_log_without_a_writer_is_listed_before_any_recovery() {
     let (cluster, log, _) = start_writing().await;
     let TestNode { context, archive, .. } = cluster.get_observer();
-    let list_logs = async || list_unrecovered_logs(&context, &archive, vec![log.log_id()]).await.unwrap();
+    let logs = vec![(log.log_id(), cluster.get_node(0).context.instance.node_id.clone())];
+    let list_logs = async || list_unrecovered_logs(&context, &archive, logs.clone()).await.unwrap();
     assert_eq!(list_logs().await, []);
     (0..=5).for_each(|index| cluster.get_node(index).crash());
     let reports = list_logs().await;

@@ -433,7 +433,7 @@ impl EntityState {
                 start_time,
                 _expiry_timer: AbortOnDropHandle::new(slot.enqueue_at(expiry_time, Job::CheckTimeouts)),
                 _schema_memory: schema_memory,
-                _drain_token: slot.partition.unfinished_work.token(),
+                _drain_token: slot.partition.drain.track_work(),
             })));
         }
         Ok(Response { body: SqlStreamResponse { results, is_in_transaction }.encode(), sequence })

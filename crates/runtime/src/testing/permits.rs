@@ -11,7 +11,7 @@ impl Runtime {
         let busy_slots = slots.filter(|slot| slot.state.try_lock().is_none_or(|state| !state.is_idle()));
         [
             ("backlog entries", self.host.handlers.count_requests() as usize),
-            ("drain tokens", partitions.iter().map(|partition| partition.unfinished_work.len()).sum()),
+            ("drain tokens", partitions.iter().map(|partition| partition.drain.count_tokens()).sum()),
             ("busy entities", busy_slots.count()),
         ]
     }

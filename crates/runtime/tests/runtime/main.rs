@@ -4,6 +4,7 @@ mod administration;
 mod alarms;
 mod asynchronous_calls;
 mod fixtures;
+mod handover;
 mod idempotency;
 mod idle_entities;
 mod imported_files;

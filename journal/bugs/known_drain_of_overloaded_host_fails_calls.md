@@ -1,0 +1,8 @@
+# A drain failed short calls while it waited for long ones
+
+- **Found by:** a model that reproduced an entry of the list of known bugs.
+- **Symptom:** Small writes with a timeout of 2 s got `no_owner` while an overloaded host drained.
+- **Cause:** A draining partition started no request until its last call had ended.
+- **Fix:** While calls from before the drain run, it serves the handlers whose mean duration is under 500 ms. It then waits
+  for those requests too, each for up to `host.partition_drain_timeout_ms`, so a move can take twice that long.
+- **Test:** `a_drain_serves_short_calls_while_it_waits_for_a_long_one` in crates/runtime/tests/runtime/handover.rs.
