@@ -357,6 +357,9 @@ impl EntityState {
             for responder in call.responder.into_iter().chain(call.retries) {
                 let error = if is_suspended && error.code != ErrorCode::NotOwner {
                     create_suspension_error(error)
+                } else if error.code == ErrorCode::CallInterrupted && call.is_read_only {
+                    // Its retry can read the new database.
+                    CallError { code: ErrorCode::Unavailable, ..error.clone() }
                 } else if !had_effect {
                     responder.release_claim();
                     error.clone()

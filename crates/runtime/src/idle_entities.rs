@@ -163,12 +163,14 @@ impl EntityState {
         counted_bytes
     }
 
-    /// Whether there is a database that no work needs and whose latest commit the archive has.
+    /// Whether there is a database that no work needs and whose latest commit the archive has. A damaged one does not wait
+    /// for its snapshots, since it takes no writes until it is dropped.
     fn can_drop_database(&self, slot: &Slot) -> bool {
         let Some(stored) = &self.stored else { return false };
         let archived_sequence =
             slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
-        archived_sequence == stored.metadata.sequence && !stored.database.has_snapshots() && self.is_idle()
+        let is_needed_by_snapshot = stored.database.has_snapshots() && !stored.database.is_damaged();
+        archived_sequence == stored.metadata.sequence && !is_needed_by_snapshot && self.is_idle()
     }
 
     /// Drops the database and the instance, if that is possible.
@@ -176,6 +178,7 @@ impl EntityState {
         let Some(stored) = self.stored.as_ref().filter(|_| self.can_drop_database(slot)) else {
             return false;
         };
+        stored.database.fail_snapshots();
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
         (self.instance, self.stored) = (None, None);
         true

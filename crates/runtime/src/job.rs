@@ -121,7 +121,7 @@ impl Job {
         }
     }
 
-    /// Refuses a job that has not started. `error` must not depend on unconfirmed state.
+    /// Refuses a job that has not started, or the continuation of a SQL stream's request. `error` must not depend on unconfirmed state.
     pub fn refuse(self, error: &CallError) {
         let responder = match self {
             Self::Request(request) => Some(request.responder),
@@ -130,7 +130,8 @@ impl Job {
             _ => None,
         };
         if let Some(responder) = responder {
-            responder.send(Err(error.clone()));
+            let error = if responder.is_claimed() { error.clone().into_unknown() } else { error.clone() };
+            responder.send(Err(error));
         }
     }
 }

@@ -98,6 +98,10 @@ impl Responder {
         self.state.effect.load(Ordering::Acquire) == ABANDONED
     }
 
+    pub fn is_claimed(&self) -> bool {
+        self.state.effect.load(Ordering::Acquire) == CLAIMED
+    }
+
     pub fn get_abandonment_flag(&self) -> AbandonmentFlag {
         AbandonmentFlag(self.state.clone())
     }

@@ -284,7 +284,7 @@ impl EntityState {
                     sql::run_batch(store, responder, &body, read_only, idempotency_key)
                 });
             }
-            Operation::SqlStream(request) => self.handle_sql_stream(slot, &request, responder),
+            Operation::SqlStream(request) => self.handle_sql_stream(slot, request, responder),
             Operation::Inspect => self.handle_inspect(slot, responder),
             Operation::Migrate => self.handle_migrate(slot, responder),
             Operation::Delete => self.handle_delete(slot, responder),

@@ -7,6 +7,7 @@ mod json;
 mod migration_script;
 mod statement;
 mod stream;
+mod stream_runner;
 mod stream_types;
 mod transaction_control;
 

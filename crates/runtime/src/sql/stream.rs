@@ -1,31 +1,29 @@
-//! Execution of SQL streams, and the transactions that stay open between their requests.
+//! The requests of SQL streams, and the transactions that stay open between them.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_flow_control::MemoryCharge;
-use pindb_storage::{Session, SqlPermissions, split_first_statement};
-use rusqlite::types::ValueRef;
-use rusqlite::{Statement, ffi};
+use pindb_protocol::Sequence;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use super::SqlStatement;
 use super::checkpoint::Checkpoint;
-use super::statement::{create_sql_error, has_only_pragma_assignments};
+use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
-use super::{SqlStatement, SqlValue};
 use crate::application::Class;
 use crate::gate::Output;
-use crate::job::Job;
+use crate::job::{Action, Job};
 use crate::memory::ResponseMemory;
-use crate::responder::{CallResult, Responder};
+use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
 use crate::store::{DetachedStore, Store};
-use crate::{CallError, ErrorCode, Interrupt, Response, count_json_string_bytes, migrations};
+use crate::{CallError, ErrorCode, Interrupt, Response, migrations};
 
 /// A transaction that waits for its stream's next request.
 pub(crate) struct OpenTransaction {
@@ -41,296 +39,85 @@ pub(crate) struct OpenTransaction {
     _schema_memory: MemoryCharge,
 }
 
-struct StreamRunner<'a, 'size> {
-    store: Store<'a>,
-    responder: &'a Responder,
-    read_only: bool,
-    transaction: DeclaredTransaction,
-    /// When `transaction` was opened.
-    start_time: Instant,
-    results: Vec<Option<Result<StepOutput, StepError>>>,
-    response_size: &'size RefCell<ResponseSize<'a>>,
-}
-
-/// The size of a response so far.
-struct ResponseSize<'a> {
-    memory: ResponseMemory<'a>,
-    byte_count: usize,
-}
-
-impl ResponseSize<'_> {
-    fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), CallError> {
-        self.byte_count += byte_count;
-        self.memory.reserve_total(self.byte_count)
-    }
-
-    /// A text counts with the escapes that it has in JSON.
-    fn copy_value(&mut self, value: ValueRef<'_>) -> Result<SqlValue, CallError> {
-        let content_bytes = match value {
-            ValueRef::Text(text) => count_json_string_bytes(text),
-            value => value.as_bytes().map_or(0, <[u8]>::len),
-        };
-        self.reserve_bytes(size_of::<SqlValue>() + content_bytes).map(|()| value.into())
-    }
-}
-
-fn describe_statement(
-    prepared: &Statement<'_>,
-    size: &mut ResponseSize<'_>,
-) -> Result<StepOutput, CallError> {
-    let count_column_bytes = |column: rusqlite::Column<'_>| {
-        size_of::<SqlColumn>() + column.name().len() + column.decl_type().map_or(0, str::len)
-    };
-    size.reserve_bytes(prepared.columns().map(count_column_bytes).sum())?;
-    let columns = prepared.columns().map(|column| SqlColumn {
-        name: column.name().into(),
-        declared_type: column.decl_type().map(String::from),
-    });
-    Ok(StepOutput {
-        columns: columns.collect(),
-        is_read_only: prepared.readonly(),
-        is_explain: prepared.is_explain() != 0,
-        ..Default::default()
-    })
-}
-
-fn has_multiple_statements(sql: &str) -> bool {
-    split_first_statement(sql).is_some_and(|(_, tail)| split_first_statement(tail).is_some())
-}
-
-/// Whether the error can come from `OR FAIL` or `RAISE(FAIL)`, after which SQLite commits the statement's earlier
-/// changes. With any other conflict resolution, SQLite has already undone them.
-fn can_keep_changes(failure: &StepError) -> bool {
-    failure.sqlite_code.is_some_and(|code| {
-        code & 0xff == ffi::SQLITE_CONSTRAINT
-            && !matches!(code, ffi::SQLITE_CONSTRAINT_DATATYPE | ffi::SQLITE_CONSTRAINT_FOREIGNKEY)
-    })
-}
-
-/// Whether `command` runs no SQL other than pragma assignments.
-fn sets_only_pragmas(command: &SqlCommand) -> bool {
-    match command {
+/// Whether the first of `steps` that runs SQL ends the transaction without a commit.
+fn starts_with_rollback(steps: &[SqlStep]) -> bool {
+    let check_command = |step: &SqlStep| match &step.command {
         SqlCommand::Execute { statement: SqlStatement { sql, .. }, .. } | SqlCommand::ExecuteScript(sql) => {
-            has_only_pragma_assignments(sql)
+            Some(parse_transaction_control(sql) == Some(TransactionControl::RollBack))
         }
-        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => true,
-    }
+        SqlCommand::Close => Some(true),
+        SqlCommand::Describe(_) | SqlCommand::GetAutocommit => None,
+    };
+    steps.iter().find_map(check_command) == Some(true)
 }
 
-impl StreamRunner<'_, '_> {
-    /// Fails the last statement of a stream that consists of `steps`, if it only turns foreign keys off. The client means
-    /// the setting for its next streams, in which a table rebuild would then delete child rows.
-    fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) {
-        let is_statement = |step: &SqlStep| {
-            matches!(step.command, SqlCommand::Execute { .. } | SqlCommand::ExecuteScript(_))
-        };
-        if !self.store.session.enforces_foreign_keys()
-            && steps.last().is_some_and(|step| step.command == SqlCommand::Close)
-            && steps.iter().all(|step| sets_only_pragmas(&step.command))
-            && let Some(result) =
-                steps.iter().rposition(is_statement).and_then(|index| self.results.get_mut(index))
-        {
-            let message = "PRAGMA foreign_keys = OFF lasts only for its stream; send it together with the statements \
-                that need it (with drizzle-kit, use the dialect turso)";
-            *result = Some(Err(create_sql_error(message).into()));
-        }
-    }
+/// The state of a request that has ended one transaction, and waits for other jobs before it opens the next.
+struct Continuation {
+    /// Has the baton's request count, and the current connection state.
+    checkpoint: Option<Checkpoint>,
+    results: Vec<Option<Result<StepOutput, StepError>>>,
+    script_offset: usize,
+    response_bytes: usize,
+    has_committed: bool,
+    _results_memory: MemoryCharge,
+}
 
-    fn evaluate_condition(&self, condition: &StepCondition) -> bool {
-        match condition {
-            StepCondition::Succeeded(index) => matches!(self.results.get(*index), Some(Some(Ok(_)))),
-            StepCondition::Failed(index) => matches!(self.results.get(*index), Some(Some(Err(_)))),
-            StepCondition::IsAutocommit => !self.transaction.is_open(),
-            StepCondition::Not(condition) => !self.evaluate_condition(condition),
-            StepCondition::All(conditions) => {
-                conditions.iter().all(|condition| self.evaluate_condition(condition))
-            }
-            StepCondition::Any(conditions) => {
-                conditions.iter().any(|condition| self.evaluate_condition(condition))
-            }
-        }
-    }
+enum StreamProgress {
+    Finished(Response),
+    Suspended(Continuation),
+}
 
-    /// A SQL error fails only its step. Any other error fails the request.
-    fn run_step(&mut self, step: &SqlStep) -> Result<(), CallError> {
-        if self.store.interrupt.should_stop() {
-            return Err(self.store.abort(CallError::deadline_exceeded()));
+/// Returns the checkpoint of `request`, if no earlier copy of the request can have had an effect.
+fn check_baton(
+    slot: &Slot,
+    request: &SqlStreamRequest,
+    sequence: Sequence,
+) -> Result<Option<Checkpoint>, CallError> {
+    let Some(checkpoint) = Checkpoint::from_request(request)? else { return Ok(None) };
+    match slot.get_host().sql_streams.check_request(slot, request.stream_id, &checkpoint, sequence) {
+        Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {
+            let message = "the stream has expired, and its transaction has ended; if an earlier request with \
+                           this baton had a COMMIT, it may have committed";
+            Err(CallError::unknown(ErrorCode::StreamExpired, message))
         }
-        let initial_sequence = self.store.get_sequence();
-        let is_enabled = step.condition.as_ref().is_none_or(|condition| self.evaluate_condition(condition));
-        let result = match is_enabled.then(|| self.run_command(&step.command)) {
-            Some(Ok(output)) => Some(Ok(StepOutput { is_autocommit: !self.transaction.is_open(), ..output })),
-            Some(Err(StepError { error, .. }))
-                if !matches!(error.code, ErrorCode::SqlError | ErrorCode::Forbidden) =>
-            {
-                return Err(error);
-            }
-            // A script commits its earlier statements, and `OR FAIL` a statement's earlier rows.
-            Some(Err(failure)) if self.store.get_sequence() != initial_sequence => {
-                Some(Err(StepError { error: failure.error.into_unknown(), ..failure }))
-            }
-            result => result,
-        };
-        if let Some(Err(failure)) = &result {
-            let reservation = self.response_size.borrow_mut().reserve_bytes(failure.error.message.len());
-            reservation.map_err(|error| self.store.abort(error))?;
-        }
-        self.results.push(result);
-        Ok(())
-    }
-
-    fn run_command(&mut self, command: &SqlCommand) -> Result<StepOutput, StepError> {
-        match command {
-            SqlCommand::Execute { statement, returns_rows } => {
-                match parse_transaction_control(&statement.sql) {
-                    Some(_) if has_multiple_statements(&statement.sql) => {
-                        return Err(rusqlite::Error::MultipleStatement.into());
-                    }
-                    Some(control) => self.control_transaction(control, &statement.sql)?,
-                    None => return self.execute_statement(statement, *returns_rows),
-                }
-            }
-            SqlCommand::ExecuteScript(sql) => self.execute_script(sql)?,
-            SqlCommand::Describe(sql) if parse_transaction_control(sql).is_none() => {
-                let size = self.response_size;
-                return self.run_in_transaction(|session, _| {
-                    let (prepared, size) = (session.prepare(sql)?, &mut *size.borrow_mut());
-                    size.reserve_bytes(prepared.parameter_count() * size_of::<Option<String>>())?;
-                    let names = (1..=prepared.parameter_count())
-                        .map(|index| prepared.parameter_name(index).map(String::from));
-                    Ok(StepOutput {
-                        parameter_names: names.collect(),
-                        ..describe_statement(&prepared, size)?
-                    })
-                });
-            }
-            SqlCommand::Close => self.roll_back(),
-            SqlCommand::Describe(_) | SqlCommand::GetAutocommit => {}
-        }
-        Ok(StepOutput::default())
-    }
-
-    fn roll_back(&mut self) {
-        self.store.roll_back();
-        self.transaction = DeclaredTransaction::default();
-    }
-
-    fn control_transaction(&mut self, control: TransactionControl, sql: &str) -> Result<(), StepError> {
-        if self.transaction.is_open() && control == TransactionControl::RollBack {
-            self.roll_back();
-            return Ok(());
-        }
-        if self.transaction.is_aborted {
-            self.transaction.end_aborted(&control)?;
-        }
-        if !self.transaction.is_open() {
-            self.start_time = Instant::now();
-        }
-        let result = self
-            .run_in_transaction(|session, transaction| transaction.execute_control(session, control, sql));
-        // SQLite also resets `defer_foreign_keys` when such a statement fails for lack of a transaction.
-        self.store.session.set_declared_transaction(self.transaction.is_open());
-        result
-    }
-
-    /// Runs `action`, and then commits unless a declared transaction is open.
-    fn run_in_transaction<T>(
-        &mut self,
-        action: impl FnOnce(&Session, &mut DeclaredTransaction) -> Result<T, StepError>,
-    ) -> Result<T, StepError> {
-        self.transaction.check_not_aborted()?;
-        let can_write = !self.read_only && !self.transaction.is_read_only();
-        let session = self.store.begin()?;
-        session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
-        let mut result = action(session, &mut self.transaction);
-        session.set_permissions(SqlPermissions::default());
-        let is_autocommit = !self.transaction.is_open();
-        if is_autocommit
-            && result.as_ref().err().is_none_or(can_keep_changes)
-            && let Err(error) = session.check_deferred_constraints()
-        {
-            session.discard_change_count();
-            result = Err(error.into());
-        }
-        // `defer_foreign_keys` ends with a transaction, but SQLite starts none for a statement such as a pragma.
-        let is_without_transaction =
-            is_autocommit && !session.has_accessed_database() && session.get_failure().is_none();
-        let kept_state = is_without_transaction.then(|| session.get_connection_state());
-        let result = match result {
-            Err(failure)
-                if self.store.get_failure().is_some() || (is_autocommit && !can_keep_changes(&failure)) =>
-            {
-                // SQLite would return to autocommit, in which the transaction's later statements commit by themselves.
-                self.transaction.is_aborted = !is_autocommit;
-                Err(StepError { error: self.store.abort(failure.error), ..failure })
-            }
-            result if is_autocommit => {
-                self.store.commit(|| self.responder.claim())?;
-                result
-            }
-            result => result,
-        };
-        if let Some(state) = kept_state {
-            self.store.session.set_connection_state(state);
-        }
-        result
-    }
-
-    fn execute_statement(
-        &mut self,
-        statement: &SqlStatement,
-        returns_rows: bool,
-    ) -> Result<StepOutput, StepError> {
-        let (size, initial_bytes) = (self.response_size, self.response_size.borrow().byte_count);
-        let result = self.run_in_transaction(|session, _| {
-            let size = &mut *size.borrow_mut();
-            let (mut prepared, mut rows) = (session.prepare(&statement.sql)?, Vec::new());
-            let changed_row_count = statement.execute::<StepError>(session, &mut prepared, |row| {
-                if returns_rows {
-                    let column_count = row.as_ref().column_count();
-                    let mut values = Vec::with_capacity(column_count);
-                    for index in 0..column_count {
-                        values.push(size.copy_value(row.get_ref(index)?)?);
-                    }
-                    rows.push(values);
-                }
-                Ok(())
-            })?;
-            let last_insert_rowid = (!prepared.readonly()).then(|| session.get_last_insert_rowid());
-            Ok(StepOutput {
-                rows,
-                changed_row_count,
-                last_insert_rowid,
-                ..describe_statement(&prepared, size)?
-            })
-        });
-        result.inspect_err(|_| size.borrow_mut().byte_count = initial_bytes)
-    }
-
-    fn execute_script(&mut self, mut script: &str) -> Result<(), StepError> {
-        while let Some((sql, tail)) = split_first_statement(script) {
-            match parse_transaction_control(sql) {
-                Some(control) => self.control_transaction(control, sql)?,
-                None => self.run_in_transaction(|session, _| {
-                    SqlStatement::default()
-                        .execute(session, &mut *session.prepare(sql)?, |_| Ok(()))
-                        .map(drop)
-                })?,
-            }
-            script = tail;
-        }
-        Ok(())
+        result => result.map(|()| Some(checkpoint)),
     }
 }
 
 impl EntityState {
-    pub fn handle_sql_stream(&mut self, slot: &Arc<Slot>, request: &SqlStreamRequest, responder: Responder) {
+    pub fn handle_sql_stream(
+        &mut self,
+        slot: &Arc<Slot>,
+        request: Arc<SqlStreamRequest>,
+        responder: Responder,
+    ) {
+        self.continue_sql_stream(slot, request, responder, None);
+    }
+
+    fn continue_sql_stream(
+        &mut self,
+        slot: &Arc<Slot>,
+        request: Arc<SqlStreamRequest>,
+        responder: Responder,
+        continuation: Option<Continuation>,
+    ) {
+        let had_committed = continuation.as_ref().is_some_and(|continuation| continuation.has_committed);
         let mut has_committed = false;
-        let mut result = self.run_sql_stream(slot, request, &responder, &mut has_committed);
+        let progress = self.run_sql_stream(slot, &request, &responder, continuation, &mut has_committed);
         if has_committed {
             self.invalidate_instance();
-            result = result.map_err(CallError::into_unknown);
         }
+        let result = match progress {
+            Ok(StreamProgress::Finished(response)) => Ok(response),
+            Ok(StreamProgress::Suspended(continuation)) => {
+                let action: Action = Box::new(move |state, slot, responder| {
+                    state.continue_sql_stream(slot, request, responder, Some(continuation));
+                });
+                return self.deferred_jobs.push_back(Job::Action(action, responder));
+            }
+            Err(error) if had_committed || has_committed => Err(error.into_unknown()),
+            Err(error) => Err(error),
+        };
         slot.send_output(
             self.get_stored().metadata.sequence,
             has_committed,
@@ -343,32 +130,31 @@ impl EntityState {
         slot: &Arc<Slot>,
         request: &SqlStreamRequest,
         responder: &Responder,
+        continuation: Option<Continuation>,
         has_committed: &mut bool,
-    ) -> CallResult {
-        let (streams, checkpoint) = (&slot.get_host().sql_streams, Checkpoint::from_request(request)?);
-        if let Some(checkpoint) = &checkpoint {
-            match streams.check_request(
-                slot,
-                request.stream_id,
-                checkpoint,
-                self.get_stored().metadata.sequence,
-            ) {
-                Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {
-                    let message = "the stream has expired, and its transaction has ended; if an earlier request with \
-                                   this baton had a COMMIT, it may have committed";
-                    return Err(CallError::unknown(ErrorCode::StreamExpired, message));
-                }
-                result => result?,
+    ) -> Result<StreamProgress, CallError> {
+        let is_in_transaction = request.is_in_transaction && continuation.is_none();
+        let (checkpoint, results, script_offset, byte_count) = match continuation {
+            Some(Continuation { checkpoint, results, script_offset, response_bytes, .. }) => {
+                (checkpoint, results, script_offset, response_bytes)
             }
-        }
+            None => (check_baton(slot, request, self.get_stored().metadata.sequence)?, Vec::new(), 0, 0),
+        };
         let (has_checkpoint, checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
-        if request.is_in_transaction && self.exclusive_work.is_none() {
+        // A client keeps its baton after an error, so only a successful ROLLBACK lets it use the stream again.
+        let is_transaction_lost = is_in_transaction && self.exclusive_work.is_none();
+        if is_transaction_lost && !starts_with_rollback(&request.steps) {
             let message =
                 "the transaction was rolled back, because it timed out or the entity changed its owner";
             return Err(CallError::not_applied(ErrorCode::TransactionClosed, message));
         }
-        let (class, suspended, transaction, start_time) = match self.exclusive_work.take() {
-            Some(ExclusiveWork::SqlTransaction(open)) if request.is_in_transaction => {
+        let is_closing = request.steps.last().is_some_and(|step| step.command == SqlCommand::Close);
+        let has_waiting_jobs = is_in_transaction
+            && !is_closing
+            && !self.deferred_jobs.is_empty()
+            && !slot.partition.drain.is_started();
+        let (class, suspended, mut transaction, start_time) = match self.exclusive_work.take() {
+            Some(ExclusiveWork::SqlTransaction(open)) if is_in_transaction => {
                 (open.class, open.suspended, open.transaction, open.start_time)
             }
             unknown_transaction => {
@@ -384,34 +170,55 @@ impl EntityState {
         if !transaction.is_open() {
             store.session.set_connection_state(checkpoint.connection_state);
         }
+        if is_transaction_lost {
+            transaction.track_control(TransactionControl::Begin { read_only: false })?;
+            transaction.is_aborted = true;
+        }
         let initial_sequence = store.get_sequence();
         let response_size =
-            RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count: 0 });
+            RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count });
         let mut runner = StreamRunner {
             store,
             responder,
             read_only: request.read_only,
             transaction,
             start_time,
-            results: Vec::new(),
+            results,
             response_size: &response_size,
+            has_waiting_jobs,
+            is_suspended: false,
+            script_offset,
         };
-        let result = request.steps.iter().try_for_each(|step| runner.run_step(step));
+        let result = request.steps[runner.results.len()..]
+            .iter()
+            .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
         let is_first_request = has_checkpoint && checkpoint.request_count == 0;
         if is_first_request && runner.store.get_sequence() == initial_sequence {
             runner.refuse_unused_foreign_key_pragma(&request.steps);
         }
-        let StreamRunner { store, transaction, start_time, mut results, .. } = runner;
+        let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
+            runner;
         let sequence = store.get_sequence();
         *has_committed = sequence != initial_sequence;
         let request_count = checkpoint.request_count.wrapping_add(1);
         // A stream that closes in its first request never has a baton.
-        let has_baton =
-            request_count > 1 || request.steps.last().is_some_and(|step| step.command != SqlCommand::Close);
+        let has_baton = request_count > 1 || !is_closing;
         if has_checkpoint && has_baton && (result.is_ok() || *has_committed) {
-            streams.record_request(slot, request.stream_id, request_count);
+            slot.get_host().sql_streams.record_request(slot, request.stream_id, request_count);
         }
         result?;
+        if is_suspended {
+            let connection_state = store.session.get_connection_state();
+            let response_bytes = response_size.borrow().byte_count;
+            return Ok(StreamProgress::Suspended(Continuation {
+                checkpoint: has_checkpoint.then_some(Checkpoint { connection_state, ..checkpoint }),
+                results,
+                script_offset,
+                response_bytes,
+                has_committed: *has_committed,
+                _results_memory: slot.get_host().memory.charge_bytes(response_bytes),
+            }));
+        }
         if has_checkpoint {
             let connection_state = store.session.get_connection_state();
             results[0] = Some(Ok(Checkpoint { request_count, sequence, connection_state }.to_step_output()));
@@ -436,6 +243,7 @@ impl EntityState {
                 _drain_token: slot.partition.drain.track_work(),
             })));
         }
-        Ok(Response { body: SqlStreamResponse { results, is_in_transaction }.encode(), sequence })
+        let body = SqlStreamResponse { results, is_in_transaction }.encode();
+        Ok(StreamProgress::Finished(Response { body, sequence }))
     }
 }

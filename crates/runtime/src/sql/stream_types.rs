@@ -15,7 +15,7 @@ const FORMAT_VERSION: u8 = 1;
 pub struct SqlStreamRequest {
     /// Random, and the same for all requests of one stream.
     pub stream_id: u128,
-    /// The previous response's value. If that transaction no longer exists, no step runs.
+    /// The previous response's value. If that transaction no longer exists, the steps run only if they start with a rollback.
     pub is_in_transaction: bool,
     pub read_only: bool,
     pub steps: Vec<SqlStep>,

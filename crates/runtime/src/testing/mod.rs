@@ -42,7 +42,7 @@ pub struct TestHost {
     pub memory: Arc<MemoryBudget>,
     epoch: Epoch,
     start_log: fn() -> Arc<MemoryLog>,
-    _cache_directory: TempDir,
+    pub cache_directory: TempDir,
 }
 
 pub fn create_call_request(class: &str, name: &str, method: &str, arguments: &Value) -> Request {
@@ -98,16 +98,8 @@ impl TestHost {
         runtime.set_application(application);
         runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
         let (log, source) = (start_log(), Arc::default());
-        let mut host = Self {
-            runtime,
-            log,
-            source,
-            environment,
-            memory,
-            epoch: Epoch(0),
-            start_log,
-            _cache_directory: cache_directory,
-        };
+        let mut host =
+            Self { runtime, log, source, environment, memory, epoch: Epoch(0), start_log, cache_directory };
         host.open_partition();
         host
     }

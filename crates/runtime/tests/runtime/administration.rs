@@ -474,3 +474,44 @@ async fn an_export_survives_a_move_unless_the_entity_changes_afterwards() {
         assert_eq!(result, if is_deleted { Err(ErrorCode::Unavailable) } else { Ok(()) });
     }
 }
+
+#[tokio::test]
+async fn a_read_only_call_can_be_retried_after_its_entity_was_deleted() {
+    let host = start_host();
+    host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
+    let mut read = create_script(json!([["sleep", 60_000]]));
+    let Operation::Call { method, arguments } = read.operation else { unreachable!() };
+    read.operation = Operation::ReadOnlyCall { method, arguments, order: None };
+    let deletion = Request::new(read.key.clone(), Operation::Delete);
+    let (result, _) = tokio::join!(biased; host.runtime.execute(read), async {
+        host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
+        host.runtime.execute(deletion).await.unwrap()
+    });
+    assert_refused(result, ErrorCode::Unavailable);
+}
+
+/// The spill files have no names, so they are opened through their descriptors.
+fn truncate_spill_files(host: &TestHost) {
+    let directory = host.cache_directory.path().canonicalize().unwrap();
+    for descriptor in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if descriptor.path().read_link().is_ok_and(|target| target.parent() == Some(&directory)) {
+            std::fs::File::create(descriptor.path()).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_export_does_not_delay_the_restore_of_a_damaged_database() {
+    let host = start_host_with(HostConfig { cache_mib: 16, spill_mib: 256, ..Default::default() });
+    for index in 0..4 {
+        let sql = format!("CREATE TABLE large{index} AS SELECT randomblob(8000000) AS data");
+        host.run_sql("Counter", "a", &sql).await.unwrap();
+    }
+    let export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
+    truncate_spill_files(&host);
+    assert!(host.run_sql("Counter", "a", "PRAGMA integrity_check").await.is_err());
+    assert_refused(call_counter(&host, "add", json!([1])).await, ErrorCode::Unavailable);
+    host.archive_log();
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+    assert_eq!(export.chunks.try_collect::<Vec<_>>().await.unwrap_err().code, ErrorCode::Unavailable);
+}

@@ -110,3 +110,38 @@ async fn a_committed_transaction_is_not_reported_as_rolled_back() {
     host.fail_over();
     assert_error(run_steps(&host, true, commit).await, ErrorCode::StreamExpired, Outcome::Unknown);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_call_runs_between_the_transactions_of_one_request() {
+    let statements = ["COMMIT", "BEGIN", "UPDATE counter SET value = value * 2"];
+    let script = SqlStep { condition: None, command: SqlCommand::ExecuteScript(statements.join("; ")) };
+    for mut steps in [statements.map(|sql| create_step(sql, None)).to_vec(), vec![script]] {
+        let host = start_simulated_host(HostConfig::default());
+        begin_update(&host).await;
+        let call = spawn_request(&host, create_call("add", json!([1])));
+        run_until_idle().await;
+        steps.push(create_step("SELECT value FROM counter", Some(StepCondition::Succeeded(0))));
+        let mut response = run_steps(&host, true, steps.clone()).await.unwrap();
+        assert!(response.is_in_transaction && response.results.len() == steps.len());
+        assert_eq!(response.results.pop().unwrap().unwrap().unwrap().rows, [[SqlValue::Integer(22)]]);
+        assert_eq!(call.await.unwrap().unwrap().body, "11");
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_makes_a_stream_usable_after_its_transaction_has_timed_out() {
+    let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 20, ..Default::default() });
+    begin_update(&host).await;
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+    assert_refused(
+        run_steps(&host, true, vec![create_step("COMMIT", None)]).await,
+        ErrorCode::TransactionClosed,
+    );
+    let steps =
+        vec![create_step("ROLLBACK", None), create_step("UPDATE counter SET value = value + 1", None)];
+    let response = run_steps(&host, true, steps).await.unwrap();
+    assert!(
+        !response.is_in_transaction && response.results.iter().all(|result| matches!(result, Some(Ok(_))))
+    );
+    assert_eq!(get_value(&host, "Counter", "a").await, 2);
+}
