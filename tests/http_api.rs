@@ -256,3 +256,20 @@ async fn an_isolated_node_without_partitions_is_not_ready_and_closes_its_connect
     cluster.set_node_faults("node-2", json!({})).await;
     cluster.wait_until_ready("node-2").await;
 }
+
+#[tokio::test]
+async fn a_path_that_a_proxy_has_decoded_is_refused() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let (victim, client) = (cluster.get_entity("Notebook", "victim"), &cluster.client);
+    victim.call::<u64>("addNote", ["kept"]).await.unwrap();
+    let path = format_entity_path("Notebook", "x/../victim").unwrap();
+    for (method, suffix) in [(Method::POST, "/call/addNote"), (Method::DELETE, "")] {
+        let request = client.build_request(method, &format!("{path}{suffix}")).json(&["added"]);
+        assert_eq!(send_request(request.try_clone().unwrap()).await.0, 200);
+        let (http, request) = request.build_split();
+        let mut request = request.unwrap();
+        request.url_mut().set_path(&format!("/v1/entities/Notebook/victim{suffix}"));
+        assert_eq!(http.execute(request).await.unwrap().status(), 400);
+    }
+    assert_eq!(victim.read::<u64>("countNotes", ()).await.unwrap(), 1);
+}

@@ -3,12 +3,15 @@
 import asyncio
 import json
 import math
+import multiprocessing
+import os
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -183,3 +186,43 @@ def test_no_probe_precedes_a_copy_to_the_only_url() -> None:
     with start_node(Reply(stalls=True), Reply()) as node:
         assert node.entity.call("hold") == 7
     assert node.get_paths.count("/healthz") == 1
+
+
+def test_a_child_with_an_ancestors_process_id_starts_its_own_thread(monkeypatch: pytest.MonkeyPatch) -> None:
+    process_id = os.getpid()
+
+    def call_with_reused_id() -> None:
+        monkeypatch.setattr(os, "getpid", lambda: process_id)
+        assert node.entity.call("hold") == 7
+
+    with start_node(Reply()) as node:
+        node.entity.call("hold")
+        child = multiprocessing.get_context("fork").Process(target=call_with_reused_id, daemon=True)
+        child.start()
+        child.join(timeout=30)
+    assert child.exitcode == 0
+
+
+def test_an_exception_at_the_start_of_a_delivery_reaches_its_caller(monkeypatch: pytest.MonkeyPatch) -> None:
+    timeout_seconds: Any = Decimal(30)
+    with start_node(Reply()) as node:
+        with monkeypatch.context() as patch:
+            patch.setattr("pindb._delivery._MAX_TIMEOUT_SECONDS", None)
+            with pytest.raises(TypeError):
+                node.entity.call("hold")
+        options = RequestOptions(timeout_seconds=timeout_seconds)
+        assert node.entity.call_with_options("hold", [], options).result == 7
+
+
+def test_a_call_fails_if_the_event_loop_cannot_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(asyncio.BaseEventLoop, "is_running", lambda _: threading.current_thread().daemon)
+    monkeypatch.setattr(asyncio.SelectorEventLoop, "close", lambda _: None)
+    with start_node(Reply()) as node, pytest.raises(RuntimeError, match="cannot run the client's event loop"):
+        node.entity.call("hold")
+
+
+def test_a_path_with_an_encoded_slash_is_announced() -> None:
+    with start_node(Reply()) as node, Client(node.url, "token") as client:
+        node.entity.call("hold")
+        client.get_entity("Flight", "a%2Fb").call("hold")
+    assert [request.headers.get("pindb-encoded-slash") for request in node.requests] == ["true", None]

@@ -71,7 +71,7 @@ pub struct RequestOptions {
     pub idempotency: Idempotency,
     /// Overrides [`ClientConfig::timeout`].
     pub timeout: Option<Duration>,
-    /// Confirms a read with the relays instead of the owner's lease.
+    /// Confirms a read with the relays, as by default, even if `host.quorum_reads` is off.
     pub is_quorum_read: bool,
 }
 
@@ -134,7 +134,8 @@ impl Client {
         let routes = self.shared.routes.read();
         let probed_node = routes.probed_node.clone().filter(|node| node.is_usable());
         let node = probed_node.unwrap_or_else(|| routes.select_configured_node());
-        self.shared.network.http.request(method, format_url(&node.url, path))
+        let headers = crate::request::create_path_header(path).into_iter().collect();
+        self.shared.network.http.request(method, format_url(&node.url, path)).headers(headers)
     }
 
     /// Sends `request` once, without a deadline, and converts an error status into an [`Error`].

@@ -17,6 +17,7 @@ const TIMEOUT_HEADER: HeaderName = HeaderName::from_static("pindb-timeout-ms");
 const READ_ONLY_HEADER: HeaderName = HeaderName::from_static("pindb-read-only");
 const OUTCOME_HEADER: HeaderName = HeaderName::from_static("pindb-outcome");
 const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
+const ENCODED_SLASH_HEADER: HeaderName = HeaderName::from_static("pindb-encoded-slash");
 /// The server's deadline is earlier by at most this, so that its error, with an exact outcome, arrives in time.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(250);
 /// The timeout header keeps this many significant bits, so that its value repeats and HPACK encodes it in one byte.
@@ -42,6 +43,12 @@ fn compute_timeout_ms(remaining_time: Duration) -> u64 {
         (remaining_time - MAX_RESPONSE_MARGIN.min(remaining_time / 10)).as_millis().max(1) as u64;
     let shift = (timeout_ms.ilog2() + 1).saturating_sub(TIMEOUT_PRECISION_BITS);
     timeout_ms >> shift << shift
+}
+
+/// The header with which the server detects that a proxy has decoded `path`, which can then name another entity.
+pub(crate) fn create_path_header(path: &str) -> Option<(HeaderName, HeaderValue)> {
+    let has_encoded_slash = path.split('?').next()?.contains("%2F");
+    has_encoded_slash.then_some((ENCODED_SLASH_HEADER, const { HeaderValue::from_static("true") }))
 }
 
 fn encode_idempotency_key(key: String) -> Result<HeaderValue, Error> {
@@ -95,6 +102,7 @@ impl Request {
         if self.is_quorum_read {
             headers.insert(READ_HEADER, const { HeaderValue::from_static("quorum") });
         }
+        headers.extend(create_path_header(self.path.path()));
         if !self.body.is_empty() {
             headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
             headers.insert(CONTENT_LENGTH, self.body.len().into());

@@ -22,7 +22,7 @@ export interface RequestOptions {
   idempotencyKey?: string;
   /** Makes the server refuse any effect. The request then needs no key, and so causes no commit. */
   isReadOnly?: boolean;
-  /** Confirms a read with the relays instead of the owner's lease. */
+  /** Confirms a read with the relays, as by default, even if `host.quorum_reads` is off. */
   isQuorumRead?: boolean;
   timeoutMs?: number;
 }

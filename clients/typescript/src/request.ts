@@ -69,10 +69,12 @@ export class RequestFactory {
     if (isReadOnly) headers = [...headers, ["pindb-read-only", "true"]];
     else if (options.idempotencyKey == null) headers = [...headers, ["pindb-outcome", "request"]];
     if (isQuorumRead) headers = [...headers, ["pindb-read", "quorum"]];
+    const path = `${target.path}/${suffix}`;
+    if (path.includes("%2F")) headers = [...headers, ["pindb-encoded-slash", "true"]];
     const startTime = performance.now();
     return {
       target,
-      path: `${target.path}/${suffix}`,
+      path,
       headers,
       idempotencyKey,
       hasCallerKey: options.idempotencyKey != null && !isReadOnly,

@@ -64,6 +64,7 @@ test("every attempt of a call has the same key", async (context) => {
   );
   assert.equal(keys[5], undefined);
   assert.equal(requests[0].url, "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
+  assert.equal(requests[0].headers["pindb-encoded-slash"], "true");
 });
 
 test("the outcome covers all attempts", async (context) => {

@@ -49,6 +49,7 @@ async function sendRequest(path, signal, headers = {}, body = undefined) {
     cache: "no-store",
     body,
   });
+  if (path.split("?")[0]?.includes("%2F")) request.headers.set("Pindb-Encoded-Slash", "true");
   /** @type {(cause: unknown) => never} */
   const throwConnectionError = (cause) => {
     throw new ConnectionError("The node that serves this console does not answer.", { cause });

@@ -56,7 +56,7 @@ class BaseClient(ABC):
             urls=seed_urls,
             authorization=f"Bearer {check_header_value('token', token.strip())}",
             timeout_seconds=float(timeout_seconds),
-            attempt_timeout_seconds=max(attempt_timeout_seconds, 0.001),
+            attempt_timeout_seconds=max(float(attempt_timeout_seconds), 0.001),
             tls_context=tls_context,
             create_tls_context=create_tls_context,
             use_direct_routing=use_direct_routing,

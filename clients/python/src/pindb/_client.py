@@ -1,6 +1,5 @@
 """The blocking client."""
 
-import os
 import time
 import weakref
 from collections.abc import Iterator, Sequence
@@ -27,7 +26,7 @@ from ._requests import (
     build_sql_request,
     create_entity_target,
 )
-from ._transport_thread import TransportThread
+from ._transport_thread import TransportThread, get_process_key
 
 
 class Entity:
@@ -72,7 +71,7 @@ class Client(BaseClient):
 
     def _initialize_state(self) -> None:
         # Each process starts its own thread at its first request, so a client survives a fork.
-        self._threads_by_process_id: dict[int, TransportThread] = {}
+        self._threads_by_process: dict[tuple[int, int], TransportThread] = {}
 
     def get_entity(self, class_name: str, name: str) -> Entity:
         """Return a handle without contacting the cluster."""
@@ -93,7 +92,7 @@ class Client(BaseClient):
 
     def close(self) -> None:
         self._is_closed = True
-        if thread := self._threads_by_process_id.get(os.getpid()):
+        if thread := self._threads_by_process.get(get_process_key()):
             thread.close()
 
     def __enter__(self) -> "Client":
@@ -105,13 +104,13 @@ class Client(BaseClient):
     def _send_request(self, request: Request[Result]) -> Result:
         if self._is_closed:
             raise RuntimeError(CLIENT_CLOSED_MESSAGE)
-        thread = self._threads_by_process_id.get(os.getpid()) or self._start_thread()
+        thread = self._threads_by_process.get(get_process_key()) or self._start_thread()
         return request.decode_result(thread.deliver_request(request))
 
     def _start_thread(self) -> TransportThread:
         """Concurrent callers agree through ``setdefault``, because a fork could inherit a held lock."""
         new_thread = TransportThread(self._config)
-        thread = self._threads_by_process_id.setdefault(os.getpid(), new_thread)
+        thread = self._threads_by_process.setdefault(get_process_key(), new_thread)
         if thread is new_thread:
             weakref.finalize(self, thread.request_stop).atexit = False
         else:

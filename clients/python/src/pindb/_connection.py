@@ -67,4 +67,6 @@ def build_headers(request: Request[Any], authorization: str, remaining_seconds: 
         headers.append(("pindb-outcome", "request"))
     if request.options.is_quorum_read:
         headers.append(("pindb-read", "quorum"))
+    if "%2F" in request.path:
+        headers.append(("pindb-encoded-slash", "true"))
     return headers

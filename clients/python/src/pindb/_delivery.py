@@ -90,7 +90,7 @@ class _Delivery:
         # Present if the request follows its entity's route.
         self._table: RouteTable | None = None
         self._timeout_seconds = min(
-            _MAX_TIMEOUT_SECONDS, config.timeout_seconds if timeout is None else timeout
+            _MAX_TIMEOUT_SECONDS, config.timeout_seconds if timeout is None else float(timeout)
         )
         self._start_time = now = time.monotonic()
         self._deadline = now + self._timeout_seconds

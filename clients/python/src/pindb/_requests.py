@@ -24,7 +24,7 @@ class RequestOptions:
     Attributes:
         idempotency_key: The key that every attempt carries. The default is a new one.
         is_read_only: Makes the server refuse any effect. The request then needs no key and no commit.
-        is_quorum_read: Confirms a read with the relays instead of the owner's lease.
+        is_quorum_read: Confirms a read with the relays, as by default, even if ``host.quorum_reads`` is off.
         timeout_seconds: Overrides the client's.
     """
 

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::{ApiError, ApiResult, OwnerLocation};
-use super::extractors::{Caller, ClientId, EntityTarget, parse_choice};
+use super::extractors::{Caller, ClientId, EntityTarget, check_path_encoding, parse_choice};
 use super::owner_routes::forward_to_owner;
 use super::request_body::RequestBody;
 use crate::Scope;
@@ -51,6 +51,7 @@ pub(crate) fn split_call_path(path: &str) -> Option<[&str; 3]> {
 }
 
 fn parse_call<B>(node: &Node, request: &Request<B>) -> ApiResult<(EntityTarget, String)> {
+    check_path_encoding(request)?;
     let caller = Caller::authenticate(request.headers(), node)?;
     let segments = split_call_path(request.uri().path()).unwrap_or_default();
     let [Ok(class), Ok(name), Ok(method)] = segments.map(|segment| percent_decode_str(segment).decode_utf8())

@@ -202,6 +202,19 @@ fn can_be_read_only(parts: &Parts) -> bool {
     }
 }
 
+/// Fails if the client has sent a path with `%2F` and this one has none. A proxy has then decoded it, and turned a name such
+/// as `x/../victim` into another entity's.
+pub(super) fn check_path_encoding<B>(request: &axum::http::Request<B>) -> ApiResult<()> {
+    if parse_choice(request.headers(), "pindb-encoded-slash", [("false", false), ("true", true)])?
+        && !request.uri().path().to_ascii_uppercase().contains("%2F")
+    {
+        let message = "a proxy has decoded %2F in the request's path; it must pass paths unchanged \
+            (in nginx, give proxy_pass no path)";
+        return Err(ApiError::new(ErrorCode::BadRequest, message));
+    }
+    Ok(())
+}
+
 pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     let timeout_ms = parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
     Ok(timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)))

@@ -66,6 +66,9 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route_layer(axum::middleware::from_fn_with_state(node.clone(), audit_log::log_request))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(axum::middleware::map_request(async |request: axum::extract::Request| {
+            extractors::check_path_encoding(&request).map(|()| request)
+        }))
         .with_state(node.clone())
 }
 
