@@ -616,6 +616,7 @@ paths:
                 properties:
                   name: { type: string }
                   permissions: { $ref: "#/components/schemas/Permissions" }
+                  time_ms: { type: integer, description: The node's cluster time. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/tokens:
@@ -912,6 +913,7 @@ paths:
     get:
       operationId: checkHealth
       summary: Check that the process runs
+      description: The response header Pindb-Node has the node's id.
       security: []
       responses:
         "200": { $ref: "#/components/responses/Text" }
@@ -950,7 +952,7 @@ components:
       name: Idempotency-Key
       in: header
       schema: { type: string }
-      description: A retry with the same key returns the first result and applies nothing.
+      description: While the key is kept, a retry applies nothing, and returns the first result unless that has been erased.
     Timeout:
       name: Pindb-Timeout-Ms
       in: header
@@ -975,7 +977,7 @@ components:
       name: Pindb-Read
       in: header
       schema: { type: string, enum: [lease, quorum], default: lease }
-      description: How a request that writes nothing is confirmed.
+      description: The relays confirm every read by default. With host.quorum_reads = false, they do so only for the value quorum.
     Timing:
       name: Pindb-Timing
       in: header
@@ -985,7 +987,7 @@ components:
       name: Pindb-Time-Ms
       in: header
       schema: { type: integer }
-      description: The sender's Unix time. A time past the owner's lease forces a quorum read.
+      description: The sender's Unix time. With host.quorum_reads = false, a time past the owner's lease forces a quorum read.
   responses:
     ChangePage:
       description: One page of the change feed

@@ -82,13 +82,13 @@ pub struct EntityOptions {
     pub class: String,
     /// The entity's name
     pub name: String,
-    /// Applies the request at most once, however often it is sent with this key
+    /// Applies the request at most once for as long as the entity keeps this key, normally 24 hours
     #[arg(long, value_name = "KEY")]
     pub idempotency_key: Option<String>,
     /// The request's deadline
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     timeout_ms: u64,
-    /// Confirm a read with the relays instead of the owner's lease
+    /// Confirm a read with the relays, as by default, even if host.quorum_reads is off
     #[arg(long)]
     quorum_read: bool,
 }

@@ -51,7 +51,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 permissions["methods"] = methods.iter().map(|method| method.trim()).collect();
             }
             if let Some(lifetime) = expires_in {
-                let expiry_time = Timestamp::now().to_zoned(TimeZone::UTC).checked_add(lifetime)?;
+                let description: Value = client.request_json(Method::GET, "/v1/token", None).await?;
+                // A node of version 0.3.0 reports no time.
+                let now = description["time_ms"]
+                    .as_i64()
+                    .map_or(Ok(Timestamp::now()), Timestamp::from_millisecond)?;
+                let expiry_time = now.to_zoned(TimeZone::UTC).checked_add(lifetime)?;
                 permissions["expiry_time_ms"] = expiry_time.timestamp().as_millisecond().into();
             }
             (Method::POST, name, Some(permissions))

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use pindb_test_support::{Signal, TestCluster, wait_until};
+use pindb_client::Method;
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::json;
 
 const APPLICATION: &str = r#"
@@ -71,4 +72,24 @@ async fn an_owners_wrong_clock_reaches_neither_its_code_nor_restores_by_time() {
         let count: u64 = cluster.get_entity("Recorder", &name).read("countRecords", json!([])).await.unwrap();
         assert_eq!(count, expected_count);
     }
+}
+
+#[tokio::test]
+async fn the_lifetime_of_a_token_counts_from_cluster_time() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "4"]).await;
+    for node in &cluster.file.nodes {
+        cluster.set_node_faults(&node.id, json!({ "wall_clock_offset_ms": 60_000 })).await;
+    }
+    for node in &cluster.file.nodes {
+        wait_until("cluster time follows the nodes' clocks", async || {
+            let (_, description) =
+                send_request(cluster.build_request(&node.id, Method::GET, "/v1/token")).await;
+            (description["time_ms"].as_u64()? > get_unix_time_ms() + 59_000).then_some(())
+        })
+        .await;
+    }
+    let min_expiry_time_ms = get_unix_time_ms() + 59_000 + 3_600_000;
+    cluster.run_command(&["token", "create", "a", "--scope=call", "--expires-in=1h"]).await.expect_success();
+    let (_, listing) = send_request(cluster.build_request("node-1", Method::GET, "/v1/tokens")).await;
+    assert!(listing["tokens"]["a"]["expiry_time_ms"].as_u64().unwrap() > min_expiry_time_ms, "{listing}");
 }

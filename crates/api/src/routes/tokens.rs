@@ -23,8 +23,9 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route("/v1/tokens/{name}", post(create_token).delete(revoke_token))
 }
 
-async fn describe_token(Caller(grant): Caller) -> Json<Value> {
-    Json(json!({ "name": grant.get_token_name(), "permissions": **grant }))
+async fn describe_token(State(node): State<Arc<Node>>, Caller(grant): Caller) -> Json<Value> {
+    let time_ms = node.context.environment.get_wall_time_ms();
+    Json(json!({ "name": grant.get_token_name(), "permissions": **grant, "time_ms": time_ms }))
 }
 
 async fn list_tokens(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {

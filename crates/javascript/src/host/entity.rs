@@ -1,5 +1,6 @@
 //! Alarms, timers, entity calls and logging.
 
+use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use pindb_protocol::EntityKey;
@@ -76,9 +77,18 @@ fn get_read_only_call<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     })
 }
 
-/// In a turn `Date` reads cluster time, as alarms and SQL do, instead of the machine's clock.
+static MODULE_CLOCK: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
+
+/// Sets the source of the Unix time in milliseconds that `Date` reads outside turns, as in a module's top-level code. The
+/// default is the machine's clock. Only a process's first call has an effect.
+pub fn set_module_clock(get_time_ms: impl Fn() -> u64 + Send + Sync + 'static) {
+    _ = MODULE_CLOCK.set(Box::new(get_time_ms));
+}
+
+/// `Date` reads cluster time, as alarms and SQL do.
 extern "C" fn get_time_ms() -> i64 {
     let time_ms = with_scope(|scope| scope.get_turn().map(|turn| turn.get_wall_time_ms())).flatten();
+    let time_ms = time_ms.or_else(|| MODULE_CLOCK.get().map(|get_time_ms| get_time_ms()));
     time_ms.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64) as i64
 }
 
@@ -101,5 +111,16 @@ fn write_log(level: String, message: String) {
         "warn" => tracing::warn!(target: TARGET, class, name, "{message}"),
         "error" => tracing::error!(target: TARGET, class, name, "{message}"),
         _ => tracing::info!(target: TARGET, class, name, "{message}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn date_reads_the_module_clock_outside_turns() {
+        set_module_clock(|| 1_700_000_000_000);
+        assert_eq!(get_time_ms(), 1_700_000_000_000);
     }
 }

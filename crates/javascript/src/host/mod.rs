@@ -26,6 +26,7 @@ use rquickjs::function::IntoJsFunc;
 use rquickjs::{Array, Ctx, Function, Object, Result, TypedArray, Value};
 
 pub(crate) use self::direct_call::DirectCall;
+pub use self::entity::set_module_clock;
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::jobs::{clear_async_context, run_job, track_rejection};
 pub(crate) use self::modules::{declare_importer, import_module};
