@@ -9,6 +9,7 @@ use pindb_test_support::{TestCluster, send_request, wait_until};
 use reqwest::RequestBuilder;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
 const APPLICATION: &str = r#"
@@ -301,4 +302,45 @@ async fn idle_connections_do_not_keep_new_clients_out() {
         assert!(idle_clients.len() <= 32);
     }
     wait_until("the node accepts a connection", connect).await;
+}
+
+/// Opens an HTTP/2 connection that sends `request_count` requests without a token, and reads nothing.
+async fn send_unread_requests(cluster: &TestCluster, path: &str, request_count: u32) -> TcpStream {
+    // The HPACK block has the indexes of `GET` and `http`, and a literal path.
+    let block = [&[0x82, 0x86, 0x04, path.len() as u8], path.as_bytes()].concat();
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for index in 0..request_count {
+        bytes.extend([&[0, 0, block.len() as u8, 1, 5][..], &(2 * index + 1).to_be_bytes(), &block].concat());
+    }
+    let request = cluster.build_request(OWNER, Method::GET, path).build().unwrap();
+    let mut stream = TcpStream::connect(&*request.url().socket_addrs(|| None).unwrap()).await.unwrap();
+    _ = stream.write_all(&bytes).await;
+    stream
+}
+
+#[tokio::test]
+async fn clients_without_a_token_take_nothing_from_the_request_share() {
+    let cluster = start_cluster("--set node.memory_mib=768").await;
+    let mut streams = Vec::new();
+    for _ in 0..10 {
+        streams.push(send_unread_requests(&cluster, "/console/node-views.js", 4000).await);
+        call_method(&cluster, "cold", "append", 0).await;
+        assert!(cluster.get_metric(OWNER, "pindb_node_message_bytes").await < f64::from(1 << 20));
+    }
+}
+
+#[tokio::test]
+async fn silent_http2_connections_do_not_keep_new_clients_out() {
+    let cluster = start_cluster("--set http.max_connections=32 --set http.idle_timeout_ms=3600000").await;
+    let mut streams = Vec::new();
+    for _ in 0..40 {
+        streams.push(send_unread_requests(&cluster, "/healthz", 1).await);
+    }
+    // Each attempt is a refused connection, until the first silent one has been closed.
+    wait_until("the node closes a silent connection", async || {
+        send_unread_requests(&cluster, "/healthz", 1).await;
+        let read_to_end = async { streams[0].read_to_end(&mut Vec::new()).await };
+        tokio::time::timeout(Duration::from_millis(500), read_to_end).await.ok().map(drop)
+    })
+    .await;
 }

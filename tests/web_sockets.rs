@@ -1,8 +1,11 @@
-//! What a WebSocket client receives when its handshake is refused, or when its handler fails.
+//! What a WebSocket client receives when its handshake is refused, its handler fails, or its node stops serving it.
+
+use std::time::Duration;
 
 use pindb_client::Method;
-use pindb_test_support::TestCluster;
-use reqwest::Response;
+use pindb_test_support::{Signal, TestCluster, wait_until};
+use reqwest::{Response, Upgraded};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const APPLICATION: &str = r#"
@@ -65,4 +68,57 @@ async fn committed_messages_precede_the_close_frame_of_a_failed_handler() {
     let (messages, close) = frames.split_at(3 * 2000);
     assert_eq!(messages, b"\x81\x01x".repeat(2000));
     assert_eq!((close[0], u16::from_be_bytes([close[2], close[3]])), (0x88, 1011));
+}
+
+async fn read_close_code(socket: &mut Upgraded) -> u16 {
+    let mut frame = [0; 4];
+    tokio::time::timeout(Duration::from_secs(40), socket.read_exact(&mut frame)).await.unwrap().unwrap();
+    assert_eq!(frame[0], 0x88);
+    u16::from_be_bytes([frame[2], frame[3]])
+}
+
+/// Returns the ids of the entity's owner and of another node.
+async fn find_owner_and_forwarder(cluster: &TestCluster) -> (String, &'static str) {
+    let owner = cluster.wait_for_full_ensemble(&cluster.get_entity("Room", "a")).await.owner;
+    let forwarder = if owner == "node-1" { "node-2" } else { "node-1" };
+    (owner, forwarder)
+}
+
+#[tokio::test]
+async fn sockets_close_with_1012_when_their_node_stops_or_is_isolated() {
+    let cluster = start_cluster().await;
+    let (owner, forwarder) = find_owner_and_forwarder(&cluster).await;
+    let mut forwarded = request_upgrade(&cluster, forwarder, 101).await.upgrade().await.unwrap();
+    cluster.send_signal(forwarder, Signal::TERM);
+    assert_eq!(read_close_code(&mut forwarded).await, 1012);
+
+    let mut direct = request_upgrade(&cluster, &owner, 101).await.upgrade().await.unwrap();
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    let path = "/v1/entities/Room/a/sql";
+    let write = cluster
+        .build_request(&owner, Method::POST, path)
+        .json(&json!({ "statements": [{ "sql": "CREATE TABLE t (a)" }] }));
+    assert_eq!(write.send().await.unwrap().status(), 200);
+    cluster.set_node_faults(&owner, json!({ "isolated": true })).await;
+    assert_eq!(read_close_code(&mut direct).await, 1012);
+}
+
+#[tokio::test]
+async fn sockets_count_as_connections_and_leave_some_for_requests() {
+    let cluster =
+        TestCluster::start_with_source(APPLICATION, &["--nodes", "6", "--set", "http.max_connections=64"])
+            .await;
+    let (owner, forwarder) = find_owner_and_forwarder(&cluster).await;
+    for (node_id, expected_count) in [(forwarder, 28), (&owner, 56)] {
+        let mut sockets = Vec::new();
+        for _ in 0..expected_count {
+            let accept_socket = async || request_upgrade(&cluster, node_id, 101).await.upgrade().await.ok();
+            sockets.push(wait_until("a socket is accepted", accept_socket).await);
+        }
+        assert_eq!(request_upgrade(&cluster, node_id, 101).await.status(), 429);
+        assert_eq!(
+            cluster.build_request(node_id, Method::GET, "/healthz").send().await.unwrap().status(),
+            200
+        );
+    }
 }

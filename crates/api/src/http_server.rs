@@ -15,28 +15,31 @@ use bytes::Bytes;
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use pindb_flow_control::MemoryBudget;
+use pindb_runtime::CallError;
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
-use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use self::admission::{ANONYMOUS_BUDGET_BYTES, is_repeatable};
 pub(crate) use self::connection::{Connection, MeteredStream};
+pub(crate) use self::limits::ConnectionLimits;
+use self::limits::ConnectionPermit;
 pub use self::startup_server::StartupServer;
 use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
 use crate::request_log::{Traceparent, log_request};
-use crate::routes::{ClientId, call_method, split_call_path};
+use crate::routes::{ApiError, Caller, ClientId, call_method, split_call_path};
 
+mod admission;
 mod connection;
 mod http2;
+mod limits;
 mod startup_server;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
@@ -60,10 +63,7 @@ pub struct HttpServer {
     tls_acceptor: Option<TlsAcceptor>,
     read_timeout: Duration,
     idle_timeout: Duration,
-    connections: TaskTracker,
-    max_connections: usize,
-    connection_refused: Notify,
-    shutdown: CancellationToken,
+    anonymous_memory: Arc<MemoryBudget>,
 }
 
 pub fn create_tls_acceptor(
@@ -104,32 +104,29 @@ impl HttpServer {
         router: Router,
         node: Arc<Node>,
     ) -> std::io::Result<Arc<Self>> {
-        // The other file descriptors are for peers and the object store, without which the host would lose its log.
-        let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let server = Arc::new(Self {
-            max_connections: node.http_config.max_connections.min(descriptor_limit / 4 * 3),
-            connection_refused: Notify::new(),
             read_timeout: Duration::from_millis(node.http_config.read_timeout_ms),
             idle_timeout: Duration::from_millis(node.http_config.idle_timeout_ms),
             router,
             node,
             tls_acceptor,
-            connections: TaskTracker::new(),
-            shutdown: CancellationToken::new(),
+            anonymous_memory: MemoryBudget::new(ANONYMOUS_BUDGET_BYTES),
         });
         tokio::spawn(server.clone().accept_connections(listener));
         Ok(server)
     }
 
-    /// Stops accepting connections, and waits until the requests in progress are answered.
+    /// Stops accepting connections, and waits until the requests in progress are answered and the WebSockets are closed.
     pub async fn shut_down(&self) {
-        self.shutdown.cancel();
-        self.connections.close();
-        self.connections.wait().await;
+        let limits = &self.node.connection_limits;
+        limits.shutdown.cancel();
+        limits.connections.close();
+        limits.connections.wait().await;
     }
 
     async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
-        while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
+        let shutdown = &self.node.connection_limits.shutdown;
+        while let Some(result) = shutdown.run_until_cancelled(listener.accept()).await {
             if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket)) {
                 tracing::warn!(%error, "cannot accept a client connection");
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -138,35 +135,44 @@ impl HttpServer {
     }
 
     fn start_connection(self: &Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
-        if self.connections.len() >= self.max_connections {
-            metrics::counter!("pindb_http_refused_connections_total").increment(1);
-            self.connection_refused.notify_waiters();
-            return Ok(());
-        }
-        let connection = self.connections.track_future(self.clone().serve_socket(socket.into_std()?));
+        let Some(permit) = self.node.connection_limits.admit_client() else { return Ok(()) };
+        let connection = self.clone().serve_socket(socket.into_std()?, permit);
         self.node.context.tasks.select_call_scope().get_runtime().spawn(connection);
         Ok(())
     }
 
-    async fn serve_socket(self: Arc<Self>, socket: std::net::TcpStream) -> std::io::Result<()> {
+    async fn serve_socket(
+        self: Arc<Self>,
+        socket: std::net::TcpStream,
+        permit: ConnectionPermit,
+    ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         match &self.tls_acceptor {
-            None => self.serve_connection(socket).await,
+            None => self.serve_connection(socket, permit).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(self.read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream)).await
+                self.serve_connection(Box::new(stream), permit).await
             }
         }
+    }
+
+    fn create_connection(&self) -> Arc<Connection> {
+        let client_id = self.node.context.environment.generate_random();
+        Connection::new(client_id, self.node.memory.clone(), self.anonymous_memory.clone())
+    }
+
+    fn is_anonymous<B>(&self, request: &Request<B>) -> bool {
+        Caller::authenticate(request.headers(), &self.node).is_err()
     }
 
     async fn serve_connection(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        permit: ConnectionPermit,
     ) -> std::io::Result<()> {
         let mut prefix = [0; HTTP2_PREFIX.len()];
-        let connection =
-            Connection::new(self.node.context.environment.generate_random(), self.node.memory.clone());
+        let connection = self.create_connection();
         tokio::select! {
             result = stream.read_exact(&mut prefix) => result.map(drop)?,
             _ = self.wait_for_closure(&connection) => return Ok(()),
@@ -175,6 +181,7 @@ impl HttpServer {
             inner: stream,
             prefix: Bytes::copy_from_slice(&prefix),
             connection: connection.clone(),
+            _permit: Some(permit),
         };
         if prefix == HTTP2_PREFIX {
             connection
@@ -195,8 +202,9 @@ impl HttpServer {
     ) {
         let service = hyper::service::service_fn(|request| {
             async {
-                let (mut response, connection) =
-                    (self.serve_request(request, connection).await, connection.clone());
+                let is_anonymous = self.is_anonymous(&request);
+                let account = if is_anonymous { &connection.anonymous } else { &connection.output }.clone();
+                let mut response = self.serve_request(request, connection, is_anonymous).await;
                 // The mapped body no longer knows its size.
                 if let Some(byte_count @ 1..) = response.body().size_hint().exact() {
                     response.headers_mut().insert(header::CONTENT_LENGTH, byte_count.into());
@@ -208,7 +216,7 @@ impl HttpServer {
                         .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
                 }
                 let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
-                    frame.map_data(|bytes| connection.charge_output(bytes))
+                    frame.map_data(|bytes| account.charge_output(bytes))
                 };
                 Ok::<_, Infallible>(response.map(|body| Body::new(body.map_frame(charge_frame))))
             }
@@ -236,6 +244,7 @@ impl HttpServer {
         &self,
         request: Request<impl ClientBody>,
         connection: &Connection,
+        is_anonymous: bool,
     ) -> impl Future<Output = Response> {
         connection.request_count.fetch_add(1, Ordering::Relaxed);
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
@@ -245,17 +254,22 @@ impl HttpServer {
         let is_direct_call = request.method() == Method::POST
             && split_call_path(uri.path()).is_some()
             && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
+        let account = (!is_anonymous && is_repeatable(&request)).then(|| connection.output.clone());
         let request = DrainingBody::wrap_request(request);
         let response = if is_direct_call {
             call_method(&self.node, client_id, request).map(IntoResponse::into_response).left_future()
         } else {
             let route_request = move |mut request: Request<Body>| {
                 request.extensions_mut().insert(client_id);
+                request.extensions_mut().insert(self.node.clone());
                 self.router.clone().call(request).map(|Ok(response)| response).boxed()
             };
             Box::pin(crate::cors::apply_policy(origins, request.map(Body::new), route_request)).right_future()
         };
         response.map(move |mut response| {
+            if account.is_some_and(|account| !account.has_read_space(get_buffered_bytes(&response))) {
+                response = create_memory_refusal();
+            }
             log_request(&mut response, &request_id, traceparent.as_ref(), uri.path());
             response.headers_mut().insert(REQUEST_ID, request_id);
             response
@@ -270,22 +284,32 @@ impl HttpServer {
         };
         let eviction = async {
             loop {
-                self.connection_refused.notified().await;
+                self.node.connection_limits.connection_refused.notified().await;
                 let request_count = count_requests();
                 tokio::time::sleep(SHORT_IDLE_TIMEOUT).await;
                 if count_requests() == request_count {
-                    break;
+                    // A graceful closure would wait for the rest of an incomplete first request.
+                    break if request_count == 0 { Closure::Immediate } else { Closure::Graceful };
                 }
             }
         };
         // A child token has its own lock, which every poll of this future takes.
-        let shutdown = self.shutdown.child_token();
+        let shutdown = self.node.connection_limits.shutdown.child_token();
         tokio::select! {
             false = first_request_timeout => Closure::Immediate,
             () = shutdown.cancelled() => Closure::Graceful,
-            () = eviction => Closure::Graceful,
+            closure = eviction => closure,
         }
     }
+}
+
+/// A streamed body counts as empty, since it reserves its own memory.
+fn get_buffered_bytes(response: &Response) -> usize {
+    response.body().size_hint().exact().unwrap_or(0) as usize
+}
+
+fn create_memory_refusal() -> Response {
+    ApiError::from(CallError::out_of_memory()).into_response()
 }
 
 /// The client's request id, or a new one.

@@ -22,6 +22,7 @@ mod secrets;
 mod shared_manifest;
 mod stored_settings;
 mod tokens;
+mod web_socket_codec;
 
 pub use application_logs::create_application_log_layer;
 pub use archive_lag::{ArchiveLag, query_archive_lag};

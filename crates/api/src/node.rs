@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
 use crate::deployments::{HoldClasses, follow_other_hosts};
+use crate::http_server::ConnectionLimits;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
 use crate::shared_manifest::{LoadedManifests, SharedManifest, start_propagation};
@@ -56,6 +57,7 @@ pub struct Node {
     pub(crate) loaded_manifests: LoadedManifests,
     pub(crate) query_handlers: QueryHandlers,
     pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) connection_limits: Arc<ConnectionLimits>,
     pub(crate) metrics: PrometheusHandle,
     pub(crate) metric_history: MetricHistory,
     pub(crate) reload_faults: Option<FaultReloader>,
@@ -92,6 +94,7 @@ impl Node {
             http_config.default_timeout_ms,
         );
         let node = Arc::new(Self {
+            connection_limits: ConnectionLimits::new(http_config.max_connections),
             owner_proxy,
             runtime,
             http_config,

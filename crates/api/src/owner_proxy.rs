@@ -27,7 +27,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
 
-use crate::SecurityConfig;
+use crate::http_server::MeteredStream;
+use crate::routes::ApiError;
+use crate::{Node, SecurityConfig};
+
+mod web_socket;
 
 /// The `Host` header that the client sent to the forwarding node.
 pub(crate) const ORIGINAL_HOST_HEADER: &str = "pindb-original-host";
@@ -103,6 +107,15 @@ impl OwnerProxy {
         mut request: Request,
         replacement: impl Future<Output = ()> + Send + 'static,
     ) -> Result<Response, CallError> {
+        let node =
+            request.extensions_mut().remove::<Arc<Node>>().expect("the server adds it to each request");
+        let permit = match node
+            .connection_limits
+            .admit_forwarding(request.headers().contains_key(header::SEC_WEBSOCKET_KEY))
+        {
+            Ok(permit) => permit,
+            Err(error) => return Ok(ApiError::from(error).into_response()),
+        };
         let client_upgrade = hyper::upgrade::on(&mut request);
         let (mut parts, body) = request.into_parts();
         if let Some(host) = parts.headers.remove(header::HOST) {
@@ -131,6 +144,10 @@ impl OwnerProxy {
             for name in [header::CONNECTION, header::TRANSFER_ENCODING] {
                 head.1.remove(name);
             }
+            let replacement = async move {
+                replacement.await;
+                drop(permit);
+            };
             // The client detects a truncated body by its Content-Length.
             return Ok((
                 head.0,
@@ -139,12 +156,15 @@ impl OwnerProxy {
             )
                 .into_response());
         }
-        let copy_bytes = async move {
-            let (mut client, mut owner) =
-                (TokioIo::new(client_upgrade.await?), TokioIo::new(hyper::upgrade::on(reply).await?));
-            anyhow::Ok(tokio::io::copy_bidirectional(&mut client, &mut owner).await?)
-        };
-        tokio::spawn(futures::future::select(Box::pin(copy_bytes), replacement));
+        tokio::spawn(async move {
+            let (Ok(client), Ok(owner)) = (client_upgrade.await, hyper::upgrade::on(reply).await) else {
+                return;
+            };
+            let client = MeteredStream::for_web_socket(TokioIo::new(client), node.memory.clone());
+            let shutdown = node.connection_limits.shutdown.child_token();
+            web_socket::forward_frames(client, TokioIo::new(owner), &shutdown, replacement).await;
+            drop(permit);
+        });
         Ok(head.into_response())
     }
 }

@@ -1,5 +1,6 @@
 //! Divides `node.memory_mib` among its uses, so that none of them can take another's share.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -32,13 +33,25 @@ pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc
     Ok(budget)
 }
 
-/// The machine's memory, or the limit of the process's cgroup if that is lower.
+/// The machine's memory, or the lowest limit of the process's cgroup and its ancestors if that is lower.
 fn read_memory_limit_mib() -> Option<u64> {
     let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
     let cgroup_bytes = system.process(pid)?.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    Some(system.total_memory().min(cgroup_bytes) >> 20).filter(|limit_mib| *limit_mib > 0)
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let inherited_bytes =
+        read_inherited_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups).unwrap_or(u64::MAX);
+    Some(system.total_memory().min(cgroup_bytes).min(inherited_bytes) >> 20)
+        .filter(|limit_mib| *limit_mib > 0)
+}
+
+/// `sysinfo` reports no limit for a cgroup (v2) without the memory controller, although those of its ancestors apply.
+/// `cgroups` is the content of `/proc/self/cgroup`.
+fn read_inherited_limit_bytes(mount_directory: &Path, cgroups: &str) -> Option<u64> {
+    let cgroup = Path::new(cgroups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let read_limit = |path| std::fs::read_to_string(mount_directory.join(path).join("memory.max")).ok();
+    cgroup.ancestors().filter_map(|path| read_limit(path)?.trim().parse().ok()).min()
 }
 
 /// Returns the MiB for requests and unsent output.
@@ -73,6 +86,17 @@ fn divide_budget(config: &mut NodeConfig) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cgroup_without_the_memory_controller_inherits_the_lowest_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(directory.path().join("a/b/c/d")).unwrap();
+        for (cgroup, limit) in [("a", "1000\n"), ("a/b", "2000\n"), ("a/b/c", "max\n")] {
+            std::fs::write(directory.path().join(cgroup).join("memory.max"), limit).unwrap();
+        }
+        assert_eq!(read_inherited_limit_bytes(directory.path(), "1:cpu:/\n0::/a/b/c/d\n"), Some(1000));
+        assert_eq!(read_inherited_limit_bytes(directory.path(), "0::/\n"), None);
+    }
 
     #[test]
     fn the_shares_fit_the_budget() {

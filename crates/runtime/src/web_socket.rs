@@ -234,7 +234,16 @@ pub(crate) async fn open_web_socket(
 impl WebSocketInput {
     /// Completes once the entity has handled `message`, which slows a client that sends too fast.
     pub async fn deliver_message(&self, message: WebSocketMessage) -> Result<(), CallError> {
-        let byte_count = get_message_bytes(&message);
+        self.deliver_charged_message(message, self.slot.get_host().memory.charge_bytes(0)).await
+    }
+
+    /// Delivers a `message` of which `charge` already covers all or a part.
+    pub async fn deliver_charged_message(
+        &self,
+        message: WebSocketMessage,
+        charge: MemoryCharge,
+    ) -> Result<(), CallError> {
+        let byte_count = get_message_bytes(&message).saturating_sub(charge.get_byte_count());
         self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await.map(drop)
     }
 

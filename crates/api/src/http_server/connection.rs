@@ -3,80 +3,62 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pindb_flow_control::{MemoryBudget, MemoryCharge};
+use pindb_flow_control::MemoryBudget;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
+
+use super::admission::Account;
+use super::limits::ConnectionPermit;
 
 /// While memory is low, a client that reads nothing for this long is disconnected.
 const SHORT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Writes of less than this, such as answers to pings, do not show that a client reads its responses.
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
-/// Returns after `timeout`, or sooner if memory is low.
-async fn wait_for_stall_timeout(memory: &MemoryBudget, timeout: Duration) {
-    let deadline = Instant::now() + timeout;
-    loop {
-        tokio::time::sleep(SHORT_STALL_TIMEOUT).await;
-        if memory.is_low() || Instant::now() >= deadline {
-            return;
-        }
-    }
-}
-
 pub(crate) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
     pub read_quota: AtomicUsize,
+    read_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
-    unsent_bytes: AtomicUsize,
-    memory: Arc<MemoryBudget>,
-}
-
-struct UnsentBytes {
-    bytes: Bytes,
-    connection: Arc<Connection>,
-    _charge: MemoryCharge,
-}
-
-impl AsRef<[u8]> for UnsentBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for UnsentBytes {
-    fn drop(&mut self) {
-        self.connection.unsent_bytes.fetch_sub(self.bytes.len(), Relaxed);
-    }
+    is_write_blocked: AtomicBool,
+    /// The unsent responses in the request share.
+    pub(super) output: Arc<Account>,
+    /// The repeatable requests in progress, in the request share. Few of their routes charge them.
+    pub(super) reads: Arc<Account>,
+    /// The requests without a valid token and the refusals, with their responses.
+    pub(super) anonymous: Arc<Account>,
 }
 
 impl Connection {
-    pub fn new(client_id: u64, memory: Arc<MemoryBudget>) -> Arc<Self> {
+    pub fn new(client_id: u64, memory: Arc<MemoryBudget>, anonymous_memory: Arc<MemoryBudget>) -> Arc<Self> {
         Arc::new(Self {
             client_id,
             request_count: AtomicUsize::new(0),
             read_quota: AtomicUsize::new(usize::MAX),
+            read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
-            unsent_bytes: AtomicUsize::new(0),
-            memory,
+            is_write_blocked: AtomicBool::new(false),
+            output: Account::new(memory.clone(), 0),
+            reads: Account::new(memory, 0),
+            anonymous: Account::new(anonymous_memory, MemoryBudget::REQUEST_OVERHEAD_BYTES),
         })
     }
 
-    /// Returns the same bytes, which count against the memory budget until they have been written.
-    pub fn charge_output(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        self.unsent_bytes.fetch_add(bytes.len(), Relaxed);
-        Bytes::from_owner(UnsentBytes {
-            _charge: self.memory.charge_bytes(bytes.len()),
-            connection: self.clone(),
-            bytes,
-        })
+    pub fn count_transferred_bytes(&self) -> usize {
+        self.read_bytes.load(Relaxed) + self.written_bytes.load(Relaxed)
+    }
+
+    pub fn has_unsent_output(&self) -> bool {
+        self.output.get_held_bytes() + self.anonymous.get_held_bytes() > 0
+            || self.is_write_blocked.load(Relaxed)
     }
 
     /// Runs `exchange` until it ends or the client has stopped reading. No timer runs while all output is sent.
@@ -86,24 +68,39 @@ impl Connection {
             if exchange.as_mut().poll(context).is_ready() {
                 return Poll::Ready(());
             }
-            if self.unsent_bytes.load(Relaxed) == 0 {
+            if !self.has_unsent_output() {
                 stall = None;
                 return Poll::Pending;
             }
-            stall.get_or_insert_with(|| Box::pin(self.wait_until_stalled(timeout))).as_mut().poll(context)
+            let create_stall = || Box::pin(self.wait_until_stalled(&self.written_bytes, timeout));
+            stall.get_or_insert_with(create_stall).as_mut().poll(context)
         })
         .await
     }
 
-    /// Returns once the client has read almost nothing for `timeout`.
-    pub async fn wait_until_stalled(&self, timeout: Duration) {
+    /// Returns once the client has sent almost nothing for `timeout`.
+    pub async fn wait_until_input_stalls(&self, timeout: Duration) {
+        self.wait_until_stalled(&self.read_bytes, timeout).await
+    }
+
+    /// Returns once `byte_counter` has hardly grown for `timeout`, or sooner if memory is low.
+    async fn wait_until_stalled(&self, byte_counter: &AtomicUsize, timeout: Duration) {
+        let (mut previous_bytes, mut deadline) = (byte_counter.load(Relaxed), Instant::now() + timeout);
         loop {
-            let written_bytes = self.written_bytes.load(Relaxed);
-            wait_for_stall_timeout(&self.memory, timeout).await;
-            if self.written_bytes.load(Relaxed) - written_bytes < MIN_PROGRESS_BYTES {
+            tokio::time::sleep(SHORT_STALL_TIMEOUT).await;
+            let is_memory_low = self.output.is_budget_low()
+                || (self.anonymous.get_held_bytes() > 0 && self.anonymous.is_budget_low());
+            if byte_counter.load(Relaxed) - previous_bytes >= MIN_PROGRESS_BYTES {
+                (previous_bytes, deadline) = (byte_counter.load(Relaxed), Instant::now() + timeout);
+            } else if is_memory_low || Instant::now() >= deadline {
                 return metrics::counter!("pindb_http_stalled_connections_total").increment(1);
             }
         }
+    }
+
+    fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
+        self.is_write_blocked.store(result.is_pending(), Relaxed);
+        result
     }
 }
 
@@ -113,6 +110,19 @@ pub(crate) struct MeteredStream<S> {
     /// What was read from `inner` to detect the protocol.
     pub prefix: Bytes,
     pub connection: Arc<Connection>,
+    /// The stream holds it, because an upgraded stream outlives the task of its connection.
+    pub _permit: Option<ConnectionPermit>,
+}
+
+impl<S> MeteredStream<S> {
+    pub fn for_web_socket(inner: S, memory: Arc<MemoryBudget>) -> Self {
+        Self {
+            inner,
+            prefix: Bytes::new(),
+            connection: Connection::new(0, memory.clone(), memory),
+            _permit: None,
+        }
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
@@ -131,9 +141,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             return Poll::Pending;
         }
         ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
-        self.connection
-            .read_quota
-            .store(read_quota.saturating_sub(buffer.filled().len() - initial_bytes), Relaxed);
+        let byte_count = buffer.filled().len() - initial_bytes;
+        self.connection.read_bytes.fetch_add(byte_count, Relaxed);
+        self.connection.read_quota.store(read_quota.saturating_sub(byte_count), Relaxed);
         Poll::Ready(Ok(()))
     }
 }
@@ -148,7 +158,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let byte_count = ready!(Pin::new(&mut self.inner).poll_write_vectored(context, slices))?;
+        let result = Pin::new(&mut self.inner).poll_write_vectored(context, slices);
+        let byte_count = ready!(self.connection.record_write(result))?;
         self.connection.written_bytes.fetch_add(byte_count, Relaxed);
         Poll::Ready(Ok(byte_count))
     }
@@ -158,10 +169,12 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_flush(context)
+        let result = Pin::new(&mut self.inner).poll_flush(context);
+        self.connection.record_write(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_shutdown(context)
+        let result = Pin::new(&mut self.inner).poll_shutdown(context);
+        self.connection.record_write(result)
     }
 }

@@ -5,6 +5,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -12,17 +13,22 @@ use std::time::Duration;
 use axum::http::{Method, Request, StatusCode, header};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use hyper::body::{Body, Frame, SizeHint};
 use pindb_executor::SLICE_DURATION;
+use pindb_flow_control::MemoryBudget;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
+use super::admission::{Account, is_repeatable};
 use super::connection::Connection;
-use super::{Closure, HttpServer, MAX_HEADER_BYTES};
+use super::{
+    Closure, HttpServer, MAX_HEADER_BYTES, SHORT_IDLE_TIMEOUT, create_memory_refusal, get_buffered_bytes,
+};
+use crate::draining_body::DrainingBody;
 
 /// A client's credits. The official clients give half to one entity, which is enough to keep it busy.
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
@@ -49,20 +55,23 @@ impl HttpServer {
             .handshake::<_, Bytes>(stream);
         let Ok(Ok(mut session)) = tokio::time::timeout(self.read_timeout, handshake).await else { return };
         let ping_pong = session.ping_pong().expect("the first call returns the handle");
+        let has_exchanges = AtomicBool::new(false);
         // A set polls only the members that were woken.
-        let mut closures = FuturesUnordered::from_iter([async {
-            tokio::select! {
-                closure = self.wait_for_closure(connection) => closure,
-                () = self.ping_until_failure(ping_pong) => Closure::Immediate,
-            }
-        }]);
+        let mut closures = FuturesUnordered::from_iter([
+            self.wait_for_closure(connection).boxed(),
+            self.ping_until_failure(ping_pong).map(|()| Closure::Immediate).boxed(),
+        ]);
+        let has_exchanges = &has_exchanges;
         let (mut exchanges, mut write_deadline) = (FuturesUnordered::new(), Instant::now());
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
-            match closures.poll_next_unpin(context) {
-                Poll::Ready(Some(Closure::Immediate)) => return Poll::Ready(false),
-                Poll::Ready(Some(Closure::Graceful)) => session.graceful_shutdown(),
-                _ => {}
+            has_exchanges.store(!exchanges.is_empty(), Relaxed);
+            while let Poll::Ready(Some(closure)) = closures.poll_next_unpin(context) {
+                let Closure::Graceful = closure else { return Poll::Ready(false) };
+                // This waits for the client to answer a ping, and has no timeout of its own.
+                session.graceful_shutdown();
+                closures
+                    .push(wait_until_silent(connection, has_exchanges).map(|()| Closure::Immediate).boxed());
             }
             let end_time = Instant::now() + SLICE_DURATION;
             loop {
@@ -111,22 +120,66 @@ impl HttpServer {
         mut responder: SendResponse<Bytes>,
         connection: &Arc<Connection>,
     ) -> Result<(), h2::Error> {
+        const REQUEST_BYTES: usize = MemoryBudget::REQUEST_OVERHEAD_BYTES;
+        let (is_anonymous, is_read) = (self.is_anonymous(&request), is_repeatable(&request));
+        let is_refused = !is_anonymous
+            && (connection.output.is_backlogged()
+                || (is_read && !connection.reads.has_read_space(REQUEST_BYTES)));
+        let request_charge = if is_anonymous || is_refused {
+            if !connection.anonymous.has_anonymous_space(REQUEST_BYTES) {
+                responder.send_reset(Reason::REFUSED_STREAM);
+                return Ok(());
+            }
+            Some(connection.anonymous.charge_bytes(REQUEST_BYTES))
+        } else {
+            is_read.then(|| connection.reads.charge_bytes(REQUEST_BYTES))
+        };
         let is_head = request.method() == Method::HEAD;
         let declared_bytes =
             request.headers().get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         let create_body = |stream| IncomingBody { stream, remaining_bytes: declared_bytes };
-        let (mut head, body) = tokio::select! {
-            biased;
-            // A request that was cancelled before it was read is not started.
-            result = poll_fn(|context| responder.poll_reset(context)) => return result.map(drop),
-            response = self.serve_request(request.map(create_body), connection) => response.into_parts(),
+        let response = if is_refused {
+            drop(DrainingBody::wrap_request(request.map(create_body)));
+            create_memory_refusal()
+        } else {
+            tokio::select! {
+                biased;
+                // A request that was cancelled before it was read is not started.
+                result = poll_fn(|context| responder.poll_reset(context)) => return result.map(drop),
+                response = self.serve_request(request.map(create_body), connection, is_anonymous) => response,
+            }
         };
+        drop(request_charge);
+        let is_backlog_refusal = is_read
+            && response.status() == StatusCode::TOO_MANY_REQUESTS
+            && connection.output.exceeds_guarantee(0);
+        let is_expendable = is_anonymous || is_refused || is_backlog_refusal;
+        let account = if is_expendable { &connection.anonymous } else { &connection.output };
+        if is_expendable && !account.has_anonymous_space(get_buffered_bytes(&response)) {
+            responder.send_reset(Reason::ENHANCE_YOUR_CALM);
+            return Ok(());
+        }
+        let (mut head, body) = response.into_parts();
         if let Some(byte_count) = body.size_hint().exact().filter(|_| head.status != StatusCode::NO_CONTENT) {
             head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| byte_count.into());
         }
         let has_body = !is_head && !body.is_end_stream();
         let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
-        if has_body { send_body(stream, body, connection).await } else { Ok(()) }
+        if has_body { send_body(stream, body, account).await } else { Ok(()) }
+    }
+}
+
+/// Returns once the connection has no request in progress, and has transferred nothing for `SHORT_IDLE_TIMEOUT`.
+async fn wait_until_silent(connection: &Connection, has_exchanges: &AtomicBool) {
+    loop {
+        let transferred_bytes = connection.count_transferred_bytes();
+        tokio::time::sleep(SHORT_IDLE_TIMEOUT).await;
+        if connection.count_transferred_bytes() == transferred_bytes
+            && !has_exchanges.load(Relaxed)
+            && !connection.has_unsent_output()
+        {
+            return;
+        }
     }
 }
 
@@ -148,7 +201,7 @@ fn advance_exchanges(
 async fn send_body(
     mut stream: SendStream<Bytes>,
     mut body: axum::body::Body,
-    connection: &Arc<Connection>,
+    account: &Arc<Account>,
 ) -> Result<(), h2::Error> {
     loop {
         let poll_frame = |context: &mut Context<'_>| match Pin::new(&mut body).poll_frame(context) {
@@ -163,7 +216,7 @@ async fn send_body(
             }
             None => return stream.send_data(Bytes::new(), true),
         };
-        stream.send_data(connection.charge_output(bytes), body.is_end_stream())?;
+        stream.send_data(account.charge_output(bytes), body.is_end_stream())?;
         if body.is_end_stream() {
             return Ok(());
         }

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ACCEPT_RETRY_INTERVAL, Connection, HttpServer, MAX_HEADER_BYTES};
+use super::{ACCEPT_RETRY_INTERVAL, HttpServer, MAX_HEADER_BYTES};
 use crate::node::Node;
 use crate::owner_proxy::NODE_ID_HEADER;
 use crate::process_metrics::render_metrics;
@@ -134,8 +134,6 @@ impl StartupState {
         let Ok(server) = timeout(CONNECTION_TIMEOUT, self.server.wait()).await else {
             return ApiError::new(ErrorCode::Unavailable, "the node is starting").into_response();
         };
-        let connection =
-            Connection::new(server.node.context.environment.generate_random(), server.node.memory.clone());
-        server.serve_request(request, &connection).await
+        server.serve_request(request, &server.create_connection(), false).await
     }
 }

@@ -12,8 +12,7 @@ pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::ApiError;
 use self::error::ApiResult;
-use self::extractors::Caller;
-pub(crate) use self::extractors::ClientId;
+pub(crate) use self::extractors::{Caller, ClientId};
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 

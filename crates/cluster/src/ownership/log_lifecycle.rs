@@ -136,6 +136,14 @@ async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
     }
 }
 
+impl Cluster {
+    /// Returns once this host has long reached neither its coordinator nor a quorum of its relays. Its entities may then
+    /// have moved without its knowledge.
+    pub async fn wait_until_isolated(&self) {
+        self.isolation_detected.notified().await
+    }
+}
+
 /// A host that can send but not receive confirms nothing, yet its heartbeats keep the relays from recovering it.
 async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
     let (log, timeout) = (&owned.log, cluster.membership.config.get_node_timeout());
@@ -147,8 +155,12 @@ async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
             let _ = tokio::time::timeout(timeout, log.archive_all()).await;
         }
         next_check.await;
+        if !(was_isolated && is_isolated()) {
+            continue;
+        }
+        cluster.isolation_detected.notify_waiters();
         // If every relay is lost instead, this host holds the last copy of the unarchived commits.
-        if was_isolated && is_isolated() && log.get_archived_index() >= log.get_committed_index() {
+        if log.get_archived_index() >= log.get_committed_index() {
             return log.end();
         }
     }

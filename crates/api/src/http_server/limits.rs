@@ -1,0 +1,77 @@
+//! Counts the connections of a node's clients, and those that it opens on their behalf.
+
+use std::sync::Arc;
+
+use pindb_runtime::CallError;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+/// WebSockets are never evicted, so one in this many connections is reserved for requests.
+const REQUEST_RESERVE_DIVISOR: usize = 8;
+
+pub(crate) struct ConnectionLimits {
+    clients: Arc<Semaphore>,
+    descriptors: Arc<Semaphore>,
+    web_sockets: Arc<Semaphore>,
+    pub(super) connections: TaskTracker,
+    pub(super) connection_refused: Notify,
+    pub shutdown: CancellationToken,
+}
+
+/// The server's shutdown waits until every permit is dropped.
+pub(crate) struct ConnectionPermit {
+    _permits: Vec<OwnedSemaphorePermit>,
+    _token: TaskTrackerToken,
+}
+
+impl ConnectionLimits {
+    pub fn new(max_connections: usize) -> Arc<Self> {
+        // The other file descriptors are for peers and the object store, without which the host would lose its log.
+        let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let descriptor_count = (descriptor_limit / 4 * 3).min(Semaphore::MAX_PERMITS);
+        let client_count = max_connections.min(descriptor_count);
+        Arc::new(Self {
+            clients: Semaphore::new(client_count).into(),
+            descriptors: Semaphore::new(descriptor_count).into(),
+            web_sockets: Semaphore::new(client_count - client_count / REQUEST_RESERVE_DIVISOR).into(),
+            connections: TaskTracker::new(),
+            connection_refused: Notify::new(),
+            shutdown: CancellationToken::new(),
+        })
+    }
+
+    pub(super) fn admit_client(&self) -> Option<ConnectionPermit> {
+        self.acquire_permits(&[&self.clients, &self.descriptors])
+    }
+
+    pub fn admit_web_socket(&self) -> Result<ConnectionPermit, CallError> {
+        self.acquire_permits(&[&self.web_sockets]).ok_or_else(create_limit_error)
+    }
+
+    /// Admits a connection to an entity's owner. A forwarded WebSocket counts for both of its connections.
+    pub fn admit_forwarding(&self, is_web_socket: bool) -> Result<ConnectionPermit, CallError> {
+        let permit = match is_web_socket {
+            true => self.acquire_permits(&[&self.descriptors, &self.web_sockets, &self.web_sockets]),
+            false => self.acquire_permits(&[&self.descriptors]),
+        };
+        permit.ok_or_else(create_limit_error)
+    }
+
+    fn acquire_permits(&self, semaphores: &[&Arc<Semaphore>]) -> Option<ConnectionPermit> {
+        let acquire = |semaphore: &&Arc<Semaphore>| Arc::clone(semaphore).try_acquire_owned().ok();
+        let Some(permits) = semaphores.iter().map(acquire).collect() else {
+            metrics::counter!("pindb_http_refused_connections_total").increment(1);
+            self.connection_refused.notify_waiters();
+            return None;
+        };
+        Some(ConnectionPermit { _permits: permits, _token: self.connections.token() })
+    }
+}
+
+fn create_limit_error() -> CallError {
+    CallError::overloaded("the node has reached its limit of connections (http.max_connections)")
+        .with_retry_after_ms(1000)
+}
