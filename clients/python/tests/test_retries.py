@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -26,6 +27,8 @@ class Reply:
     body: str = '{"result": 7, "sequence": 1}'
     headers: dict[str, str] = field(default_factory=dict)
     stalls: bool = False
+    # The number of spaces that precede the body, 20 ms apart.
+    slow_byte_count: int = 0
 
 
 @dataclass
@@ -68,6 +71,9 @@ def start_node(*replies: Reply, owner_url: str | None = None) -> Iterator[Script
             for name, value in reply.headers.items():
                 self.send_header(name, value)
             self.end_headers()
+            for _ in range(reply.slow_byte_count):
+                self.wfile.write(b" ")
+                time.sleep(0.02)
             self.wfile.write(reply.body.encode())
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
@@ -226,3 +232,12 @@ def test_a_path_with_an_encoded_slash_is_announced() -> None:
         node.entity.call("hold")
         client.get_entity("Flight", "a%2Fb").call("hold")
     assert [request.headers.get("pindb-encoded-slash") for request in node.requests] == ["true", None]
+
+
+def test_no_copy_is_sent_while_a_response_arrives() -> None:
+    with (
+        start_node(Reply(slow_byte_count=100)) as node,
+        Client(node.url, "token", attempt_timeout_seconds=1) as client,
+    ):
+        assert client.get_entity("Flight", "a").read("get") == 7
+    assert len(node.requests) == 1

@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::client::Shared;
-use crate::node::Node;
+use crate::node::{AttemptTimes, Node};
 use crate::request::{NO_ENTITY_HASH, Request};
 use crate::retries::Retries;
 use crate::route_table::Route;
@@ -35,19 +35,19 @@ struct Attempt<'a> {
     is_direct: bool,
     /// Whether `attempt_timeout` has passed, after which the request no longer counts on a response.
     is_overdue: bool,
-    /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
-    send_time: Arc<OnceLock<Instant>>,
+    times: Arc<AttemptTimes>,
     response: BoxFuture<'a, Result<Response<Bytes>, Error>>,
 }
 
 impl Attempt<'_> {
     fn is_sent(&self) -> bool {
-        self.send_time.get().is_some()
+        self.times.send_time.get().is_some()
     }
 
     /// Leaves the connection on which this attempt failed, if a TCP load balancer may have chosen its node.
     fn replace_connection(&self) {
-        if let Some(&send_time) = self.send_time.get().filter(|_| self.node.is_configured && !self.is_direct)
+        if let Some(&send_time) =
+            self.times.send_time.get().filter(|_| self.node.is_configured && !self.is_direct)
         {
             self.node.replace_connection(send_time);
         }
@@ -228,17 +228,17 @@ impl<'a> Delivery<'a> {
         // Any other attempt may be about to finish a long call.
         self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
         let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
-        let send_time = Arc::new(OnceLock::new());
+        let times = Arc::<AttemptTimes>::default();
         let response = Box::pin({
-            let (node, send_time) = (node.clone(), send_time.clone());
+            let (node, times) = (node.clone(), times.clone());
             let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
             async move {
                 let (lifetime, body_bytes) = (start_time..deadline, request.body.len());
-                node.send_request(entity_hash, lifetime, body_bytes, build_request, &send_time).await
+                node.send_request(entity_hash, lifetime, body_bytes, build_request, &times).await
             }
         });
         let is_direct = route.is_some_and(|route| route.is_owner(&node));
-        self.attempts.push(Attempt { node, is_direct, is_overdue: false, send_time, response });
+        self.attempts.push(Attempt { node, is_direct, is_overdue: false, times, response });
         self.schedule_copy(Instant::now());
     }
 
@@ -337,10 +337,14 @@ impl<'a> Delivery<'a> {
 
     fn copy_overdue_attempt(&mut self, now: Instant) {
         self.schedule_copy(now);
+        // A copy would compete with a response that is arriving.
+        let receive_time =
+            self.attempts.iter().filter_map(|attempt| *attempt.times.receive_time.lock()).max();
         let Some(attempt) = self.attempts.last_mut() else { return };
-        let Some(&send_time) = attempt.send_time.get() else { return };
-        if now - send_time < self.attempt_timeout {
-            return self.schedule_copy(send_time);
+        let Some(&send_time) = attempt.times.send_time.get() else { return };
+        let progress_time = send_time.max(receive_time.unwrap_or(send_time));
+        if now - progress_time < self.attempt_timeout {
+            return self.schedule_copy(progress_time);
         }
         attempt.is_overdue = true;
         attempt.replace_connection();

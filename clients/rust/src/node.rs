@@ -33,6 +33,14 @@ const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 /// Bodies up to this size need no upload permit, since those of all of an entity's streams fit a connection's window.
 const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
 
+#[derive(Default)]
+pub(crate) struct AttemptTimes {
+    /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
+    pub send_time: OnceLock<Instant>,
+    /// When a part of the response's body last arrived.
+    pub receive_time: parking_lot::Mutex<Option<Instant>>,
+}
+
 #[derive(Clone)]
 enum Transport {
     Http2(Connection),
@@ -169,14 +177,14 @@ impl Node {
     }
 
     /// Sends the result of `build_request`, whose URI is only a path, once its entity's turn has come and the node is connected. If this
-    /// future is dropped before it has set `send_time`, the request has not left the client.
+    /// future is dropped before it has set `times.send_time`, the request has not left the client.
     pub async fn send_request(
         self: &Arc<Self>,
         entity_hash: u64,
         lifetime: Range<Instant>,
         body_bytes: usize,
         build_request: impl FnOnce(Instant) -> Request<Bytes>,
-        send_time: &OnceLock<Instant>,
+        times: &AttemptTimes,
     ) -> Result<Response<Bytes>, Error> {
         let mut permit = self.queue.acquire_permit(entity_hash, lifetime).await;
         let upload_permit = match body_bytes > MAX_SMALL_BODY_BYTES {
@@ -188,13 +196,16 @@ impl Node {
             Some(transport) => transport,
             None => Box::pin(self.wait_for_transport()).await?,
         };
-        let mut request = build_request(*send_time.get_or_init(Instant::now));
+        let mut request = build_request(*times.send_time.get_or_init(Instant::now));
         *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
+        let record_progress = || *times.receive_time.lock() = Some(Instant::now());
         let result = match transport {
-            Transport::Http2(connection) => connection.send_request(request, upload_permit).await,
+            Transport::Http2(connection) => {
+                connection.send_request(request, upload_permit, record_progress).await
+            }
             Transport::Http1 => {
                 drop(upload_permit);
-                Box::pin(self.send_over_http1(request)).await
+                Box::pin(self.send_over_http1(request, record_progress)).await
             }
         };
         match &result {
@@ -223,10 +234,19 @@ impl Node {
         Uri::from_parts(parts).map_err(Error::invalid_request)
     }
 
-    async fn send_over_http1(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Error> {
+    async fn send_over_http1(
+        &self,
+        request: Request<Bytes>,
+        record_progress: impl Fn(),
+    ) -> Result<Response<Bytes>, Error> {
         let mut source = self.network.http.execute(request.try_into()?).await?;
         let (status, headers) = (source.status(), std::mem::take(source.headers_mut()));
-        let mut response = Response::new(source.bytes().await?);
+        let mut body = Vec::new();
+        while let Some(chunk) = source.chunk().await? {
+            body.extend_from_slice(&chunk);
+            record_progress();
+        }
+        let mut response = Response::new(Bytes::from(body));
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }

@@ -136,9 +136,9 @@ impl Entity {
         let request =
             Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
         let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
-        let send_time = Default::default();
+        let times = Default::default();
         let lifetime = Instant::now()..Instant::now() + LOOKUP_TIMEOUT;
-        let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &send_time);
+        let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &times);
         serde_json::from_slice(tokio::time::timeout_at(deadline, response).await.ok()?.ok()?.body()).ok()
     }
 

@@ -12,8 +12,16 @@ export interface Connection {
   readonly streamLimit: number;
   /** The default of `ClientConfig.maxConcurrentAttempts`. */
   readonly defaultMaxConcurrentAttempts: number;
-  /** Returns a function that cancels the request. It never calls `handleResult` synchronously. */
-  sendRequest(request: Request, remainingMs: number, handleResult: ResultHandler): () => void;
+  /**
+   * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` follows
+   * each part of the response's body.
+   */
+  sendRequest(
+    request: Request,
+    remainingMs: number,
+    handleResult: ResultHandler,
+    recordProgress: () => void,
+  ): () => void;
   /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
   recordTimeout?(): void;
   /** Lets the open requests finish, and sends further ones on a new connection. */

@@ -237,7 +237,9 @@ export class Delivery {
 
   #copyOverdueAttempt(now: number): void {
     const attempt = this.#attempts.at(-1);
-    this.#copyTime = (attempt?.sendTime ?? now) + this.#attemptTimeoutMs;
+    // A copy would compete with a response that is arriving.
+    const receiveTimes = this.#attempts.map((other) => other.receiveTime);
+    this.#copyTime = Math.max(attempt?.sendTime ?? now, ...receiveTimes) + this.#attemptTimeoutMs;
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
     attempt.isOverdue = true;

@@ -16,6 +16,19 @@ function getCause(error: unknown): unknown {
   return error instanceof Error ? (error.cause ?? error) : String(error);
 }
 
+async function readText(response: globalThis.Response, recordProgress: () => void): Promise<string> {
+  // The body of another implementation of `fetch` may be no web stream.
+  if (!(response.body instanceof ReadableStream)) return response.text();
+  const reader = (response.body as ReadableStream<Uint8Array>).getReader();
+  const decoder = new TextDecoder();
+  let text = "";
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    text += decoder.decode(part.value, { stream: true });
+    recordProgress();
+  }
+  return text + decoder.decode();
+}
+
 export function connectWithFetch(
   url: string,
   listener: ConnectionListener,
@@ -25,13 +38,18 @@ export function connectWithFetch(
     request: Request,
     remainingMs: number,
     signal: AbortSignal,
+    recordProgress: () => void,
   ): Promise<Response> {
     const { path, body, idempotencyKey } = request;
     const headers = Object.fromEntries([...request.headers, createTimeoutHeader(remainingMs)]);
     if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
     const method = body ? "POST" : "GET";
     const response = await fetchUrl(url + path, { method, headers, body, redirect: "manual", signal });
-    return { status: response.status, headers: response.headers, body: await response.text() };
+    return {
+      status: response.status,
+      headers: response.headers,
+      body: await readText(response, recordProgress),
+    };
   }
 
   /** Any status shows that the server is reachable. The path is under `/v1/`, where CORS applies. */
@@ -44,14 +62,19 @@ export function connectWithFetch(
     streamLimit: 4096,
     // Each attempt may need a socket, and thousands of new ones time out together.
     defaultMaxConcurrentAttempts: 256,
-    sendRequest(request, remainingMs, handleResult) {
+    sendRequest(request, remainingMs, handleResult, recordProgress) {
       const controller = new AbortController();
-      fetchResponse(request, remainingMs, controller.signal).then(handleResult, (error: unknown) => {
-        if (controller.signal.aborted) return;
-        const cause = getCause(error);
-        listener.onClose(cause);
-        handleResult(createConnectionError(url, cause, isConnectFailure(cause) ? "not_applied" : "unknown"));
-      });
+      fetchResponse(request, remainingMs, controller.signal, recordProgress).then(
+        handleResult,
+        (error: unknown) => {
+          if (controller.signal.aborted) return;
+          const cause = getCause(error);
+          listener.onClose(cause);
+          handleResult(
+            createConnectionError(url, cause, isConnectFailure(cause) ? "not_applied" : "unknown"),
+          );
+        },
+      );
       return () => controller.abort();
     },
     // There are no pings, so only the next probe shows whether the server is silent.

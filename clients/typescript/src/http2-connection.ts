@@ -44,6 +44,7 @@ interface Stream {
   entityPath: string;
   /** Absent once the stream has ended. */
   handleResult: ResultHandler | undefined;
+  recordProgress: () => void;
   unsentBody: Buffer;
   /** The stream's send window, less the server's initial window size. */
   windowOffset: number;
@@ -107,7 +108,12 @@ class Http2Connection implements Connection {
     this.#socket.on("close", () => this.#abort(new Error("the server closed the connection")));
   }
 
-  sendRequest(request: Request, remainingMs: number, handleResult: ResultHandler): () => void {
+  sendRequest(
+    request: Request,
+    remainingMs: number,
+    handleResult: ResultHandler,
+    recordProgress: () => void,
+  ): () => void {
     if (this.#streams.size === 0 && this.#liveness === "responsive") {
       this.#activityTime = performance.now();
       this.#scheduleCheck(PING_DELAY_MS);
@@ -118,6 +124,7 @@ class Http2Connection implements Connection {
       id,
       entityPath: request.target.path,
       handleResult,
+      recordProgress,
       unsentBody: body,
       windowOffset: 0,
       headers: undefined,
@@ -214,6 +221,7 @@ class Http2Connection implements Connection {
           this.#growReceiveWindow(this.#unacknowledgedBytes);
         stream?.chunks.push(removePadding(flags, payload));
         if (stream && flags & Flag.END_STREAM) this.#completeStream(stream);
+        else stream?.recordProgress();
         return;
       case FrameType.HEADERS: {
         this.#headerFlags = flags;

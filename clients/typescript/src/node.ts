@@ -27,6 +27,8 @@ export interface Network {
 export class Attempt {
   /** Absent while the attempt waits for a connection or a stream, and so can be cancelled without any effect. */
   sendTime: number | undefined;
+  /** When a part of the response's body last arrived. */
+  receiveTime = -Infinity;
   /** Whether the route named `node` as the owner when the attempt started. */
   isDirect = false;
   /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
@@ -53,8 +55,11 @@ export class Attempt {
   send(connection: Connection): void {
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
-    this.#cancelStream = connection.sendRequest(this.#request, remainingMs, (result) =>
-      this.complete(result),
+    this.#cancelStream = connection.sendRequest(
+      this.#request,
+      remainingMs,
+      (result) => this.complete(result),
+      () => (this.receiveTime = performance.now()),
     );
   }
 

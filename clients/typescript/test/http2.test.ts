@@ -17,6 +17,7 @@ import {
 } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { Client, type ClientConfig } from "../src/index.ts";
 import { RouteTable } from "../src/route-table.ts";
@@ -264,4 +265,14 @@ test("a backlog of bodies does not delay another entity", async (context) => {
   const backlog = Array.from({ length: 100 }, () => entity.call("upload", "x".repeat(30_000)));
   await Promise.all([...backlog, client.getEntity("Flight", "b").call("small", 1)]);
   assert.ok(completedPaths.indexOf("/v1/entities/Flight/b/call/small") < 20);
+});
+
+test("no copy is sent while a response arrives", async (context) => {
+  const node = await startNode(context, async (stream) => {
+    stream.respond();
+    for (let index = 0; index < 100; index++) await setTimeout(20, stream.write(" "));
+    stream.end('{"result": 7}');
+  });
+  assert.equal(await createClient(node, { attemptTimeoutMs: 1000 }).getEntity("Flight", "a").read("get"), 7);
+  assert.equal(node.calls.length, 1);
 });

@@ -197,3 +197,17 @@ test("no probe precedes a copy to the only URL", async (context) => {
   assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
   assert.equal(probeCount, 1);
 });
+
+test("no copy is sent while a response arrives", async (context) => {
+  const { url, requests } = await startNode(context, (response) => {
+    const bytes = [...Buffer.from(`{"result": "${"ü".repeat(50)}"}`)];
+    const timer = setInterval(() => {
+      if (bytes.length > 0) return void response.write(Buffer.from(bytes.splice(0, 1)));
+      clearInterval(timer);
+      response.end();
+    }, 20);
+  });
+  const client = new Client({ urls: url, token: "token", attemptTimeoutMs: 1000 });
+  assert.equal(await client.getEntity("Flight", "a").read("get"), "ü".repeat(50));
+  assert.equal(requests.length, 1);
+});

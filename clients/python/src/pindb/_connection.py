@@ -29,9 +29,16 @@ class Connection(Protocol):
     default_max_concurrent_attempts: float
 
     def send_request(
-        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+        self,
+        request: Request[Any],
+        headers: list[Header],
+        handle_result: ResultHandler,
+        record_progress: Callable[[], None],
     ) -> Callable[[], object]:
-        """Return a function that cancels the request. ``handle_result`` is never called synchronously."""
+        """Return a function that cancels the request.
+
+        ``handle_result`` is never called synchronously. ``record_progress`` follows each part of the body.
+        """
 
     def record_timeout(self) -> None:
         """Report that an attempt has had no response for ``attempt_timeout_seconds``."""

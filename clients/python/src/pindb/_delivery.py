@@ -282,8 +282,10 @@ class _Delivery:
         self._copy_time = now + self._attempt_timeout_seconds
         if not self._attempts or (attempt := self._attempts[-1]).send_time is None:
             return
-        if now < attempt.send_time + self._attempt_timeout_seconds:
-            self._copy_time = attempt.send_time + self._attempt_timeout_seconds
+        # A copy would compete with a response that is arriving.
+        progress_time = max(attempt.send_time, *(other.receive_time for other in self._attempts))
+        if now < progress_time + self._attempt_timeout_seconds:
+            self._copy_time = progress_time + self._attempt_timeout_seconds
             return
         attempt.is_overdue = True
         attempt.node.replace_connection(attempt)

@@ -27,9 +27,15 @@ class Http1Connection:
         self._listener.handle_ready(self)
 
     def send_request(
-        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+        self,
+        request: Request[Any],
+        headers: list[Header],
+        handle_result: ResultHandler,
+        record_progress: Callable[[], None],
     ) -> Callable[[], object]:
-        return self._network.start_task(self._fetch_response(request, headers, handle_result)).cancel
+        return self._network.start_task(
+            self._fetch_response(request, headers, handle_result, record_progress)
+        ).cancel
 
     def record_timeout(self) -> None:
         """There are no pings, so only the next handshake shows whether the server is silent."""
@@ -39,22 +45,30 @@ class Http1Connection:
         """Do nothing, because a waiting request shares no socket, and a node closes one after a 503."""
 
     async def _fetch_response(
-        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+        self,
+        request: Request[Any],
+        headers: list[Header],
+        handle_result: ResultHandler,
+        record_progress: Callable[[], None],
     ) -> None:
         if request.idempotency_key:
             headers = [*headers, ("idempotency-key", request.idempotency_key)]
         try:
-            response = await self._pool.request(
+            chunks = []
+            async with self._pool.stream(
                 "POST" if request.body else "GET",
                 self._url + request.path,
                 headers=headers,
                 content=request.body,
                 timeout=httpx.Timeout(None, connect=CONNECT_TIMEOUT_SECONDS),
-            )
+            ) as response:
+                async for chunk in response.aiter_bytes():
+                    chunks.append(chunk)
+                    record_progress()
         except (httpx.RequestError, OSError) as cause:
             self._listener.handle_close(cause)
             # Only a connection that never opened is known to have sent nothing.
             is_sent = not isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
             handle_result(create_connection_error(self._url, cause, is_sent=is_sent))
         else:
-            handle_result(Response(response.status_code, response.headers, response.content))
+            handle_result(Response(response.status_code, response.headers, b"".join(chunks)))

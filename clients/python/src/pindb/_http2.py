@@ -57,6 +57,7 @@ class _Stream:
     id: int
     entity_path: str
     handle_result: ResultHandler
+    record_progress: Callable[[], None]
     unsent_body: memoryview
     chunks: list[bytes]
     # The stream's send window, less the server's initial window size.
@@ -96,7 +97,11 @@ class Http2Connection(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
 
     def send_request(
-        self, request: Request[Any], headers: list[Header], handle_result: ResultHandler
+        self,
+        request: Request[Any],
+        headers: list[Header],
+        handle_result: ResultHandler,
+        record_progress: Callable[[], None],
     ) -> Callable[[], object]:
         if not self._streams:
             self._activity_time = time.monotonic()
@@ -104,7 +109,7 @@ class Http2Connection(asyncio.Protocol):
                 self._liveness = "responsive"
                 self._schedule_check(_PING_DELAY_SECONDS)
         body = memoryview(request.body or b"")
-        stream = _Stream(self._next_stream_id, request.target.path, handle_result, body, [])
+        stream = _Stream(self._next_stream_id, request.target.path, handle_result, record_progress, body, [])
         self._streams[stream.id] = stream
         block = self._encoder.encode_request(request, headers)
         frame_type, flags = _HEADERS, 0 if request.body else _END_STREAM
@@ -224,6 +229,8 @@ class Http2Connection(asyncio.Protocol):
                 stream.chunks.append(content)
                 if flags & _END_STREAM:
                     self._complete_stream(stream)
+                else:
+                    stream.record_progress()
         elif frame_type == _HEADERS:
             self._header_flags = flags
             self._handle_headers(stream, flags, content[5:] if flags & _PRIORITY else content)

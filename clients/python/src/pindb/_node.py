@@ -45,6 +45,8 @@ class Attempt:
         self.node = node
         # None while the attempt waits for a connection or a stream, and so can be cancelled without effect.
         self.send_time: float | None = None
+        # When a part of the response's body last arrived.
+        self.receive_time = -math.inf
         # Whether the route named the node as the owner when the attempt started.
         self.is_direct = False
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
@@ -65,7 +67,12 @@ class Attempt:
     def send(self, connection: Connection, authorization: str) -> None:
         self.send_time = time.monotonic()
         headers = build_headers(self._request, authorization, self._deadline - self.send_time)
-        self._cancel_stream = connection.send_request(self._request, headers, self.complete)
+        self._cancel_stream = connection.send_request(
+            self._request, headers, self.complete, self._record_progress
+        )
+
+    def _record_progress(self) -> None:
+        self.receive_time = time.monotonic()
 
     def complete(self, result: Response | PindbError) -> None:
         if not self._has_ended:

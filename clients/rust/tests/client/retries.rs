@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use pindb_client::{Client, ClientConfig, ErrorKind, Idempotency, Outcome, SqlValue, Statement};
 
-use crate::scripted_node::{Reply, connect, reserve_closed_port, start_node, wait_until};
+use crate::scripted_node::{Reply, connect, reserve_closed_port, start_http1_node, start_node, wait_until};
 
 #[tokio::test]
 async fn every_attempt_of_a_call_has_the_same_key() {
@@ -111,4 +111,17 @@ fn sql_values_are_exact_or_refused() {
     assert_eq!(text, r#"[-9223372036854775808,1.0,"1",{"$base64":"AP8="},null,{"$float":"-Infinity"}]"#);
     assert_eq!(serde_json::from_str::<Vec<SqlValue>>(&text).unwrap(), values);
     assert!(Statement::encode_request(&[Statement::new("SELECT ?").bind(f64::NAN)]).is_err());
+}
+
+#[tokio::test]
+async fn no_copy_is_sent_while_a_response_arrives() {
+    for node in [start_node(&[Reply::SlowBody]).await, start_http1_node(&[Reply::SlowBody]).await] {
+        let config = ClientConfig {
+            attempt_timeout: Duration::from_secs(1),
+            ..ClientConfig::new([&node.url], "token")
+        };
+        let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+        assert_eq!(entity.read::<u32>("get", ()).await.unwrap(), 7);
+        assert_eq!(node.count_requests(), 1);
+    }
 }

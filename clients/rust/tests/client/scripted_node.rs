@@ -29,6 +29,8 @@ pub enum Reply {
     },
     Error(u16, &'static str),
     ProxyError,
+    /// Succeeds with a body whose parts arrive 20 ms apart, for over 2 s.
+    SlowBody,
     /// Succeeds once the node has received this many calls.
     SuccessAtCount(usize),
     None,
@@ -89,6 +91,14 @@ impl ScriptedNode {
             Reply::SuccessAtCount(request_count) => {
                 wait_until(|| self.count_requests() >= request_count).await;
                 success.into_response()
+            }
+            Reply::SlowBody => {
+                let parts = futures::stream::unfold(0, async |index| {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    let part = if index < 100 { " " } else { r#"{"result": 7, "sequence": 1}"# };
+                    (index <= 100).then_some((Ok::<_, Infallible>(part), index + 1))
+                });
+                axum::body::Body::from_stream(parts).into_response()
             }
             Reply::None => std::future::pending().await,
         }
