@@ -47,13 +47,19 @@ pub async fn read_boot_version(
     archive: &Archive,
     instance: &NodeInstance,
 ) -> Result<Option<ProtocolVersion>, ArchiveError> {
-    if let Some(record) = archive.read_manifest::<BootRecord>(&format_boot_path(instance.boot_id)).await? {
+    let boot_path = format_boot_path(instance.boot_id);
+    if let Some(record) = archive.read_manifest::<BootRecord>(&boot_path).await? {
         return Ok(Some(record.protocol_version));
     }
     // A process of version 1 writes its boot id only into its registration.
     let registration: Option<Registration> =
         archive.read_manifest(&format_registration_path(&instance.node_id)).await?;
-    Ok(registration.filter(|current| current.boot_id == instance.boot_id).map(|_| ProtocolVersion::V1))
+    if registration.is_none_or(|current| current.boot_id != instance.boot_id) {
+        return Ok(None);
+    }
+    // A process of a later version may have written its record and its registration between the two reads.
+    let record = archive.read_manifest::<BootRecord>(&boot_path).await?;
+    Ok(Some(record.map_or(ProtocolVersion::V1, |record| record.protocol_version)))
 }
 
 /// The boot id of the node's last registered process.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pindb_cluster::{NodeState, record_boot};
+use pindb_cluster::{NodeState, read_boot_version, read_registered_boot_id, record_boot};
+use pindb_protocol::ProtocolVersion;
 use pindb_simulation::{BucketCopy, Process, Settings, Step, World};
 
 use crate::support::*;
@@ -98,5 +99,34 @@ fn nodes_without_the_object_store_accept_a_restarted_node_by_voucher() {
             |process: &Arc<Process>| process.context.network.accepted_peers().get_version(boot_id).is_some();
         assert!(world.simulator.list_processes().iter().all(has_accepted));
         assert_original_membership(world);
+    });
+}
+
+#[test]
+fn a_process_that_registers_during_its_lookup_keeps_its_version() {
+    check_scenario(Settings::default(), async |world, target| {
+        let (reader_index, restarted_index) = (target.relays[0], target.list_other_nodes()[0]);
+        world.store_faults.lock().blocked_nodes.insert(restarted_index);
+        world.cut_power(restarted_index);
+        world.start_process(restarted_index);
+        let (reader, instance) =
+            (world.get_process(reader_index), world.get_process(restarted_index).context.instance.clone());
+        let boot_path = format!("cluster/boots/{}", instance.boot_id);
+        let breakpoint = world.simulator.pause_at_step(move |node_index, step| {
+            node_index == reader_index && matches!(step, Step::Get(path) if path == boot_path)
+        });
+        let (archive, peer) = (reader.archive.clone(), instance.clone());
+        let lookup = reader.context.tasks.spawn(async move { read_boot_version(&archive, &peer).await });
+        // The reader's first request finds no record, and it sends the second after the registration.
+        breakpoint.await;
+        sleep_ms(200).await;
+        world.store_faults.lock().blocked_nodes.clear();
+        while read_registered_boot_id(&target.owner.archive, &instance.node_id).await.unwrap()
+            != Some(instance.boot_id)
+        {
+            sleep_ms(10).await;
+        }
+        reader.set_paused(false);
+        assert_eq!(lookup.await.unwrap().unwrap().unwrap(), Some(ProtocolVersion::CURRENT));
     });
 }
