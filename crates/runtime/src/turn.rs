@@ -272,7 +272,8 @@ impl<'a> ActiveTurn<'a> {
                 Ok(body) if had_effect || has_changes || may_forget_work || self.store.stored.exists() => {
                     fingerprint.insert_row(&mut self.store, Progress::Succeeded(body.clone()))?;
                 }
-                Ok(body) => {
+                // A retry gets the kept result, so the loss of this response must not become `not_applied`.
+                Ok(body) if self.try_claim_for_result(answer.call_id) => {
                     self.activity.has_unstored_work |= may_have_work;
                     fingerprint.keep_unstored_result(&mut self.store, body);
                 }
@@ -286,6 +287,14 @@ impl<'a> ActiveTurn<'a> {
             self.store.transaction.alarm_change = Some(self.get_alarm_time_ms());
         }
         Ok(())
+    }
+
+    /// Returns false if the caller has stopped waiting with the outcome `not_applied`.
+    fn try_claim_for_result(&mut self, call_id: CallId) -> bool {
+        let Some(call) = self.activity.calls.get_mut(&call_id) else { return false };
+        let is_claimed = claim_call(Some(call)).is_ok();
+        call.has_other_effect = Some(is_claimed);
+        is_claimed
     }
 
     fn send_answer(&mut self, answer: &Answer, sequence: Sequence, has_committed_changes: bool) {

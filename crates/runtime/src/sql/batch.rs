@@ -198,7 +198,11 @@ pub(crate) fn run_batch(
         Some(fingerprint) if store.stored.exists() || store.has_changes() => {
             fingerprint.insert_row(store, Progress::Succeeded(body.clone()))?;
         }
-        Some(fingerprint) => fingerprint.keep_unstored_result(store, &body),
+        Some(fingerprint) => {
+            // A retry gets the kept result, so the loss of this response must not become `not_applied`.
+            responder.claim()?;
+            fingerprint.keep_unstored_result(store, &body);
+        }
         None => {}
     }
     store.commit(|| responder.claim())?;

@@ -30,17 +30,19 @@ async fn a_retry_returns_the_first_response_also_after_a_failover() {
 
 #[tokio::test(start_paused = true)]
 async fn a_retry_waits_for_the_first_commit_and_shares_its_loss() {
-    let mut host = start_simulated_host(create_lease_config());
-    let request = with_key(create_call("add", json!([1])), "key");
-    host.log.set_paused(true);
-    let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request.clone())];
-    wait_for_unconfirmed(&host, 1).await;
-    run_until_idle().await;
-    host.fail_over();
-    for attempt in attempts {
-        attempt.await.unwrap().unwrap_err();
+    for (config, quorum_round_count) in [(create_lease_config(), 0), (HostConfig::default(), 1)] {
+        let mut host = start_simulated_host(config);
+        let request = with_key(create_call("add", json!([1])), "key");
+        host.log.set_paused(true);
+        let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request.clone())];
+        wait_for_unconfirmed(&host, 1 + quorum_round_count).await;
+        run_until_idle().await;
+        host.fail_over();
+        for attempt in attempts {
+            attempt.await.unwrap().unwrap_err();
+        }
+        assert_eq!(host.execute_json(request).await.unwrap(), 1);
     }
-    assert_eq!(host.execute_json(request).await.unwrap(), 1);
 }
 
 #[tokio::test]
@@ -227,5 +229,20 @@ async fn a_deletion_keeps_the_keys_also_across_failovers() {
             }
         }
         assert_eq!(get_value(&host, "Counter", "a").await, 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_new_name_whose_result_is_kept_is_never_not_applied() {
+    let statements = json!([{ "sql": "SELECT value FROM counter" }]);
+    let batch = pindb_runtime::testing::create_sql_request("Counter", "a", &statements);
+    for request in [create_call("get", json!([])), batch] {
+        let (host, request) = (start_simulated_host(HostConfig::default()), with_key(request, "key"));
+        host.log.set_paused(true);
+        let result = host.execute_json(with_timeout(request.clone(), 100)).await;
+        host.log.set_paused(false);
+        call_counter(&host, "add", json!([1])).await.unwrap();
+        assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
+        assert_error(result, ErrorCode::DeadlineExceeded, Outcome::Unknown);
     }
 }
