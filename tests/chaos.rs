@@ -12,10 +12,20 @@ fn read_report(directory: &Path) -> Value {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_faults_cause_no_violation() {
+    check_random_faults(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_faults_cause_no_violation_with_lease_reads() {
+    check_random_faults(&["--set", "host.quorum_reads=false"]).await;
+}
+
+async fn check_random_faults(options: &[&str]) {
     // The directory remains after a failure, with the history and the logs.
     let directory = TempDir::with_prefix("pindb-chaos-").unwrap().keep();
     let mut command =
         create_command(&["chaos", "--seed=1", "--duration-seconds=30", "--rate=200", "--ledgers=100"]);
+    command.args(options);
     // Every wait of the command has its own timeout.
     assert!(command.arg("--output-directory").arg(&directory).status().await.unwrap().success());
 

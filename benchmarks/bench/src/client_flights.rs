@@ -12,8 +12,7 @@ use crate::client_target::{ClientSession, ClientTarget, EntityAddress};
 use crate::flight::{Availability, FlightSession, HOLDS_PER_PAGE, Hold, HoldRequest, Target};
 
 const PAGE_BYTES: u64 = 4096;
-/// A hundred flights share the log while they are padded, so larger commits can take longer than `SETUP_TIMEOUT`.
-const PADDING_PAGES_PER_COMMIT: i64 = 256;
+const PADDING_PAGES_PER_COMMIT: i64 = 1024;
 /// Inserts the rows from ?1 to ?2, each of which fills a page with incompressible data.
 const INSERT_PADDING: &str =
     "WITH RECURSIVE ids(id) AS (SELECT ?1 UNION ALL SELECT id + 1 FROM ids WHERE id < ?2)

@@ -38,6 +38,8 @@ pub struct FleetConfig {
     pub writes_per_host_per_second: u32,
     /// The setting `cluster.standby_hosts`. These standbys have no disk, and so keep only indexes.
     pub standby_hosts: usize,
+    /// The setting `cluster.saturation_percent`.
+    pub saturation_percent: u8,
     pub seed: u64,
 }
 
@@ -198,8 +200,7 @@ impl Fleet {
                 initial_hosts: self.config.host_count,
                 initial_site_hosts: self.config.host_count.div_ceil(self.config.site_count),
                 standby_hosts: self.config.standby_hosts,
-                // The scenarios choose their call rates around this threshold.
-                saturation_percent: 85,
+                saturation_percent: self.config.saturation_percent,
                 ..ClusterConfig::default()
             },
             log_config: LogConfig::default(),

@@ -182,6 +182,7 @@ async fn run_experiment(arguments: Arguments) {
         entities_per_host: 64,
         writes_per_host_per_second: 2,
         standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
+        saturation_percent: pindb_cluster::ClusterConfig::default().saturation_percent,
         seed,
     };
     let mut fleet = Fleet::new(config);

@@ -40,6 +40,8 @@ pub struct StoreState {
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
+    /// The part of `put_count` that went to progress records.
+    pub progress_record_put_count: u64,
     pub get_count: u64,
     pub get_bytes: u64,
     pub put_count: u64,
@@ -134,6 +136,7 @@ impl ObjectStore for FaultyStore {
         let scripted_fault = {
             let mut state = self.state.lock();
             state.put_count += 1;
+            state.progress_record_put_count += u64::from(path.as_ref().starts_with("epochs/logs/"));
             state.put_bytes += payload.content_length() as u64;
             if if options.mode == PutMode::Create {
                 state.ignores_if_none_match

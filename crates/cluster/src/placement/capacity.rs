@@ -165,9 +165,7 @@ mod tests {
         seconds: u64,
     ) -> usize {
         let usage = CpuUsage { busy_cores: 0.5, idle_cores: 1.5 };
-        // At this threshold the headroom of two cores is `MIN_HEADROOM_CORES`.
-        let config = ClusterConfig { saturation_percent: 85, ..ClusterConfig::default() };
-        let required_cores = compute_required_cores(&config, usage, donor_idle_cores);
+        let required_cores = compute_required_cores(&ClusterConfig::default(), usage, donor_idle_cores);
         let grants =
             reservations.grant_demands(&[demand; 8], 1.5, required_cores, Duration::from_secs(seconds));
         grants.into_iter().filter(|&is_granted| is_granted).count()
@@ -176,10 +174,17 @@ mod tests {
     #[test]
     fn donors_share_the_idle_cores_until_their_reservations_expire() {
         let (reservations, demand) = (&mut Reservations::default(), Demand { cores: 0.2, entity_count: 0 });
-        assert_eq!(count_grants(reservations, demand, 2.0, 0), 4);
+        assert_eq!(count_grants(reservations, demand, 2.0, 0), 3);
         assert_eq!(count_grants(reservations, demand, 2.0, 1), 0);
-        assert_eq!(count_grants(reservations, demand, 0.5, 1), 1, "this donor is busier than the receiver");
-        assert_eq!(count_grants(reservations, demand, 2.0, 6), 4);
+        assert_eq!(count_grants(reservations, demand, 0.5, 1), 2, "this donor is busier than the receiver");
+        assert_eq!(count_grants(reservations, demand, 2.0, 6), 3);
+    }
+
+    #[test]
+    fn a_small_receiver_keeps_its_minimum_headroom_at_a_high_threshold() {
+        let config = ClusterConfig { saturation_percent: 85, ..ClusterConfig::default() };
+        let usage = CpuUsage { busy_cores: 0.5, idle_cores: 1.5 };
+        assert_eq!(compute_required_cores(&config, usage, 2.0), 0.65);
     }
 
     #[test]

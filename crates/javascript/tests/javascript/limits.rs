@@ -164,13 +164,15 @@ async fn cyclic_garbage_does_not_exceed_the_heap_limit() {
 /// The buffer makes the threshold of the next cycle collection much higher than what the calls allocate.
 #[tokio::test]
 async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
-    for body in [
-        "return this.trackObject();",
-        "return this.createObject();",
-        "return await this.createObject();",
-        "return Promise.all([this.createObject()]);",
-        "await this.createObject().then((object) => { throw object; }).then(() => 1).catch(() => {});",
-        "return Promise.resolve().then(() => this.createObject()).finally(() => {});",
+    for (body, expected_count) in [
+        // These cycles stay, which shows that no collection runs.
+        ("const object = await this.createObject(); object.parent = object;", 100),
+        ("return this.trackObject();", 0),
+        ("return this.createObject();", 0),
+        ("return await this.createObject();", 0),
+        ("return Promise.all([this.createObject()]);", 0),
+        ("await this.createObject().then((object) => { throw object; }).then(() => 1).catch(() => {});", 0),
+        ("return Promise.resolve().then(() => this.createObject()).finally(() => {});", 0),
     ] {
         let members = format!(
             "buffer = new ArrayBuffer(11 << 20); references = [];
@@ -182,7 +184,7 @@ async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
         for call_index in 0..100 {
             assert_eq!(call_method(&host, "a", "run").await.err(), None, "call {call_index} of {body}");
         }
-        assert_eq!(call_method(&host, "a", "countLiveObjects").await.unwrap(), 0, "{body}");
+        assert_eq!(call_method(&host, "a", "countLiveObjects").await.unwrap(), expected_count, "{body}");
     }
 }
 

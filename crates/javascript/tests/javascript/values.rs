@@ -54,14 +54,17 @@ async fn results_have_exact_json() {
 async fn ordinary_results_match_json_stringify() {
     let host = start_class(
         r#"run() {
-             const leaves = [null, undefined, true, -0, 7, 1e21, 0.1, '"\\\n\0é😀', '\ud800', Symbol(), () => 1,
+             const leaves = [null, undefined, true, -0, 7, 1e21, 0.1, NaN, -Infinity, '"\\\n\0é😀', '\ud800', Symbol(), () => 1,
                new Date(0), Object(1), Object('a'), new Error('a'), new Proxy({ a: 1 }, {}), new Proxy([1], {}), [, 1], {},
                { __proto__: null, a: 1 }, { toJSON() {} }, Object.assign([], { toJSON: () => 2 }), new (class { a = 1; })(),
                { 2: 0, 1: 0, '\udc00"': 0, [Symbol()]: 0, get b() { return 3; } }];
              const nest = (leaf, depth) => depth ? nest(depth % 2 ? [leaf] : { omitted: undefined, leaf, last: 1 }, depth - 1) : leaf;
              return leaves.flatMap((leaf) => [0, 1, 2, 20].map((depth) => nest(leaf, depth)));
            }
-           stringify() { return JSON.stringify(this.run()); }"#,
+           stringify() {
+             const tagFloat = (_, value) => typeof value === 'number' && !isFinite(value) ? { $float: String(value) } : value;
+             return JSON.stringify(this.run(), tagFloat);
+           }"#,
     );
     let response = host.runtime.execute(create_call_request("Test", "a", "run", &json!([]))).await.unwrap();
     assert_eq!(

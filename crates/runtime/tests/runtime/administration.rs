@@ -78,6 +78,17 @@ async fn an_export_can_be_a_quorum_read() {
 }
 
 #[tokio::test]
+async fn an_export_is_a_quorum_read_by_default() {
+    let host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.log.set_paused(true);
+    let request = with_timeout(create_export_request("a"), 200);
+    assert!(host.runtime.export_database(&request).await.is_err());
+    host.log.set_paused(false);
+    assert!(!export_file(&host, "a").await.is_empty());
+}
+
+#[tokio::test]
 async fn an_archived_state_can_replace_the_current_one() {
     let host = start_host();
     let key = create_key("a");

@@ -12,12 +12,19 @@ async fn reading_a_name_that_was_never_written_stores_nothing() {
             create_sql_request("Counter", "a", &json!([{"sql": "SELECT * FROM counter WHERE value = 5"}])),
             "batch",
         ),
+        create_sql_request("Counter", "a", &json!([{"sql": "DELETE FROM counter WHERE value = 5"}])),
     ];
     for request in requests {
         assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
     }
     call_counter(&host, "addAndFail", json!([])).await.unwrap_err();
     assert_eq!(host.log.take_confirmed_records(), []);
+
+    // A retry of this write could match a later row, so its key is stored.
+    let deletion =
+        create_sql_request("Counter", "d", &json!([{"sql": "DELETE FROM counter WHERE value = 5"}]));
+    assert_eq!(host.runtime.execute(with_key(deletion, "key")).await.unwrap().sequence.0, 1);
+    assert_eq!(host.log.take_confirmed_records().len(), 1);
 
     for (name, sql) in [("b", "CREATE TABLE other (id)"), ("c", "PRAGMA user_version = 3")] {
         host.run_sql("Counter", name, sql).await.unwrap();

@@ -26,20 +26,42 @@ async fn commits_are_pipelined_and_each_output_waits_for_what_it_observed() {
     assert_refused(failure.await.unwrap(), ErrorCode::ApplicationError);
 }
 
+#[tokio::test(start_paused = true)]
+async fn each_output_without_a_commit_also_waits_for_its_own_quorum_round_by_default() {
+    let host = start_simulated_host(HostConfig::default());
+    host.log.set_paused(true);
+    let requests = [("add", json!([1])), ("add", json!([2])), ("get", json!([])), ("addAndFail", json!([]))]
+        .map(|(method, arguments)| spawn_request(&host, create_call(method, arguments)));
+    wait_for_unconfirmed(&host, 4).await;
+    for confirmed_count in 0..4 {
+        run_until_idle().await;
+        let expected: [bool; 4] = std::array::from_fn(|index| index < confirmed_count);
+        assert_eq!(requests.each_ref().map(|request| request.is_finished()), expected);
+        host.log.confirm_next();
+    }
+    let [first, second, read, failure] = requests;
+    assert_eq!(first.await.unwrap().unwrap().sequence.0, 1);
+    assert_eq!(second.await.unwrap().unwrap().body, "3");
+    assert_eq!(read.await.unwrap().unwrap().body, "3");
+    assert_refused(failure.await.unwrap(), ErrorCode::ApplicationError);
+}
+
 #[tokio::test]
 async fn a_sealed_log_gives_writes_unknown_and_reads_not_applied() {
-    let mut host = start_host_with(create_lease_config());
-    call_counter(&host, "add", json!([1])).await.unwrap();
-    host.log.set_paused(true);
-    let write = spawn_request(&host, create_call("add", json!([10])));
-    let read = spawn_request(&host, create_call("get", json!([])));
-    wait_for_unconfirmed(&host, 1).await;
-    host.log.seal();
-    assert_error(write.await.unwrap(), ErrorCode::NoOwner, Outcome::Unknown);
-    assert_refused(read.await.unwrap(), ErrorCode::NotOwner);
-    assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::NotOwner);
-    host.fail_over();
-    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 2);
+    for (config, quorum_round_count) in [(create_lease_config(), 0), (HostConfig::default(), 1)] {
+        let mut host = start_host_with(config);
+        call_counter(&host, "add", json!([1])).await.unwrap();
+        host.log.set_paused(true);
+        let write = spawn_request(&host, create_call("add", json!([10])));
+        let read = spawn_request(&host, create_call("get", json!([])));
+        wait_for_unconfirmed(&host, 1 + quorum_round_count).await;
+        host.log.seal();
+        assert_error(write.await.unwrap(), ErrorCode::NoOwner, Outcome::Unknown);
+        assert_refused(read.await.unwrap(), ErrorCode::NotOwner);
+        assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::NotOwner);
+        host.fail_over();
+        assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 2);
+    }
 }
 
 #[tokio::test]

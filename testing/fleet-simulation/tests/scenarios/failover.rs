@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::support::{
     assert_within, build_config, has_correct_routes, is_converged, is_every_entity_at_home, list_owned_keys,
-    list_partition_counts, load_home_entities, run_configured_scenario, run_scenario,
+    list_partition_counts, load_home_entities, run_at_both_thresholds, run_configured_scenario, run_scenario,
 };
 
 fn build_config_without_standbys(host_count: usize, site_count: usize) -> FleetConfig {
@@ -132,10 +132,10 @@ fn entities_leave_a_failed_site_and_return() {
 
 #[test]
 fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
-    run_scenario(16, 8, async |fleet| {
-        // Of its two cores, the surviving host has 0.4 idle.
-        let keys = load_home_entities(fleet, 3, 3_200.0);
-        let survivor_keys = load_home_entities(fleet, 11, 3_200.0);
+    run_at_both_thresholds(16, 8, async |fleet, scale| {
+        // The surviving host is just below its threshold.
+        let keys = load_home_entities(fleet, 3, 3_200.0 * scale);
+        let survivor_keys = load_home_entities(fleet, 11, 3_200.0 * scale);
         sleep(Duration::from_secs(2)).await;
         fleet.crash_node(3);
         assert_within(fleet, 2, "the failover", |fleet| {
@@ -148,7 +148,7 @@ fn entities_leave_a_site_without_spare_capacity_until_it_has_some() {
             sleep(Duration::from_secs(1)).await;
         }
         survivor_keys.iter().for_each(|key| fleet.set_call_rate(key, 0.0));
-        keys.iter().for_each(|key| fleet.set_call_rate(key, 2_000.0 / keys.len() as f64));
+        keys.iter().for_each(|key| fleet.set_call_rate(key, 2_000.0 * scale / keys.len() as f64));
         assert_within(fleet, 15, "the return", is_every_entity_at_home).await;
     });
 }

@@ -117,6 +117,7 @@ fn pinned_entity_moves_alone_and_returns_to_its_host() {
         fleet.get_cluster(0).set_entity_pin(&key, Some(target)).await.unwrap();
         assert_within(fleet, 3, "the move", |fleet| fleet.get_owner(&key) == Some(7)).await;
         assert_eq!(list_owned_keys(fleet, 2), keys);
+        assert!(fleet.get_cluster(0).list_failovers().is_empty());
         fleet.crash_node(7);
         assert_within(fleet, 2, "the failover", is_converged).await;
         fleet.start_node(7).await;
@@ -138,6 +139,7 @@ fn hot_entities_in_one_partition_are_separated() {
         assert_within(fleet, 40, "the separation", |fleet| count_owners(fleet) == 3).await;
         sleep(Duration::from_secs(30)).await;
         assert_eq!(count_owners(fleet), 3);
+        assert!(fleet.get_cluster(0).list_failovers().is_empty());
     });
 }
 

@@ -1,4 +1,4 @@
-//! Moves off saturated hosts. A simulated host is saturated above 3,400 calls a second.
+//! Moves off saturated hosts. Each scenario runs at two thresholds, with its call rates in proportion to them.
 
 use std::time::Duration;
 
@@ -7,9 +7,10 @@ use tokio::time::sleep;
 
 use crate::support::{
     assert_within, is_converged, is_every_entity_at_home, list_owned_keys, list_partition_counts,
-    run_scenario,
+    run_at_both_thresholds,
 };
 
+/// Before scaling.
 const SATURATION_RATE: f64 = 3_400.0;
 /// Longer than the time for which a relieved host refuses partitions.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(150);
@@ -19,8 +20,8 @@ fn load_host(fleet: &Fleet, index: usize, calls_per_second: f64) {
     keys.iter().for_each(|key| fleet.set_call_rate(key, calls_per_second / keys.len() as f64));
 }
 
-fn is_relieved(fleet: &Fleet) -> bool {
-    fleet.iter_running_nodes().all(|index| fleet.get_host_call_rate(index) <= SATURATION_RATE)
+fn is_relieved(fleet: &Fleet, scale: f64) -> bool {
+    fleet.iter_running_nodes().all(|index| fleet.get_host_call_rate(index) <= SATURATION_RATE * scale)
         && is_converged(fleet)
 }
 
@@ -32,15 +33,15 @@ async fn assert_no_move(fleet: &Fleet, period: Duration) {
 
 #[test]
 fn saturated_host_keeps_its_hot_entity_and_regains_its_share_when_the_load_ends() {
-    run_scenario(9, 3, async |fleet| {
-        (0..9).for_each(|index| load_host(fleet, index, 1_500.0));
+    run_at_both_thresholds(9, 3, async |fleet, scale| {
+        (0..9).for_each(|index| load_host(fleet, index, 1_500.0 * scale));
         let hot_key = &list_owned_keys(fleet, 4)[0];
-        fleet.set_call_rate(hot_key, 2_600.0);
+        fleet.set_call_rate(hot_key, 2_600.0 * scale);
         assert_no_move(fleet, Duration::from_secs(8)).await;
-        assert_within(fleet, 30, "the relief", is_relieved).await;
+        assert_within(fleet, 30, "the relief", |fleet| is_relieved(fleet, scale)).await;
         sleep(Duration::from_secs(15)).await;
         let is_saturated =
-            |fleet: &Fleet| (0..9).any(|index| fleet.get_host_call_rate(index) > SATURATION_RATE);
+            |fleet: &Fleet| (0..9).any(|index| fleet.get_host_call_rate(index) > SATURATION_RATE * scale);
         let opened_count = fleet.count_opened_partitions();
         assert_eq!(fleet.wait_until(OBSERVATION_PERIOD, is_saturated).await, None);
         // A partition that went to its standby may still move on to another host of its home site.
@@ -56,30 +57,32 @@ fn saturated_host_keeps_its_hot_entity_and_regains_its_share_when_the_load_ends(
 
 #[test]
 fn hosts_that_are_all_busy_move_nothing() {
-    run_scenario(9, 3, async |fleet| {
-        // From 86% to 98% of the cores.
-        (0..9).for_each(|index| load_host(fleet, index, 3_440.0 + 60.0 * index as f64));
+    run_at_both_thresholds(9, 3, async |fleet, scale| {
+        // From 1% to 15% above the threshold.
+        (0..9).for_each(|index| load_host(fleet, index, (3_440.0 + 60.0 * index as f64) * scale));
         assert_no_move(fleet, Duration::from_secs(80)).await;
     });
 }
 
 #[test]
 fn entity_that_would_saturate_any_host_stays() {
-    run_scenario(6, 3, async |fleet| {
-        (0..6).for_each(|index| load_host(fleet, index, if index == 4 { 0.0 } else { 2_000.0 }));
+    run_at_both_thresholds(6, 3, async |fleet, scale| {
+        (0..6).for_each(|index| load_host(fleet, index, if index == 4 { 0.0 } else { 2_000.0 * scale }));
         // Neither entity is hot, and a receiver of one would be busier than this host.
         let keys = list_owned_keys(fleet, 4);
-        [&keys[0], &keys[keys.len() - 1]].into_iter().for_each(|key| fleet.set_call_rate(key, 1_900.0));
+        [&keys[0], &keys[keys.len() - 1]]
+            .into_iter()
+            .for_each(|key| fleet.set_call_rate(key, 1_900.0 * scale));
         assert_no_move(fleet, Duration::from_secs(40)).await;
     });
 }
 
 #[test]
 fn partitions_go_to_the_same_site_if_all_standbys_are_busy() {
-    run_scenario(9, 3, async |fleet| {
-        (0..9).filter(|index| index % 3 != 1).for_each(|index| load_host(fleet, index, 3_350.0));
-        load_host(fleet, 4, 3_800.0);
-        assert_within(fleet, 40, "the relief", is_relieved).await;
+    run_at_both_thresholds(9, 3, async |fleet, scale| {
+        (0..9).filter(|index| index % 3 != 1).for_each(|index| load_host(fleet, index, 3_350.0 * scale));
+        load_host(fleet, 4, 3_800.0 * scale);
+        assert_within(fleet, 40, "the relief", |fleet| is_relieved(fleet, scale)).await;
         let counts = list_partition_counts(fleet);
         assert!((0..9).all(|index| index % 3 == 1 || counts[index] == 32), "{counts:?}");
     });

@@ -8,6 +8,8 @@ use pindb_protocol::EntityKey;
 use tokio::time::sleep;
 
 const SEED_COUNT: u64 = 3;
+/// The `saturation_percent` for which the scenarios state their call rates.
+const REFERENCE_PERCENT: u8 = 85;
 
 pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetConfig {
     FleetConfig {
@@ -16,6 +18,7 @@ pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetCon
         entities_per_host: 32,
         writes_per_host_per_second: 20,
         standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
+        saturation_percent: pindb_cluster::ClusterConfig::default().saturation_percent,
         seed,
     }
 }
@@ -23,6 +26,16 @@ pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetCon
 /// Runs `scenario` on a converged fleet, once for each seed.
 pub fn run_scenario(host_count: usize, site_count: usize, scenario: impl AsyncFn(&mut Fleet)) {
     run_configured_scenario(build_config(host_count, site_count, 0), scenario);
+}
+
+/// Runs `scenario` at the default `saturation_percent` and at `REFERENCE_PERCENT`, with the factor for its call rates.
+pub fn run_at_both_thresholds(host_count: usize, site_count: usize, scenario: impl AsyncFn(&mut Fleet, f64)) {
+    for saturation_percent in [pindb_cluster::ClusterConfig::default().saturation_percent, REFERENCE_PERCENT]
+    {
+        let config = FleetConfig { saturation_percent, ..build_config(host_count, site_count, 0) };
+        let scale = f64::from(saturation_percent) / f64::from(REFERENCE_PERCENT);
+        run_configured_scenario(config, async |fleet| scenario(fleet, scale).await);
+    }
 }
 
 pub fn run_configured_scenario(config: FleetConfig, scenario: impl AsyncFn(&mut Fleet)) {

@@ -175,6 +175,8 @@ fn standby_is_seeded_between_the_fragments_of_a_commit() {
 #[test]
 fn deltas_arrive_for_pages_that_the_standby_has_never_fetched() {
     const DATABASE_BYTES: usize = 12 << 20;
+    // One step reads 32 blocks of 31 pages, which is nearly a third.
+    const SEEDING_STEP_BYTES: usize = 32 * 31 * 4096;
     let mut settings = Settings { eviction_fraction: 0.0, ..create_standby_settings(Settings::default()) };
     settings.archive.standby_download_mib_per_second = 1;
     settings.archive.checkpoint_replay_kib = 1024;
@@ -190,11 +192,14 @@ fn deltas_arrive_for_pages_that_the_standby_has_never_fetched() {
             wait_until("a checkpoint", is_in_layers).await;
             restart_with_empty_cache(world, standby);
             wait_until("the seeding starts", || get_prepared_bytes(world, standby) > 0).await;
-            // These writes go to random pages, of which the standby lacks at least a third.
+            // These writes go to random pages, of which the standby lacks a third.
             let version = target.write_repeatedly(20).await;
             target.archive_log().await;
-            sleep_ms(2000).await;
-            assert!(get_prepared_bytes(world, standby) <= DATABASE_BYTES / 3 * 2);
+            wait_until("a second third is seeded", || {
+                get_prepared_bytes(world, standby) > DATABASE_BYTES / 3
+            })
+            .await;
+            assert_eq!(get_prepared_bytes(world, standby), 2 * SEEDING_STEP_BYTES);
             if is_seeding_completed {
                 sleep_ms(15_000).await;
             }
