@@ -17,7 +17,6 @@ from urllib.parse import urlencode
 from pindb import Change, ChangeQuery, Client, RequestOptions
 
 SCHEMA = """
-PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS holds (
   flight TEXT, hold_id TEXT, seat INTEGER, passenger TEXT, status TEXT, PRIMARY KEY (flight, hold_id));
 CREATE INDEX IF NOT EXISTS holds_by_passenger ON holds (passenger);
@@ -29,6 +28,21 @@ CREATE TABLE IF NOT EXISTS sequences (
   class TEXT, name TEXT, sequence INTEGER DEFAULT 0, loaded_sequence INTEGER DEFAULT 0,
   PRIMARY KEY (class, name));
 CREATE TABLE IF NOT EXISTS progress AS SELECT NULL AS cursor;
+"""
+# A file of version 0.3.0 has no revenue per bucket. Its daily totals move to the bucket '', whose sum is 0: loading every
+# entity counts the same revenue again, with the day `unknown`.
+UPGRADE_SCRIPT = f"""
+BEGIN;
+ALTER TABLE sequences RENAME TO old_sequences;
+ALTER TABLE daily_revenue RENAME TO old_revenue;
+{SCHEMA}
+INSERT INTO sequences (class, name, sequence) SELECT class, name, sequence FROM old_sequences;
+INSERT INTO revenue SELECT '', day, revenue_cents FROM old_revenue;
+INSERT INTO revenue SELECT '', 'unknown', -ifnull(sum(revenue_cents), 0) FROM old_revenue;
+DROP TABLE old_sequences;
+DROP TABLE old_revenue;
+UPDATE progress SET cursor = NULL;
+COMMIT;
 """
 STATE_QUERIES = {
     "Flight": "SELECT hold_id, seat, passenger, iif(expires_at IS NULL, 'sold', 'held') FROM holds",
@@ -118,8 +132,15 @@ def load_all_entities(client: Client, database: sqlite3.Connection, url: str, to
             load_entity(client, database, class_name, name)
 
 
+def prepare_schema(database: sqlite3.Connection) -> None:
+    database.execute("PRAGMA journal_mode = WAL")
+    column_names = [name for [name] in database.execute("SELECT name FROM pragma_table_info('sequences')")]
+    needs_upgrade = column_names == ["class", "name", "sequence"]
+    database.executescript(UPGRADE_SCRIPT if needs_upgrade else SCHEMA)
+
+
 def update_reports(urls: list[str], token: str, database: sqlite3.Connection, is_following: bool) -> None:
-    database.executescript(SCHEMA)
+    prepare_schema(database)
     [cursor] = database.execute("SELECT cursor FROM progress").fetchone()
     with Client(urls, token) as client:
         for page in client.follow_changes(ChangeQuery(cursor=cursor)):

@@ -155,6 +155,32 @@ def test_the_examples_reports_cover_changes_without_events(cluster: Cluster, tmp
         time.sleep(1)
 
 
+def test_the_examples_reports_upgrade_a_file_of_version_0_3_0(cluster: Cluster, tmp_path: Path) -> None:
+    cluster_path, database_path = tmp_path / "cluster.json", tmp_path / "reports.sqlite"
+    cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": [{"url": cluster.urls[0]}]}))
+    with Client(cluster.urls, cluster.token) as client:
+        client.get_entity("FareBucket", "upgrade:Y").execute_sql("INSERT INTO reservations VALUES ('a', 100)")
+    with closing(sqlite3.connect(database_path)) as database:
+        database.executescript("""
+            CREATE TABLE holds (
+              flight TEXT, hold_id TEXT, seat INTEGER, passenger TEXT, status TEXT,
+              PRIMARY KEY (flight, hold_id));
+            CREATE TABLE daily_revenue (day TEXT PRIMARY KEY, revenue_cents INTEGER);
+            CREATE TABLE sequences (class TEXT, name TEXT, sequence INTEGER, PRIMARY KEY (class, name));
+            CREATE TABLE progress AS SELECT NULL AS cursor;
+            INSERT INTO daily_revenue VALUES ('2020-01-01', 100);
+            INSERT INTO sequences VALUES ('FareBucket', 'upgrade:Y', 1);
+        """)
+    for _ in range(2):
+        subprocess.run(
+            [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path], check=True
+        )
+        with closing(sqlite3.connect(database_path)) as database:
+            assert ("2020-01-01", 100) in database.execute("SELECT * FROM daily_revenue").fetchall()
+            total_sql = "SELECT sum(revenue_cents) FROM revenue WHERE bucket IN ('', 'upgrade:Y')"
+            assert database.execute(total_sql).fetchall() == [(100,)]
+
+
 def test_a_blocking_client_works_in_both_processes_after_a_fork(cluster: Cluster) -> None:
     with Client(cluster.urls, cluster.token) as client:
         entity = client.get_entity("Flight", "fork")
