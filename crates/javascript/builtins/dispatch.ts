@@ -56,11 +56,15 @@ function runEvent(
   setContext(createContext(session, callId));
   // Only the session may refer to the instance when `isAnyReachable` runs.
   const startHandler = (): void => {
+    if (session.isHandlerWaiting) session.isHandlerWaiting = false;
     if (hasRunConstructor) host.endConstructor();
     runHandler(invoke, respond, session.instance, method, parameters);
   };
   if (session.gate === undefined) startHandler();
-  else void session.gate.opened.promise.then(startHandler);
+  else {
+    if (hasRunConstructor) session.isHandlerWaiting = true;
+    void session.gate.opened.promise.then(startHandler);
+  }
   return finishTurn(session, hasRunConstructor);
 }
 

@@ -48,6 +48,8 @@ export interface Session {
   backgroundSweepCount?: number;
   /** Set while events are blocked. */
   gate?: Gate;
+  /** Whether the first handler waits for the constructor, so that all code that runs is the constructor's. */
+  isHandlerWaiting?: boolean;
   /** Whether an alarm has been delivered, and its handler waits for the constructor. */
   isAlarmWaiting?: boolean;
   /** Whether the instance ends as soon as only cancelled handlers have work left. */

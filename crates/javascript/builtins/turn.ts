@@ -129,6 +129,7 @@ function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boole
 /** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
+  if (session.isHandlerWaiting) host.endConstructor();
   if (openSavepoints.length > 0) rejectOpenSavepoint();
   if (host.hasUnhandledRejections())
     for (const [reason, context] of host.takeUnhandledRejections())

@@ -246,6 +246,11 @@ impl<'a> Store<'a> {
                 && (self.transaction.has_requested_write || self.session.has_run_write_statement()))
     }
 
+    /// Unlike [`Self::has_changes`], false for a write that has changed neither a row nor a page.
+    fn may_append_record(&self) -> bool {
+        self.has_new_state() || (self.has_changes() && self.session.has_writes())
+    }
+
     fn has_new_state(&self) -> bool {
         self.has_alarm_change()
             || !self.transaction.events.is_empty()
@@ -288,7 +293,7 @@ impl<'a> Store<'a> {
         self.has_committed = false;
         let unstored_rows = std::mem::take(&mut self.transaction.unstored_rows);
         let has_results = self.stored.unstored_results.is_some() || !unstored_rows.is_empty();
-        if has_results && self.initial_database.is_some() && self.has_new_state() {
+        if has_results && self.initial_database.is_some() && self.may_append_record() {
             self.begin()?;
             insert_unstored_results(self, &unstored_rows).map_err(|error| self.abort(error))?;
         }

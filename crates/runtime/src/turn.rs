@@ -31,6 +31,8 @@ use crate::{
 /// Something that leaves the entity if the open transaction commits.
 enum Effect {
     Operation(OperationId, BoxFuture<'static, ()>),
+    /// An operation of a read-only call. It passes the output gate, but changes nothing outside the entity.
+    ReadOnlyOperation(OperationId, BoxFuture<'static, ()>),
     /// The completion of a sync. It passes the output gate, but nothing outside the entity observes it.
     Sync(OperationId, BoxFuture<'static, ()>),
     WebSocketFrame(WebSocketId, WebSocketFrame),
@@ -122,10 +124,14 @@ impl<'a> ActiveTurn<'a> {
         self.refusal.clone().filter(|_| error.code == ErrorCode::ApplicationError).unwrap_or(error)
     }
 
-    /// Whether the open transaction sends anything out of the entity, or changes the state of a WebSocket.
+    /// Whether the open transaction sends anything that can have an effect outside the entity.
+    fn has_external_effects(&self) -> bool {
+        self.effects.iter().any(|effect| matches!(effect, Effect::Operation(..) | Effect::WebSocketFrame(..)))
+    }
+
+    /// Whether the open transaction has external effects, or changes the state of a WebSocket.
     fn has_outputs(&self) -> bool {
-        self.effects.iter().any(|effect| !matches!(effect, Effect::Sync(..)))
-            || self.web_sockets.has_changes()
+        self.has_external_effects() || self.web_sockets.has_changes()
     }
 
     /// Commits, and sends the transaction's effects to the output gate. Returns the sequence for its responses.
@@ -139,7 +145,7 @@ impl<'a> ActiveTurn<'a> {
             self.store_durable_call(call_id)?;
         }
         self.store.transaction.must_store_results =
-            self.activity.has_unstored_work && !self.store.stored.exists() && self.has_outputs();
+            self.activity.has_unstored_work && !self.store.stored.exists() && self.has_external_effects();
         let has_started_calls =
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
@@ -169,7 +175,7 @@ impl<'a> ActiveTurn<'a> {
         self.erase_older_results();
         for effect in self.effects.drain(..) {
             match effect {
-                Effect::Operation(_, task) | Effect::Sync(_, task) => {
+                Effect::Operation(_, task) | Effect::ReadOnlyOperation(_, task) | Effect::Sync(_, task) => {
                     self.store.send_output(Output::Task(task))
                 }
                 Effect::WebSocketFrame(socket_id, frame) => {
@@ -386,13 +392,19 @@ impl<'a> ActiveTurn<'a> {
         operation: impl Future<Output = OperationOutput> + Send + 'static,
     ) -> Result<OperationId, EntityError> {
         let (operation_id, task) = self.register_operation(kind, operation)?;
-        self.effects.push(Effect::Operation(operation_id, task));
+        self.effects.push(match self.read_only_call_id {
+            Some(_) => Effect::ReadOnlyOperation(operation_id, task),
+            None => Effect::Operation(operation_id, task),
+        });
         Ok(operation_id)
     }
 
     fn discard_effects(&mut self, first_index: usize) {
         for effect in self.effects.drain(first_index..) {
-            if let Effect::Operation(operation_id, _) | Effect::Sync(operation_id, _) = effect {
+            if let Effect::Operation(operation_id, _)
+            | Effect::ReadOnlyOperation(operation_id, _)
+            | Effect::Sync(operation_id, _) = effect
+            {
                 self.store.slot.enqueue(Job::Completion(operation_id, OperationOutput::RolledBack));
             }
         }

@@ -213,6 +213,27 @@ async fn an_import_ends_the_calls_and_keeps_the_alarm() {
 }
 
 #[tokio::test]
+async fn the_retry_of_a_call_that_an_import_or_a_deletion_has_ended_does_not_run() {
+    for (is_deletion, fails_over) in [(false, false), (true, false), (true, true)] {
+        let mut host = start_host(BOOKING);
+        let (_first_call, request) = (spawn_call(&host), create_keyed_request("run"));
+        wait_for_log(&host, 2).await;
+        if is_deletion {
+            host.execute_json(Request::new(request.key.clone(), Operation::Delete)).await.unwrap();
+        } else {
+            let export = host.runtime.export_database(&request).await.unwrap();
+            host.runtime.import_database(&request.key, export.chunks, Default::default()).await.unwrap();
+        }
+        if fails_over {
+            host.fail_over();
+        }
+        append_value(&host, "go").await;
+        assert_eq!(retry_call(&host).await.unwrap_err().code, ErrorCode::CallInterrupted);
+        assert_eq!(wait_for_log(&host, 0).await.last().unwrap(), "go");
+    }
+}
+
+#[tokio::test]
 async fn an_import_can_resume_the_calls_of_a_deleted_entity() {
     let host = start_host(BOOKING);
     let (_first_call, request) = (spawn_call(&host), create_keyed_request("run"));
@@ -227,6 +248,7 @@ async fn an_import_can_resume_the_calls_of_a_deleted_entity() {
     append_value(&host, "go").await;
     assert_eq!(wait_for_log(&host, 5).await[4], "done");
     assert_eq!(call_method(&host, "a", "getAlarm").await.unwrap(), 1_u64 << 50);
+    assert_eq!(retry_call(&host).await.unwrap(), json!([2, "unknown_method"]));
 }
 
 #[tokio::test]

@@ -1,11 +1,14 @@
 //! The outcomes of failed calls, and what their retries get.
 
 use pindb_javascript::JavaScriptConfig;
+use pindb_protocol::EntityKey;
 use pindb_runtime::testing::{TestHost, create_call_request};
-use pindb_runtime::{CallError, ErrorCode, Outcome, Response};
+use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, Response};
 use serde_json::json;
 
-use crate::support::{call_method, format_main_module, load_files, start_class, start_durable_object};
+use crate::support::{
+    call_method, call_read_only, format_main_module, load_files, start_class, start_durable_object,
+};
 
 async fn call_with_key(host: &TestHost, method: &str) -> Result<Response, CallError> {
     let mut request = create_call_request("Test", "a", method, &json!([]));
@@ -64,8 +67,47 @@ async fn a_keyed_deletion_on_a_new_name_stores_its_key() {
 }
 
 #[tokio::test]
+async fn a_first_commit_that_changes_no_row_stores_the_keys_of_the_deleted_entity() {
+    let host = start_class("run() { this.append(1); }");
+    call_with_key(&host, "run").await.unwrap();
+    let key = EntityKey::new("Test", "a").unwrap();
+    host.execute_json(Request::new(key, Operation::Delete)).await.unwrap();
+    host.run_sql("Test", "a", "DELETE FROM log").await.unwrap();
+    assert_eq!(call_with_key(&host, "run").await.unwrap_err().code, ErrorCode::CallInterrupted);
+}
+
+#[tokio::test]
+async fn a_read_only_call_does_not_store_the_keys_of_other_reads() {
+    let host = start_class(
+        "async readLater() { while (!this.isReleased) await scheduler.wait(1); return this.readLog(); }
+         async readOther() { await this.env.Test.getByName('b').readLog(); this.isReleased = true; }
+         async callOther() { await this.env.Test.getByName('b').append(1); }",
+    );
+    let read_other = async || call_read_only(&host, "a", "readOther").await.unwrap();
+    let (pending_read, _) = tokio::join!(biased; call_with_key(&host, "readLater"), read_other());
+    assert_eq!(pending_read.unwrap().sequence.0, 0);
+    read_other().await;
+    let get_sequence = async || {
+        host.runtime
+            .execute(create_call_request("Test", "a", "readLog", &json!([])))
+            .await
+            .unwrap()
+            .sequence
+            .0
+    };
+    assert_eq!(get_sequence().await, 0);
+    // This entity call could deliver work that the keyed call has left in a field.
+    call_method(&host, "a", "callOther").await.unwrap();
+    assert_eq!(get_sequence().await, 1);
+}
+
+#[tokio::test]
 async fn a_constructor_whose_delete_matches_nothing_creates_no_entity() {
-    for statement in ["cleanUp()", "this.ctx.blockConcurrencyWhile(async () => cleanUp())"] {
+    for statement in [
+        "cleanUp()",
+        "this.ctx.blockConcurrencyWhile(async () => cleanUp())",
+        "this.ctx.blockConcurrencyWhile(async () => { for (const delay of [1, 1]) { cleanUp(); await scheduler.wait(delay); } })",
+    ] {
         let members = format!(
             "constructor(ctx, env) {{ super(ctx, env); const cleanUp = () => this.clear(); {statement}; }}
              clear() {{ this.sql.exec('DELETE FROM log'); this.ctx.storage.kv.delete('a'); }}"

@@ -11,7 +11,7 @@ mod transaction;
 use std::collections::BTreeSet;
 
 use pindb_protocol::ProtocolVersion;
-pub(crate) use tables::{TABLE_NAMES, adopt_calls, drop_tables};
+pub(crate) use tables::{TABLE_NAMES, adopt_calls, drop_tables, list_call_fingerprints};
 
 use crate::instance::Activity;
 use crate::slot::Slot;

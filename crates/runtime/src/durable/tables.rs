@@ -73,6 +73,12 @@ pub(super) fn read_state(session: &Session) -> Result<Option<DurableState>> {
     Ok(Some(state))
 }
 
+/// Returns the idempotency keys of the unfinished calls. `_pindb_results` has no rows for them.
+pub(crate) fn list_call_fingerprints(session: &Session) -> Result<Vec<Fingerprint>> {
+    let calls = read_state(session)?.unwrap_or_default().suspended_calls;
+    Ok(calls.iter().filter_map(|call| call.fingerprint).collect())
+}
+
 pub(super) fn write_alarm_time(session: &Session, time_ms: Option<u64>) -> Result<()> {
     const REPLACE: &str = "REPLACE INTO _pindb_durable_calls (id, due_time_ms) VALUES (?, ?)";
     session.prepare_internal(REPLACE)?.execute((ALARM_ROW_ID, time_ms.map(u64::cast_signed))).map(drop)
