@@ -8,6 +8,7 @@ mod config;
 mod cors;
 mod deployments;
 mod draining_body;
+mod forwarded_transfers;
 mod http_server;
 mod metric_catalog;
 mod metric_history;

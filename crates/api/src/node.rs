@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
 use crate::deployments::{HoldClasses, follow_other_hosts};
+use crate::forwarded_transfers::ForwardedTransfers;
 use crate::http_server::ConnectionLimits;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
@@ -52,6 +53,7 @@ pub struct Node {
     pub runtime: Option<Arc<Runtime>>,
     pub(crate) router: Arc<CallRouter>,
     pub(crate) owner_proxy: OwnerProxy,
+    pub(crate) forwarded_transfers: ForwardedTransfers,
     pub(crate) deployments: Arc<Deployments>,
     pub(crate) tokens: TokenCache,
     pub(crate) loaded_manifests: LoadedManifests,
@@ -94,6 +96,7 @@ impl Node {
             http_config.default_timeout_ms,
         );
         let node = Arc::new(Self {
+            forwarded_transfers: ForwardedTransfers::new(memory.clone()),
             connection_limits: ConnectionLimits::new(http_config.max_connections),
             owner_proxy,
             runtime,

@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use http_body_util::BodyExt;
 use pindb_cluster::Route;
-use pindb_flow_control::MemoryCharge;
 use pindb_runtime::{CallError, ErrorCode, Outcome, Runtime};
 use tokio::time::Instant;
 
@@ -28,25 +25,6 @@ mod replayable_body;
 const BOOT_ID_HEADER: &str = "pindb-owner-boot-id";
 /// Marks a response whose status the application has chosen. It passes from the owner to a forwarding node only.
 pub(super) const APPLICATION_RESPONSE_HEADER: &str = "pindb-application-response";
-
-/// The buffers of an import or export on the node that forwards it.
-const TRANSFER_BUFFER_BYTES: usize = 1 << 20;
-
-/// Returns `None` for a request that transfers no database file.
-fn reserve_transfer_memory(node: &Node, request: &Request) -> Result<Option<MemoryCharge>, CallError> {
-    if request.method() == Method::POST || request.headers().contains_key(header::UPGRADE) {
-        return Ok(None);
-    }
-    node.memory
-        .try_charge_waiting_request(TRANSFER_BUFFER_BYTES)
-        .map(Some)
-        .ok_or_else(CallError::out_of_memory)
-}
-
-/// Keeps `memory` until `body` is dropped.
-fn attach_memory(body: Body, memory: MemoryCharge) -> Body {
-    Body::new(body.inspect_frame(move |_| _ = memory.get_byte_count()))
-}
 
 fn create_moving_error(target: &EntityTarget) -> ApiError {
     ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key))
@@ -113,7 +91,7 @@ async fn send_request(
         let replacement =
             async move { cluster.wait_until_owner_has_failed(&key, route, REPLY_GRACE_PERIOD).await };
         let silence = wait_for_silent_owner(node, (node_id, url), &request, deadline);
-        let memory = reserve_transfer_memory(node, &request)?;
+        let memory = node.forwarded_transfers.reserve_memory(&request)?;
         let response = tokio::select! {
             result = node.owner_proxy.forward_exchange(url, request, replacement) => match result {
                 Err(error) if error.outcome == Outcome::NotApplied => {
@@ -125,7 +103,7 @@ async fn send_request(
             error = silence => return Err(error.into()),
         };
         match memory {
-            Some(memory) => response.map(|body| attach_memory(body, memory)),
+            Some(memory) => response.map(|body| memory.attach_to_body(body)),
             None => response,
         }
     } else {
