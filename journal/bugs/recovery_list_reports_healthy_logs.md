@@ -7,4 +7,5 @@
   listing.
 - **Fix:** A node that reaches no other node answers 503 and says why. In a larger minority, the entry says that the node may
   be cut off. A damaged log manifest is an entry of its own, and the directory stands in for a damaged registration.
-- **Test:** `a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host` in tests/blocked_recovery.rs.
+- **Test:** `a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host` in tests/blocked_recovery.rs, and
+  `a_log_with_a_damaged_manifest_is_listed_instead_of_failing_the_list` in crates/replication.

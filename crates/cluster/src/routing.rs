@@ -94,9 +94,7 @@ impl Cluster {
             }
             _ => {}
         }
-        let _ =
-            tokio::time::timeout(LOOKUP_INTERVAL, self.wait_until_route_changes(key, stale, arrival_time))
-                .await;
+        self.wait_for_route_change(key, stale, arrival_time, tokio::time::sleep(LOOKUP_INTERVAL)).await;
         Ok(self.get_route(key))
     }
 

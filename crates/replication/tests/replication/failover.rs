@@ -379,3 +379,18 @@ async fn an_open_log_without_a_writer_is_listed_before_any_recovery() {
     let reports = list_logs().await;
     assert!(matches!(&reports[..], [report] if report.message.contains("node-1, node-2")), "{reports:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_with_a_damaged_manifest_is_listed_instead_of_failing_the_list() {
+    let (cluster, log, _) = start_writing().await;
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    let paths = archive.list_paths("logs").await.unwrap();
+    let path = paths.iter().find(|path| path.contains(&log.log_id().to_string())).unwrap();
+    archive.put_object(path, "damaged".into()).await.unwrap();
+    let logs = vec![(log.log_id(), cluster.get_node(0).context.instance.node_id.clone())];
+    let reports = list_unrecovered_logs(&context, &archive, logs).await.unwrap();
+    assert!(
+        matches!(&reports[..], [report] if report.message.contains("manifest is repaired")),
+        "{reports:?}"
+    );
+}
