@@ -386,7 +386,7 @@ async fn a_log_with_a_damaged_manifest_is_listed_instead_of_failing_the_list() {
     let TestNode { context, archive, .. } = cluster.get_observer();
     let paths = archive.list_paths("logs").await.unwrap();
     let path = paths.iter().find(|path| path.contains(&log.log_id().to_string())).unwrap();
-    archive.put_object(path, "damaged".into()).await.unwrap();
+    archive.put_object(path, bytes::Bytes::from("damaged")).await.unwrap();
     let logs = vec![(log.log_id(), cluster.get_node(0).context.instance.node_id.clone())];
     let reports = list_unrecovered_logs(&context, &archive, logs).await.unwrap();
     assert!(
