@@ -49,6 +49,8 @@ fn get_range(key: &str) -> RangeInclusive<i64> {
         ("cluster.initial_hosts" | "cluster.initial_site_hosts" | "cluster.group_partitions_per_host", _) => {
             MAX_INITIAL_COUNT
         }
+        // A value above any disk's size keeps the relay from growing.
+        ("relay.min_free_disk_mib", _) => MAX_COUNT,
         (_, Some("seconds")) => MAX_SECONDS,
         (_, Some("ms")) => MAX_SECONDS * 1000,
         (_, Some("mib")) => MAX_BYTES >> 20,
@@ -78,4 +80,16 @@ pub(crate) fn check_ranges(config: &NodeConfig) -> Result<(), ConfigError> {
     let create_error =
         |error: toml::ser::Error| ConfigError::Value { key: "value".into(), reason: error.to_string() };
     check_table("", &Table::try_from(config).map_err(create_error)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_relay_accepts_a_free_space_above_any_disk_size() {
+        let mut config = NodeConfig::default();
+        config.relay.min_free_disk_mib = 1 << 30;
+        check_ranges(&config).unwrap();
+    }
 }
