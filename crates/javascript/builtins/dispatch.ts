@@ -153,10 +153,13 @@ export function handleWebSocketOpen(
   url: string,
   headers: string[][],
 ): boolean {
-  const { bindWebSocket, createUpgradeRequest } = loadModule("web-socket");
+  const { bindWebSocket, createUpgradeRequest, getRegistry } = loadModule("web-socket");
   return runEvent(
     callId,
-    (instance) => invokeMethod(instance, "fetch", [createUpgradeRequest(url, headers)]),
+    (instance) => {
+      getRegistry().beginHandshake(callId);
+      return invokeMethod(instance, "fetch", [createUpgradeRequest(url, headers)]);
+    },
     (_, response) => queueResult(callId, bindWebSocket(response, socketId)),
   );
 }

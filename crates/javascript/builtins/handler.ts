@@ -37,7 +37,7 @@ const MIN_FUNCTION_SWEEP_COUNT = 256;
 export let turnFailures: TurnFailures | undefined;
 
 /** The handler that began in the current turn. */
-let newHandler: Handler | undefined;
+export let newHandler: Handler | undefined;
 
 export function endFailureTracking(): void {
   turnFailures = newHandler = undefined;
@@ -182,10 +182,13 @@ function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler)
 }
 
 /** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */
-export function failRefusedTurn(description: string): void {
+export function cancelRefusedTurn({ entityClass }: Session, description: string): TurnFailures {
   turnFailures = undefined;
   cancelTurn(description, () => false);
-  queueFailures(getTurnFailures(), false);
+  const failures = getTurnFailures();
+  // A `DurableObject` does not expect its fields to keep the changes of a call that is `not_applied`.
+  if (entityClass.isDurableObject) failures.hasRolledBackWrites = true;
+  return failures;
 }
 
 /** Rolls the turn back. Each of `handlers` fails with `description`, unless it has failed or been cancelled before. */

@@ -147,6 +147,16 @@ export function cancelOperation(operationId: number): void {
   if (getSession().operations?.delete(operationId)) host.cancelOperation(operationId);
 }
 
+/** Cancels the operations of a cancelled `handler`, and hands them to a job, like `discardWork`. */
+export function discardOperations(handler: Handler): void {
+  const { operations = [], timers = [] } = handler.session;
+  const entries = [...operations].filter(([, { context }]) => context.handler === handler);
+  for (const { id, context } of [...timers])
+    if (context.handler === handler) loadModule("timers").clearTimeout(id);
+  for (const [operationId] of entries) cancelOperation(operationId);
+  enqueueJob({ handler, savepointId: 0 }, () => entries);
+}
+
 /**
  * Adds a listener to `signal` that calls `cancel` and `reject`, and returns it. The operation must keep `reject`
  * alive. The listener does not, because a discarded operation's promise is rejected when its resolvers are freed.

@@ -113,8 +113,12 @@ export function resumeEmptyQueueWaiter(): boolean {
 
 /** Rolls back a turn whose jobs have ended while a savepoint is open. */
 export function rejectOpenSavepoint(): void {
+  const message = "the callback of storage.transaction() may await only storage operations";
+  // The exception ends a `DurableObject`, whose fields may cache the writes that precede the savepoint.
+  if (currentSession?.entityClass.isDurableObject && openSavepoints[0].firstWriteIndex > 0)
+    throw new Error(message);
   failTurn(
     openSavepoints.map(({ outerContext }) => outerContext.handler),
-    "Error: the callback of storage.transaction() may await only storage operations",
+    `Error: ${message}`,
   );
 }

@@ -1,6 +1,7 @@
 // A turn: one event and all promise jobs that follow from it. It is one transaction (X1).
 
 import {
+  attributeWrites,
   beginHandlerTracking,
   type Context,
   createContext,
@@ -14,9 +15,10 @@ import {
 } from "./context.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
+  cancelRefusedTurn,
   endFailureTracking,
-  failRefusedTurn,
   needsInstanceEnd,
+  newHandler,
   queueFailures,
   recordCreatedFunctions,
   recordDiscardedCode,
@@ -26,7 +28,7 @@ import {
   turnFailures,
 } from "./handler.ts";
 import { host } from "./host.ts";
-import { isSessionOpen, removeFinishedBackgroundWork, type Session } from "./session.ts";
+import { discardOperations, isSessionOpen, removeFinishedBackgroundWork, type Session } from "./session.ts";
 import {
   clearSavepoints,
   openSavepoints,
@@ -126,6 +128,20 @@ function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boole
   return false;
 }
 
+/** Commits before the turn ends, so that a refusal cancels only the turn's handlers. */
+function commitTurn(session: Session): void {
+  const refusal = host.commitTurn();
+  if (refusal === undefined) return;
+  const failures = cancelRefusedTurn(session, refusal);
+  // A promise or function of the new call that outlives its operations may be work for another handler (X4).
+  if (newHandler !== undefined) discardOperations(newHandler);
+  for (let context; (context = host.getNextAsyncContext()) !== null;) {
+    if (context === undefined || context.handler.isCancelled) discardJob();
+    else postponeJob(context);
+  }
+  queueFailures(failures, false);
+}
+
 /** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
@@ -146,10 +162,9 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
     if (session.isStale) endInstanceIfIdle(session);
   }
   // Otherwise the commit follows the release of the isolate, and a refusal drops the instance.
-  if (hasWorkOutsideTurn(session)) {
-    const refusal = host.commitTurn();
-    if (refusal !== undefined) failRefusedTurn(refusal);
-  }
+  // A `DurableObject` relies on that, since its fields may cache the refused writes.
+  if (hasWorkOutsideTurn(session) && !(session.entityClass.isDurableObject && attributeWrites() > 0))
+    commitTurn(session);
   if (session.backgroundWork !== undefined) removeFinishedBackgroundWork(session);
   clearTurn();
 

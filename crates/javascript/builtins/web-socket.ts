@@ -62,6 +62,8 @@ interface Connection {
   isAccepted: boolean;
   /** Set from the acceptance until `socketId` is known. */
   acceptingHandler?: Handler;
+  /** The call id of the last handshake that began before the acceptance. */
+  lastHandshakeCallId?: number;
   hasSentClose: boolean;
   hasReceivedClose: boolean;
   isBroken?: boolean;
@@ -253,7 +255,10 @@ for (const target of [WebSocket, WebSocketPair, WebSocketRequestResponsePair]) d
 export class WebSocketRegistry {
   readonly boundSockets = new Map<number, WebSocket>();
   readonly unboundSockets = new Set<WebSocket>();
+  /** The `fetch` handlers of upgrade requests by call id, oldest first. Some may have failed. */
+  readonly handshakes = new Map<number, Handler>();
   settings: Settings = {};
+  #lastHandshakeCallId = 0;
 
   constructor() {
     for (const socketId of host.listWebSockets(undefined)) {
@@ -262,6 +267,21 @@ export class WebSocketRegistry {
       this.settings = getConnection(socket).stored.settings ?? {};
       break;
     }
+  }
+
+  beginHandshake(callId: number): void {
+    this.#removeAnsweredHandshakes();
+    this.handshakes.set(callId, getContext().handler);
+    this.#lastHandshakeCallId = callId;
+  }
+
+  /** Stops at the oldest unanswered handshake, and returns its call id, or `Infinity` if there is none. */
+  #removeAnsweredHandshakes(): number {
+    for (const [callId, { responseTurnId }] of this.handshakes) {
+      if (responseTurnId === undefined) return callId;
+      this.handshakes.delete(callId);
+    }
+    return Infinity;
   }
 
   accept(socket: WebSocket, tagValues: unknown[]): void {
@@ -276,6 +296,7 @@ export class WebSocketRegistry {
     }
     connection.isAccepted = true;
     connection.acceptingHandler = getContext().handler;
+    connection.lastHandshakeCallId = this.#lastHandshakeCallId;
     connection.tags = [...new Set(tags)];
     this.unboundSockets.add(socket);
   }
@@ -287,12 +308,13 @@ export class WebSocketRegistry {
       ...host.listWebSockets(tag).map((socketId) => this.findSocket(socketId)),
       ...this.unboundSockets,
     ];
+    const oldestHandshakeCallId = this.#removeAnsweredHandshakes();
     const sockets = candidates.filter((socket): socket is WebSocket => {
       if (socket === undefined) return false;
-      const { stored, tags, hasSentClose, acceptingHandler } = getConnection(socket);
+      const { stored, tags, hasSentClose, acceptingHandler, lastHandshakeCallId = 0 } = getConnection(socket);
       return (
-        // A handler that has ended without returning its socket has refused the connection.
-        acceptingHandler?.responseTurnId === undefined &&
+        // Any handler's code can accept a socket, so it is refused only once each earlier handshake has ended.
+        (acceptingHandler?.responseTurnId === undefined || oldestHandshakeCallId <= lastHandshakeCallId) &&
         !stored.usesListeners &&
         (isDurableObject || !hasSentClose) &&
         (tag === undefined || tags.includes(tag))
@@ -382,6 +404,7 @@ export function createUpgradeRequest(url: string, headers: string[][]): Request 
  * Returns the response for the client.
  */
 export function bindWebSocket(result: unknown, socketId: number): object {
+  getRegistry().handshakes.delete(getContext().handler.callId as number);
   const response = requireResponse(result);
   if (response.webSocket === null) {
     const { status, headers, body } = packResponse(response);

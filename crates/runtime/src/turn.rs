@@ -124,6 +124,11 @@ impl<'a> ActiveTurn<'a> {
         self.refusal.clone().filter(|_| error.code == ErrorCode::ApplicationError).unwrap_or(error)
     }
 
+    /// Returns the turn's refusal if a retry can succeed.
+    fn get_transient_refusal(&self) -> Option<CallError> {
+        self.refusal.clone().filter(|error| !matches!(error.code, ErrorCode::SqlError | ErrorCode::TooLarge))
+    }
+
     /// Whether the open transaction sends anything that can have an effect outside the entity.
     fn has_external_effects(&self) -> bool {
         self.effects.iter().any(|effect| matches!(effect, Effect::Operation(..) | Effect::WebSocketFrame(..)))
@@ -150,7 +155,7 @@ impl<'a> ActiveTurn<'a> {
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
         let has_durable_calls = self.activity.durable_state.is_some();
-        self.update_resume_marker()?;
+        let has_hidden_alarm_change = self.update_resume_marker()?;
         let new_call =
             self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
         if self.has_outputs() {
@@ -161,6 +166,9 @@ impl<'a> ActiveTurn<'a> {
             self.store.has_committed || !has_started_calls,
             "an inserted row did not change the database"
         );
+        if has_hidden_alarm_change {
+            self.store.slot.partition.alarms.schedule(&self.store.slot.key, Some(RESUME_MARKER));
+        }
         if has_alarm_change && let Some(alarm) = &mut self.activity.running_alarm {
             alarm.is_superseded = true;
         }
@@ -217,6 +225,13 @@ impl<'a> ActiveTurn<'a> {
     }
 
     fn answer_calls(&mut self, answers: &[Answer]) -> Result<(), CallError> {
+        // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive.
+        if let Some(refusal) = self.get_transient_refusal()
+            && !answers.is_empty()
+            && answers.len() >= self.activity.calls.len()
+        {
+            return Err(refusal);
+        }
         // The stored result of one call is no effect of the others.
         let has_changes = self.has_outputs() || self.store.has_changes();
         let initial_effect_count = self.activity.effect_count;
@@ -257,10 +272,15 @@ impl<'a> ActiveTurn<'a> {
             && answer.result.is_err()
             && !(is_durable && had_effect)
         {
-            let fingerprint = fingerprint.filter(|_| has_unfinished_work && !had_effect && !is_durable);
-            let progress = Progress::Failed(refusal.message.clone());
-            return fingerprint
-                .map_or(Ok(()), |fingerprint| fingerprint.insert_row(&mut self.store, progress));
+            let Some(fingerprint) = fingerprint.filter(|_| has_unfinished_work && !had_effect && !is_durable)
+            else {
+                return Ok(());
+            };
+            return match self.get_transient_refusal() {
+                // The retry must run, so the reset of the instance has to discard the unfinished work.
+                Some(refusal) => Err(refusal),
+                None => fingerprint.insert_row(&mut self.store, Progress::Refused(refusal.clone())),
+            };
         }
         if let Some(fingerprint) = fingerprint {
             let has_effect = had_effect || has_unfinished_work || has_changes;
@@ -308,8 +328,7 @@ impl<'a> ActiveTurn<'a> {
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
             // The fields of an instance that lives on may keep the call's changes. A temporary refusal stays retryable.
-            || (self.refusal.as_ref().is_some_and(|refusal| refusal.code.get_http_status() < 429)
-                && !self.activity.is_idle())
+            || (self.refusal.is_some() && self.get_transient_refusal().is_none() && !self.activity.is_idle())
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
         let is_suspended = call.is_suspended();

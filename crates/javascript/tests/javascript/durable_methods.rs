@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pindb_javascript::JavaScriptConfig;
-use pindb_runtime::testing::{TestHost, create_call_request};
+use pindb_runtime::testing::TestHost;
 use pindb_runtime::{CallError, ErrorCode, HostConfig, ListQuery, Operation, Outcome, Request};
 use serde_json::{Value, json};
 
@@ -32,12 +32,6 @@ fn format_members(body: &str) -> String {
 fn start_host(body: &str) -> TestHost {
     let config = HostConfig { alarm_retry_delay_ms: 1, deploy_drain_timeout_ms: 1, ..HostConfig::default() };
     TestHost::start_with_config(load_class(&format_members(body), &JavaScriptConfig::default()), config)
-}
-
-fn create_keyed_request(method: &str) -> Request {
-    let mut request = create_call_request("Test", "a", method, &json!([]));
-    request.idempotency_key = Some("key".into());
-    request
 }
 
 fn spawn_call(host: &TestHost) -> tokio::task::JoinHandle<Option<CallError>> {
@@ -380,6 +374,24 @@ async fn durable_calls_do_not_shorten_the_backoff_of_an_alarm() {
         host.environment.set_wall_clock_offset_ms(3_600_000);
         call_method(&host, "a", "run").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn refused_commit_of_an_alarm_keeps_its_backoff_during_a_durable_call() {
+    let members = format_members(
+        "this.append('run'); await this.pause(); }
+         async alarm({ retryCount }) {
+           this.append(retryCount);
+           await this.ctx.storage.sync();
+           this.sql.exec(`CREATE TABLE nodes (id PRIMARY KEY, parent_id REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);
+             INSERT INTO nodes VALUES (1, 2)`);",
+    );
+    let config = HostConfig { alarm_retry_delay_ms: 20, ..HostConfig::default() };
+    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+    let _call = spawn_call(&host);
+    wait_for_log(&host, 1).await;
+    host.call_method("Test", "a", "setAlarm", json!([1])).await.unwrap();
+    assert_eq!(wait_for_log(&host, 4).await[1..4], [0, 1, 2]);
 }
 
 #[tokio::test]

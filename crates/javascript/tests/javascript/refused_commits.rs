@@ -1,8 +1,8 @@
 //! A commit that is refused fails the calls that ran in its turn, and no others (X3).
 
 use pindb_protocol::AppendRefusal;
-use pindb_runtime::testing::{TestHost, create_call_request};
-use pindb_runtime::{ErrorCode, Outcome};
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::json;
 
 use crate::support::*;
@@ -15,6 +15,17 @@ const MEMBERS: &str = "static durableMethods = ['runDurably', 'transferDurably']
     finish() { this.signal.resolve(); }
     runDurably() { return this.run(); }";
 
+const REFUSED_STATEMENTS: [(&str, ErrorCode); 5] = [
+    ("this.sql.exec('INSERT INTO children VALUES (1)')", ErrorCode::SqlError),
+    (
+        "try { this.sql.exec('INSERT OR ROLLBACK INTO parents VALUES (1), (1)') } catch {}",
+        ErrorCode::SqlError,
+    ),
+    ("this.sql.exec('INSERT INTO children VALUES (1)'); await scheduler.wait(1)", ErrorCode::SqlError),
+    ("return 'x'.repeat(33 << 20)", ErrorCode::TooLarge),
+    ("await this.ctx.storage.transaction(() => scheduler.wait(1))", ErrorCode::ApplicationError),
+];
+
 async fn create_tables(host: &TestHost) {
     for sql in [
         "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
@@ -26,16 +37,7 @@ async fn create_tables(host: &TestHost) {
 
 #[tokio::test]
 async fn waiting_call_continues() {
-    for (statement, code) in [
-        ("this.sql.exec('INSERT INTO children VALUES (1)')", ErrorCode::SqlError),
-        (
-            "try { this.sql.exec('INSERT OR ROLLBACK INTO parents VALUES (1), (1)') } catch {}",
-            ErrorCode::SqlError,
-        ),
-        ("this.sql.exec('INSERT INTO children VALUES (1)'); await scheduler.wait(1)", ErrorCode::SqlError),
-        ("return 'x'.repeat(33 << 20)", ErrorCode::TooLarge),
-        ("await this.ctx.storage.transaction(() => scheduler.wait(1))", ErrorCode::ApplicationError),
-    ] {
+    for (statement, code) in REFUSED_STATEMENTS {
         let members = format!(
             "{MEMBERS} async run() {{
                this.append('lost'); this.resumption.resolve(); setTimeout(() => this.append('late')); {statement};
@@ -45,43 +47,127 @@ async fn waiting_call_continues() {
             if run == "runDurably" && code == ErrorCode::ApplicationError {
                 continue;
             }
-            for host in [start_class(&members), start_durable_object(&members)] {
-                create_tables(&host).await;
-                let mut request = create_call_request("Test", "a", run, &json!([]));
-                request.idempotency_key = Some("key".into());
-                let (transferred, resumed, ()) = tokio::join!(
-                    biased;
-                    call_method(&host, "a", transfer),
-                    call_method(&host, "a", "resume"),
-                    async {
-                        assert_eq!(host.execute_json(request).await.unwrap_err().code, code, "{statement}");
-                        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-                        call_method(&host, "a", "finish").await.unwrap();
-                    }
-                );
-                transferred.expect(statement);
-                assert_eq!(resumed.unwrap_err().outcome, Outcome::Unknown);
-                let log = call_method(&host, "a", "readLog").await.unwrap();
-                assert_eq!(log, json!(["debit", "credit"]), "{transfer}, {run}: {statement}");
-            }
+            let host = start_class(&members);
+            create_tables(&host).await;
+            let request = create_keyed_request(run);
+            let (transferred, resumed, ()) = tokio::join!(
+                biased;
+                call_method(&host, "a", transfer),
+                call_method(&host, "a", "resume"),
+                async {
+                    assert_eq!(host.execute_json(request).await.unwrap_err().code, code, "{statement}");
+                    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                    call_method(&host, "a", "finish").await.unwrap();
+                }
+            );
+            transferred.expect(statement);
+            assert_eq!(resumed.unwrap_err().outcome, Outcome::Unknown);
+            let log = call_method(&host, "a", "readLog").await.unwrap();
+            assert_eq!(log, json!(["debit", "credit"]), "{transfer}, {run}: {statement}");
         }
     }
 }
 
+/// Calls `run` with a key while the log refuses all commits, and then makes the log accept them again.
+async fn refuse_call(host: &TestHost) {
+    call_method(host, "a", "readLog").await.unwrap();
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+    let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::ArchiveBacklog, Outcome::NotApplied));
+    host.log.set_refusal(None);
+}
+
+/// Refuses `run` beside a waiting `transfer`, and retries it. Returns the result of `transfer`.
+async fn retry_refused_call(host: &TestHost) -> Result<serde_json::Value, CallError> {
+    let (transferred, ()) = tokio::join!(biased; call_method(host, "a", "transfer"), async {
+        refuse_call(host).await;
+        host.execute_json(create_keyed_request("run")).await.unwrap();
+        call_method(host, "a", "finish").await.unwrap();
+    });
+    transferred
+}
+
 #[tokio::test]
 async fn call_that_the_log_refuses_can_be_retried_beside_a_waiting_call() {
-    let host = start_class(&format!("{MEMBERS} run() {{ this.append('retried'); }}"));
-    let mut request = create_call_request("Test", "a", "run", &json!([]));
-    request.idempotency_key = Some("key".into());
+    for statement in [
+        "",
+        "await this.ctx.storage.sync()",
+        "await scheduler.wait(1)",
+        "await new Promise((resolve) => setTimeout(() => resolve(), 1))",
+        "await this.env.Test.getByName('b').readLog()",
+    ] {
+        let host = start_class(&format!("{MEMBERS} async run() {{ this.append('retried'); {statement}; }}"));
+        retry_refused_call(&host).await.expect(statement);
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried", "credit"]));
+    }
+}
+
+#[tokio::test]
+async fn work_that_a_refused_call_has_queued_does_not_outlive_it() {
+    for body in [
+        "this.append('retried'); this.tasks.push(() => {})",
+        "this.tasks.push(1); await scheduler.wait(1); this.append('retried')",
+    ] {
+        let host = start_class(&format!(
+            "{MEMBERS} tasks = []; countTasks() {{ return this.tasks.length; }} async run() {{ {body}; }}"
+        ));
+        assert_eq!(retry_refused_call(&host).await.unwrap_err().outcome, Outcome::Unknown, "{body}");
+        assert_eq!(call_method(&host, "a", "countTasks").await.unwrap(), 1);
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried"]));
+    }
+}
+
+const COUNTER: &str =
+    "count = 0; getCount() { return this.count; } startTimer() { setTimeout(() => {}, 1e6); }";
+
+#[tokio::test]
+async fn timer_does_not_keep_the_fields_of_a_call_that_the_log_refuses() {
+    let members = format!("{COUNTER} run() {{ this.append(++this.count); }}");
+    for host in [start_class(&members), start_durable_object(&members)] {
+        call_method(&host, "a", "startTimer").await.unwrap();
+        refuse_call(&host).await;
+        assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0);
+    }
+}
+
+#[tokio::test]
+async fn durable_object_is_reset_when_its_writes_are_refused() {
+    for (statement, code) in REFUSED_STATEMENTS {
+        let host = start_durable_object(&format!(
+            "{MEMBERS} {COUNTER} async run() {{ this.append(++this.count); {statement}; }}"
+        ));
+        create_tables(&host).await;
+        let (transferred, ()) = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
+            let error = call_method(&host, "a", "run").await.unwrap_err();
+            assert_eq!((error.code, error.outcome), (code, Outcome::NotApplied), "{statement}");
+            assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0, "{statement}");
+        });
+        assert_eq!(transferred.unwrap_err().outcome, Outcome::Unknown);
+    }
+}
+
+#[tokio::test]
+async fn refused_response_without_writes_does_not_reset_a_durable_object() {
+    let host = start_durable_object(&format!("{MEMBERS} run() {{ return 'x'.repeat(33 << 20); }}"));
     let (transferred, ()) = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
-        call_method(&host, "a", "readLog").await.unwrap();
-        host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
-        let error = host.execute_json(request.clone()).await.unwrap_err();
-        assert_eq!((error.code, error.outcome), (ErrorCode::ArchiveBacklog, Outcome::NotApplied));
-        host.log.set_refusal(None);
-        host.execute_json(request).await.unwrap();
+        assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::TooLarge);
         call_method(&host, "a", "finish").await.unwrap();
     });
     transferred.unwrap();
-    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried", "credit"]));
+}
+
+#[tokio::test]
+async fn retry_of_a_permanent_refusal_gets_the_same_error() {
+    for (statement, code) in REFUSED_STATEMENTS {
+        let host = start_class(&format!(
+            "{COUNTER} async run() {{ this.count++; await scheduler.wait(1); {statement}; }}"
+        ));
+        create_tables(&host).await;
+        call_method(&host, "a", "startTimer").await.unwrap();
+        for _ in 0..2 {
+            let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
+            assert_eq!((error.code, error.outcome), (code, Outcome::Unknown), "{statement}");
+        }
+        assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 1);
+    }
 }

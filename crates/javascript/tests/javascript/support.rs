@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pindb_javascript::{JavaScriptConfig, bundle_application, load_application};
 use pindb_protocol::EntityKey;
-use pindb_runtime::testing::TestHost;
+use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{Application, CallError, Operation, Request};
 use serde_json::{Value, json};
 
@@ -56,6 +56,13 @@ pub fn start_durable_object(members: &str) -> TestHost {
 /// Calls `Test/<name>` without arguments.
 pub async fn call_method(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
     host.call_method("Test", name, method, json!([])).await
+}
+
+/// Returns a call of `Test/a` with an idempotency key.
+pub fn create_keyed_request(method: &str) -> Request {
+    let mut request = create_call_request("Test", "a", method, &json!([]));
+    request.idempotency_key = Some("key".into());
+    request
 }
 
 pub async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {

@@ -121,3 +121,28 @@ async fn deploy_and_move_wait_for_handlers_whose_events_are_answered() {
         }
     }
 }
+
+#[tokio::test]
+async fn socket_that_another_call_accepts_is_listed_until_its_handshake_ends() {
+    for (result, final_count) in [("{ status: 101, webSocket: client }", 1), ("{ status: 403 }", 0)] {
+        let host = start_class(&format!(
+            "server = Promise.withResolvers(); handshake = Promise.withResolvers();
+             async fetch() {{
+               const [client, server] = Object.values(new WebSocketPair());
+               this.server.resolve(server);
+               await this.handshake.promise;
+               return new Response(null, {result});
+             }}
+             async acceptSocket() {{ this.ctx.acceptWebSocket(await this.server.promise); }}
+             countSockets() {{ return this.ctx.getWebSockets().length; }}
+             finishHandshake() {{ this.handshake.resolve(); return this.countAfterTimer(); }}
+             async countAfterTimer() {{ await scheduler.wait(1); return this.countSockets(); }}"
+        ));
+        let key = EntityKey::new("Test", "a").unwrap();
+        let (_socket, ()) = tokio::join!(host.runtime.open_web_socket(&key, "/".into(), Vec::new()), async {
+            call_method(&host, "a", "acceptSocket").await.unwrap();
+            assert_eq!(call_method(&host, "a", "countSockets").await.unwrap(), 1);
+            assert_eq!(call_method(&host, "a", "finishHandshake").await.unwrap(), final_count);
+        });
+    }
+}

@@ -176,20 +176,21 @@ impl ActiveTurn<'_> {
     }
 
     /// Precedes a commit. It keeps the marker in the metadata while a call is stored, and then puts the alarm back.
-    pub fn update_resume_marker(&mut self) -> Result<(), CallError> {
-        let Some(state) = &mut self.activity.durable_state else { return Ok(()) };
+    /// Returns whether the marker hides a change of the alarm, which the caller must schedule after the commit.
+    pub fn update_resume_marker(&mut self) -> Result<bool, CallError> {
+        let Some(state) = &mut self.activity.durable_state else { return Ok(false) };
         let alarm_time_ms = self.store.transaction.alarm_change.unwrap_or(state.alarm_time_ms);
         if state.stored_call_count == 0 {
             self.activity.durable_state = None;
             self.store.transaction.alarm_change =
                 Some(alarm_time_ms.map(|time_ms| time_ms.max(RESUME_MARKER + 1)));
-            return Ok(());
+            return Ok(false);
         }
-        if std::mem::replace(&mut state.alarm_time_ms, alarm_time_ms) != alarm_time_ms {
+        let has_alarm_change = std::mem::replace(&mut state.alarm_time_ms, alarm_time_ms) != alarm_time_ms;
+        if has_alarm_change {
             tables::write_alarm_time(self.store.begin()?, alarm_time_ms)?;
-            self.store.slot.partition.alarms.schedule(&self.store.slot.key, Some(RESUME_MARKER));
         }
         self.store.transaction.alarm_change = Some(Some(RESUME_MARKER));
-        Ok(())
+        Ok(has_alarm_change)
     }
 }

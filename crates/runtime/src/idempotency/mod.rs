@@ -36,6 +36,9 @@ const STARTED: u8 = 0;
 const SUCCEEDED: u8 = 1;
 const FAILED: u8 = 2;
 const ERASED: u8 = 3;
+/// A node of version 0.3.0 answers a retry of these two with `call_interrupted`.
+const REFUSED_BY_SQLITE: u8 = 4;
+const REFUSED_FOR_SIZE: u8 = 5;
 
 /// One insert in this many also examines the oldest rows for expiry.
 const INSERTS_PER_EXPIRY: i64 = 32;
@@ -68,6 +71,8 @@ pub(crate) enum Progress {
     Succeeded(Bytes),
     /// The call failed after it may have had an effect.
     Failed(String),
+    /// The same, because its commit or its response was refused with `sql_error` or `too_large`.
+    Refused(CallError),
 }
 
 /// A 128-bit hash of an idempotency key, and a hash of the request that carried it.

@@ -5,7 +5,10 @@ use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use rusqlite::types::Value;
 
-use super::{Bucket, ERASED, FAILED, Fingerprint, Progress, STARTED, SUCCEEDED, expiry};
+use super::{
+    Bucket, ERASED, FAILED, Fingerprint, Progress, REFUSED_BY_SQLITE, REFUSED_FOR_SIZE, STARTED, SUCCEEDED,
+    expiry,
+};
 use crate::responder::CallResult;
 use crate::{CallError, ErrorCode, Response};
 
@@ -30,6 +33,10 @@ impl ResultRow {
             Progress::Started => (STARTED, Bytes::new()),
             Progress::Succeeded(body) => (SUCCEEDED, body),
             Progress::Failed(message) => (FAILED, message.into()),
+            Progress::Refused(CallError { code: ErrorCode::TooLarge, message, .. }) => {
+                (REFUSED_FOR_SIZE, message.into())
+            }
+            Progress::Refused(error) => (REFUSED_BY_SQLITE, error.message.into()),
         };
         Self {
             fingerprint,
@@ -76,14 +83,12 @@ impl ResultRow {
 
     /// Returns the answer for a retry.
     pub(super) fn into_result(self) -> CallResult {
+        let create_error = |code| CallError::unknown(code, String::from_utf8_lossy(&self.body));
         let message = match self.status {
             SUCCEEDED => return Ok(Response { body: self.body, sequence: Sequence(self.sequence as u64) }),
-            FAILED => {
-                return Err(CallError::unknown(
-                    ErrorCode::ApplicationError,
-                    String::from_utf8_lossy(&self.body),
-                ));
-            }
+            FAILED => return Err(create_error(ErrorCode::ApplicationError)),
+            REFUSED_BY_SQLITE => return Err(create_error(ErrorCode::SqlError)),
+            REFUSED_FOR_SIZE => return Err(create_error(ErrorCode::TooLarge)),
             ERASED => {
                 "the first call with this idempotency key has run, and a deletion, an import, a restore or \
                  deleteAll() has since erased its result; use a new key to call again"
