@@ -739,7 +739,10 @@ impl Turn for ActiveTurn<'_> {
 
     fn set_background_work(&mut self, is_running: bool) {
         self.activity.has_background_work = is_running;
-        self.activity.track_background_work(self.store.slot, is_running);
+        // A move must also wait for this turn's commit, so only `finish_turn` ends the tracking.
+        if is_running {
+            self.activity.track_background_work(self.store.slot, true);
+        }
     }
 
     fn retire_instance(&mut self) {
