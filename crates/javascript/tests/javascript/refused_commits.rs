@@ -105,15 +105,12 @@ async fn call_that_the_log_refuses_can_be_retried_beside_a_waiting_call() {
 #[tokio::test]
 async fn work_that_a_refused_call_has_queued_does_not_outlive_it() {
     for body in [
-        "this.append('retried'); this.tasks.push(() => {})",
-        "this.tasks.push(1); await scheduler.wait(1); this.append('retried')",
+        "this.append(this.tasks.push(() => {}))",
+        "this.tasks.push(1); await scheduler.wait(1); this.append(this.tasks.length)",
     ] {
-        let host = start_class(&format!(
-            "{MEMBERS} tasks = []; countTasks() {{ return this.tasks.length; }} async run() {{ {body}; }}"
-        ));
+        let host = start_class(&format!("{MEMBERS} tasks = []; async run() {{ {body}; }}"));
         assert_eq!(retry_refused_call(&host).await.unwrap_err().outcome, Outcome::Unknown, "{body}");
-        assert_eq!(call_method(&host, "a", "countTasks").await.unwrap(), 1);
-        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried"]));
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", 1]));
     }
 }
 
