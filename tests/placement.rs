@@ -22,11 +22,9 @@ export class Counter extends Entity {
 }
 "#;
 
-/// The long lease keeps a busy test machine from causing a failover, in which calls may fail.
 async fn start_cluster(settings: &[&str]) -> TestCluster {
     let mut arguments = vec!["--nodes", "6", "--sites", "3"];
-    let common_settings =
-        ["log.lease_period_ms=5000", "cluster.rebalance_delay_ms=1000", "cluster.rebalance_interval_ms=300"];
+    let common_settings = ["cluster.rebalance_delay_ms=1000", "cluster.rebalance_interval_ms=300"];
     arguments.extend(common_settings.iter().chain(settings).flat_map(|setting| ["--set", setting]));
     TestCluster::start_with_source(APPLICATION, &arguments).await
 }

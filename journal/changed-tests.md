@@ -1,0 +1,51 @@
+# Changed tests
+
+A model that had written none of these changes compared each existing test with its form in 0.3.0 (41b6844). Tests that only gained
+cases, assertions or helpers, or followed a changed signature, are as strict as before and are not listed.
+
+## Changes since 0.3.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `costs_stay_bounded_after_hours_of_segments` | The limit rose from 2.0 to 2.48 PUTs per 1,000 writes. | Weaker, repaired. 2.0 applies again to the earlier kinds of request (1.60), and progress records must be exactly one per segment (0.48). **The total of 2.08 misses 2.0.** Fewer records would leave the newest segment's rollback undetected. |
+| `commits_are_pipelined_and_each_output_waits_for_what_it_observed` | `quorum_reads: false`, the former default | As strict, but the new default lacked the test. A new one checks which output each confirmation releases. |
+| `a_sealed_log_gives_writes_unknown_and_reads_not_applied`, `a_retry_waits_for_the_first_commit_and_shares_its_loss` | The same | Each now runs with both settings. |
+| `an_export_can_be_a_quorum_read` | The same | As strict. `an_export_is_a_quorum_read_by_default` is new. |
+| `reads_use_the_lease_and_otherwise_a_quorum_round` | The same | As strict: its subject is the lease. `a_valid_lease_answers_no_read_by_default` covers the default. |
+| `random_faults_cause_no_violation` | None, but the new default took lease reads out of it. | Weaker, repaired. No test of real processes used a lease any more. The same seed now also runs with lease reads. |
+| `damage_to_any_object_is_reported` | Two logs, rollbacks and more readers; errors must name the object. | Stricter. Its two exemptions, a deleted record and `verify` without the only partition, concern damage that it did not inject before. |
+| `interleaved_streams_behave_as_separate_sqlite_connections` | After an error that ends SQLite's transaction, it sends ROLLBACK before comparing. | As strict: it asserts the new refusal, and still compares every result. |
+| `schema_queries_list_only_the_tables_of_the_application` | The reference database has padding, so that root pages match. | Stricter: it now compares all columns. |
+| `ordinary_results_match_json_stringify` | It lost `NaN` and `-Infinity`, whose new test covers one depth. | Weaker, repaired. Both are back at every depth, with their tagged form. |
+| `a_backup_is_restored_beside_the_running_cluster` | `--with-secrets`; the damaged object is now found by the verification. | Stricter. The former failure is still asserted, with `--no-verify`. |
+| The clients' tests of a refused stream, and of an error with the caller's key | They expect `unknown` instead of `not_applied`. | As strict: the outcome is still exact, and the former one was wrong. The clients now promise less. |
+| The clients' tests of refused values | `NaN` is a valid argument now. | As strict: its encoding, and its refusal as an SQL parameter, are tested. |
+| The Rust client's scripted node | Its error code is `application_error`, and it reads bodies. | Stricter: that code once resolved an outcome. |
+| `synchronous_failure_beside_a_waiting_call_is_not_applied` | A write and an exception give `unknown`, and the original method was dropped. | The method is back, with its exact outcome and rows. The former `not_applied` was given up, since fields may keep the write. |
+| `results_of_async_calls_are_freed_without_a_cycle_collection` | WeakRefs replace the heap limit. | Stricter, but a collection would have made it pass vacuously. A control with 100 cycles now shows that none runs. |
+| `entities_are_served_while_a_loop_holds_their_isolate` | It sets `max_isolate_wait_ms` to the former constant, 2 s. | As strict for the mechanism. No test waits for the default of 30 s. |
+| `reading_a_name_that_was_never_written_stores_nothing` | Three keys instead of one, and a SELECT instead of a DELETE without matches | The keys are right. The DELETE was lost, and is back: without a key it stores nothing, and with one it makes exactly one commit. |
+| `rollback_of_the_first_turn_includes_the_constructor` (f198805) | Four `finally` blocks that await | As strict: each has an exact outcome and rows. One that waits for a timer commits, as documented. |
+| `random_programs` (e2f223b) | A refused retry is checked before it is repeated. | As strict. After a first attempt with a possible effect, a refusal describes only the retry; the last retry must agree with the first result, and endless refusals fail. |
+| The simulation's durable calls (540aa14) | Reverted | The checker is the same as before that commit. |
+
+## Earlier changes
+
+| Commit | Verdict |
+|---|---|
+| 6d17994 | Restored to an exact count. Two thirds were 8,388,608 bytes; two steps of 32 blocks are now 8,126,464. |
+| f9d7391 | e602dc3 had already restored the wait of 2 s, with and without standbys. |
+| 1f9ac7e | tests/placement.rs uses the default lease. Its 5 tests passed in 7 of 7 runs, on 32 cores at a load average of 130 to 270. The simulated moves of pinned and hot entities also assert that no failover happens. |
+| 58795b4 | The reservation tests and the fleet simulation use the default threshold. The five scenarios whose call rates depend on it run at 85% as before, and at 75% with proportional rates. With unscaled rates at 75%, the return in `entities_leave_a_site_without_spare_capacity_until_it_has_some` misses its 15 s. |
+| e6de072 | The benchmark pads in commits of 4 MB again. That passed for 10 flights of 5 MB on one host of a local cluster. The 40 machines on which it timed out were not available, so that failure is not known to be fixed. |
+| 2a844cd | **Not met.** The commit changed only a recorded run, and the simulation's default is still 5,500 GETs a second. That run needs 26 GB and was not repeated. The table below scales it down. |
+
+One run each of `pindb-fleet-simulation --hosts 24 --sites 8 --store-gets-per-second N`, with the virtual time until every node has its routes after a cold start:
+
+| N | The same limit per host at 2,400 hosts | 0.3.0 | 0.4.0 at 5c8d346 |
+|---|---|---|---|
+| 55 | 5,500 | 12.1 s | not in 300 s |
+| 110 | 11,000 | 4.8 s | not in 300 s |
+| 220 | 22,000 | 1.4 s | 21.3 s |
+
+So a cold start on a throttled object store has regressed: [its bug](bugs/throttled_cold_start_does_not_finish.md) is open.
