@@ -1,10 +1,10 @@
 """No code of a call that failed with not_applied may run later (X4), also if its commit was refused.
 
-Input: a call adds a function that charges a bank to a module-level queue. After an await, its commit is refused
-because of a deferred foreign key. Later calls run the queue. In the control, the call throws after the await.
+Input: a call adds a function that charges a bank to a module-level queue. It does not await, and its commit is
+refused because of a deferred foreign key. Later calls run the queue. In the control, the call throws instead.
 Expected: the outcome is unknown, or the bank has no charge.
 Got: not_applied, and the charge is stored.
-Cause: only a handler's failure checks whether module-level variables still reach its functions. A refusal does not.
+Cause: the refusal of a call that has not awaited does not check whether module-level variables reach its functions.
 """
 
 from harness import (
@@ -23,9 +23,8 @@ const queue = [];
 export class Order extends Entity {
   static migrations = [`CREATE TABLE parents (id PRIMARY KEY);
     CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)`];
-  async pay(bankName, throwsError) {
+  pay(bankName, throwsError) {
     queue.push(() => this.env.Ledger.getByName(bankName).appendValue("charge"));
-    await scheduler.wait(10);
     if (throwsError) throw new Error("declined");
     this.ctx.storage.sql.exec("INSERT INTO children VALUES (1)");
   }
