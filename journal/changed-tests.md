@@ -1,7 +1,7 @@
 # Changed tests
 
 A model that had written none of these changes compared each existing test with its form in 0.3.0 (41b6844). Tests that only gained
-cases, assertions or helpers, or followed a changed signature, are as strict as before and are not listed.
+cases, assertions or helpers, or followed a changed signature, are as strict as before and are not listed. The check covers the commits up to d95cc0a.
 
 ## Changes since 0.3.0
 
@@ -25,6 +25,12 @@ cases, assertions or helpers, or followed a changed signature, are as strict as 
 | `results_of_async_calls_are_freed_without_a_cycle_collection` | WeakRefs replace the heap limit. | Stricter, but a collection would have made it pass vacuously. A control with 100 cycles now shows that none runs. |
 | `entities_are_served_while_a_loop_holds_their_isolate` | It sets `max_isolate_wait_ms` to the former constant, 2 s. | As strict for the mechanism. No test waits for the default of 30 s. |
 | `reading_a_name_that_was_never_written_stores_nothing` | Three keys instead of one, and a SELECT instead of a DELETE without matches | The keys are right. The DELETE was lost, and is back: without a key it stores nothing, and with one it makes exactly one commit. |
+| `a_copied_disk_counts_as_lost` | Five copied disks now count as a possible loss. | Stricter on safety, with the same cases. |
+| `copied_files_are_reported_unless_their_last_run_had_ended` | Two further cases, with exit records | Stricter: the former case is unchanged. |
+| `exit_process_holds_only_unlinked_files_and_the_catalog_and_records_the_exit` | It allows one more open file. | As strict: exactly one, by its name, and its record must be written. |
+| `expired_requests_begin_an_overload_which_ends_without_late_requests` | Five expirations instead of one | As strict: the first four must not begin an overload, and the fifth must. |
+| `send_timeout_applies_only_to_a_client_that_makes_no_progress` | It moved to the codec's tests. | As strict: it asserts both a slow and a stalled client. |
+| `waiting_call_continues` | It no longer runs on a `DurableObject`, which is now reset. | As strict: `durable_object_is_reset_when_its_writes_are_refused` has the same statements, with exact outcomes. |
 | `rollback_of_the_first_turn_includes_the_constructor` (f198805) | Four `finally` blocks that await | As strict: each has an exact outcome and rows. One that waits for a timer commits, as documented. |
 | `random_programs` (e2f223b) | A refused retry is checked before it is repeated. | As strict. After a first attempt with a possible effect, a refusal describes only the retry; the last retry must agree with the first result, and endless refusals fail. |
 | The simulation's durable calls (540aa14) | Reverted | The checker is the same as before that commit. |
