@@ -6,6 +6,5 @@
 - **Cause:** The end of the instance counted as proof that no code of the call could run.
 - **Fix:** A call that awaits keeps weak references to the functions that its turns leave alive. If it fails, a garbage collection
   that skips the instance's session shows whether one is still reachable, and the outcome is then `unknown`. Making every failure
-  after an await `unknown` was rejected. Still open: a reset of the instance by the runtime, such as after a refused commit, makes
-  no such check.
+  after an await `unknown` was rejected.
 - **Test:** `a_function_that_outlives_the_instance_makes_a_failure_unknown`; the case `not_applied_call_runs_from_module_queue`.

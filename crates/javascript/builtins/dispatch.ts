@@ -23,7 +23,7 @@ export { registerClasses, setVariables } from "./classes.ts";
 export { createDirectContext, enterSession } from "./context.ts";
 export { formatGeneralValue } from "./json.ts";
 export { closeSession } from "./session.ts";
-export { clearTurn } from "./turn.ts";
+export { clearTurn, hasCodeOutsideInstance } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {
   const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };

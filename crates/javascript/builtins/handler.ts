@@ -251,7 +251,8 @@ export function recordCreatedFunctions(): void {
     if (handler.respond === undefined || !canFail) continue;
     const functions = host.getNewFunctions();
     if (host.hasUntrackedFunctions()) handler.hasUntrackedFunctions = true;
-    if (functions.length === 0) continue;
+    if (functions.length === 0 && !handler.hasUntrackedFunctions) continue;
+    (handler.session.trackedHandlers ??= new Map()).set(handler.callId, handler);
     const references = (handler.createdFunctions ??= []);
     for (const created of functions) references.push(new WeakRef(created));
     if (references.length > (handler.functionSweepCount ?? MIN_FUNCTION_SWEEP_COUNT)) {
@@ -261,19 +262,38 @@ export function recordCreatedFunctions(): void {
   }
 }
 
-/** Whether a function of `handler` may outlive its instance, as one in a module-level queue does (X4). */
-function hasFunctionOutsideInstance({
-  createdFunctions,
-  hasUntrackedFunctions = false,
-  session,
-}: Handler): boolean {
-  const functions = createdFunctions?.flatMap((reference) => reference.deref() ?? []) ?? [];
+function listLiveFunctions({ createdFunctions }: Handler): object[] {
+  return createdFunctions?.flatMap((reference) => reference.deref() ?? []) ?? [];
+}
+
+/** Removes the handlers for whose calls a reset of the instance needs no search. */
+export function untrackAnsweredHandlers(session: Session, trackedHandlers: Map<number, Handler>): void {
+  for (const callId of session.answeredCallIds ?? []) trackedHandlers.delete(callId);
+  session.answeredCallIds = undefined;
+  for (const handler of turnHandlers) {
+    const { callId, responseTurnId, hasUntrackedFunctions = false } = handler;
+    if (callId === undefined || responseTurnId === undefined || !trackedHandlers.has(callId)) continue;
+    if (hasUntrackedFunctions || listLiveFunctions(handler).length > 0)
+      (session.answeredCallIds ??= []).push(callId);
+    else trackedHandlers.delete(callId);
+  }
+  if (trackedHandlers.size === 0) session.trackedHandlers = undefined;
+}
+
+/** Whether a function of one of `handlers` may outlive its instance, as one in a module-level queue does (X4). */
+export function hasFunctionOutsideInstance(
+  session: Session,
+  handlers: Handler[],
+  maxHeapBytes: number,
+): boolean {
+  const functions = handlers.flatMap(listLiveFunctions);
+  const hasUntrackedFunctions = handlers.some((handler) => handler.hasUntrackedFunctions);
   if (functions.length === 0 && !hasUntrackedFunctions) return false;
   return host.isAnyReachable(
     functions,
     hasUntrackedFunctions,
     [session, ...(session.timers ?? [])],
-    MAX_SEARCHED_HEAP_BYTES,
+    maxHeapBytes,
   );
 }
 
@@ -283,7 +303,7 @@ export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean)
       handler.callId as number,
       description,
       hasInstanceEnded
-        ? hasFunctionOutsideInstance(handler)
+        ? hasFunctionOutsideInstance(handler.session, [handler], MAX_SEARCHED_HEAP_BYTES)
         : (failures.hasRolledBackWrites ?? mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES)),
       exceptionJson,
     );

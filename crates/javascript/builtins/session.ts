@@ -46,6 +46,10 @@ export interface Session {
   backgroundWork?: BackgroundWork[];
   /** The length past which `backgroundWork` drops all finished entries. */
   backgroundSweepCount?: number;
+  /** The handlers that have `createdFunctions`, by call id. */
+  trackedHandlers?: Map<number, Handler>;
+  /** Those of them that the latest turn has answered. They stay, because its commit can still be refused. */
+  answeredCallIds?: number[];
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether the first handler waits for the constructor, so that all code that runs is the constructor's. */

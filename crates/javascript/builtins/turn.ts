@@ -17,6 +17,7 @@ import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   cancelRefusedTurn,
   endFailureTracking,
+  hasFunctionOutsideInstance,
   needsInstanceEnd,
   newHandler,
   queueFailures,
@@ -26,6 +27,7 @@ import {
   rollBackIfCancelledStepWrote,
   rollBackIfFailedHandlerWrote,
   turnFailures,
+  untrackAnsweredHandlers,
 } from "./handler.ts";
 import { host } from "./host.ts";
 import { discardOperations, isSessionOpen, removeFinishedBackgroundWork, type Session } from "./session.ts";
@@ -101,6 +103,24 @@ function runJobs(session: Session): void {
   } while (resumeEmptyQueueWaiter() || (openSavepoints.length === 0 && enqueuePostponedJobs(session)));
 }
 
+/** Discards the jobs of `session` that an aborted turn has left in the queue, and keeps those of other sessions. */
+function discardAbortedJobs(session: Session): void {
+  const otherJobs: [Context | undefined, () => void][] = [];
+  for (let context; (context = host.getNextAsyncContext()) !== null;)
+    if (context?.handler.session === session) discardJob();
+    else otherJobs.push([context, host.takeJob()]);
+  for (const [context, job] of otherJobs) enqueueJob(context as Context, job);
+}
+
+/** Precedes a reset of the current session, which fails the calls with `callIds`. */
+export function hasCodeOutsideInstance(callIds: number[], maxHeapBytes: number): boolean {
+  const session = currentSession as Session;
+  const handlers = callIds.flatMap((callId) => session.trackedHandlers?.get(callId) ?? []);
+  if (handlers.length === 0) return false;
+  discardAbortedJobs(session);
+  return hasFunctionOutsideInstance(session, handlers, maxHeapBytes);
+}
+
 /** Ends the instance, and returns true, if only cancelled handlers have work left. */
 function endInstanceIfIdle(session: Session): boolean {
   const { operations } = session;
@@ -165,6 +185,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   // A `DurableObject` relies on that, since its fields may cache the refused writes.
   if (hasWorkOutsideTurn(session) && !(session.entityClass.isDurableObject && attributeWrites() > 0))
     commitTurn(session);
+  if (session.trackedHandlers !== undefined) untrackAnsweredHandlers(session, session.trackedHandlers);
   if (session.backgroundWork !== undefined) removeFinishedBackgroundWork(session);
   clearTurn();
 

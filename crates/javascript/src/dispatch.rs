@@ -121,6 +121,11 @@ impl Dispatcher {
         Ok(())
     }
 
+    pub fn has_session(&self, instance_id: u64) -> bool {
+        self.current_session.as_ref().is_some_and(|(current_id, _)| *current_id == instance_id)
+            || self.other_sessions.contains_key(&instance_id)
+    }
+
     pub fn close_session(&mut self, context: RawContext<'_>, instance_id: u64) -> RawResult<()> {
         let current_session = self.current_session.take_if(|(current_id, _)| *current_id == instance_id);
         let Some((_, session)) = current_session.or_else(|| self.other_sessions.remove_entry(&instance_id))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pindb_runtime::{Answer, EntityError, Event, Turn};
+use pindb_runtime::{Answer, CallId, EntityError, Event, RemainingCode, Turn};
 use rquickjs::{CatchResultExt, Object};
 
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
@@ -16,6 +16,9 @@ use crate::{Bundle, JavaScriptConfig};
 
 /// The limit on the top-level code of the application's modules.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A failover resets many instances at once, and each search collects the whole heap.
+const MAX_SEARCHED_HEAP_BYTES: usize = 8 << 20;
 
 /// What all isolates of one application share.
 pub(crate) struct Program {
@@ -67,6 +70,8 @@ pub(crate) struct InstanceState {
     pub is_busy: bool,
     pub has_discarded_code: bool,
     pub had_busy_neighbors: bool,
+    /// The call that has both begun and ended in the latest turn.
+    pub single_turn_call_id: Option<CallId>,
     /// The net growth of the heap during the instance's turns.
     pub heap_bytes: usize,
 }
@@ -156,6 +161,12 @@ impl Isolate {
     ) -> Result<Vec<Answer>, EntityError> {
         let new_key = (!std::mem::replace(&mut instance.has_session, true)).then(|| turn.get_key().clone());
         let was_idle = !instance.is_busy;
+        instance.single_turn_call_id = match event {
+            Event::Call { call_id, .. } | Event::Alarm { call_id, .. } | Event::WebSocket { call_id, .. } => {
+                Some(call_id)
+            }
+            Event::OperationCompleted { .. } => None,
+        };
         (self.is_in_turn, instance.is_busy) = (true, true);
         instance.had_busy_neighbors = self.has_other_busy_instances;
         self.engine.set_interrupts_delayed(self.has_other_busy_instances);
@@ -193,7 +204,38 @@ impl Isolate {
         }
         let (is_idle, answers) = result?;
         instance.is_busy = !is_idle;
+        instance
+            .single_turn_call_id
+            .take_if(|call_id| answers.iter().all(|answer| answer.call_id != *call_id));
         Ok(answers)
+    }
+
+    /// Searches the heap outside an instance for the functions that its calls with `call_ids` have created.
+    pub fn find_remaining_code(&mut self, instance_id: u64, call_ids: &[CallId]) -> RemainingCode {
+        if self.is_corrupt() {
+            return RemainingCode::Absent;
+        }
+        let is_searchable = self.engine.usage.get_byte_count() < MAX_SEARCHED_HEAP_BYTES;
+        let max_heap_bytes = if is_searchable { 2 * MAX_SEARCHED_HEAP_BYTES } else { 0 };
+        let call_ids: Vec<_> = call_ids.iter().map(|call_id| call_id.0).collect();
+        let result = self.engine.enter(begin_startup(), |ctx| {
+            let namespace = self.dispatcher.get_namespace(ctx.into())?;
+            if self.was_turn_aborted {
+                call_export::<()>(&namespace, "clearTurn", ())?;
+            }
+            // The session of an instance that has passed the heap limit is closed, so its functions are not known.
+            if !self.dispatcher.has_session(instance_id) {
+                return Err(rquickjs::Error::Unknown);
+            }
+            self.dispatcher.enter_session(ctx.into(), instance_id, None)?;
+            host::clear_async_context(ctx.into());
+            call_export(&namespace, "hasCodeOutsideInstance", (call_ids, max_heap_bytes))
+        });
+        match result {
+            Ok(false) => RemainingCode::Absent,
+            Ok(true) if is_searchable => RemainingCode::Found,
+            _ => RemainingCode::Possible,
+        }
     }
 
     /// Frees an instance's memory at once, without ending the isolate. Returns whether that succeeded.

@@ -45,6 +45,20 @@ pub trait Entity: Send {
     fn may_request_turn(&self) -> bool {
         false
     }
+
+    /// Precedes a reset of the instance. The calls with `call_ids` have had no effect so far.
+    fn find_remaining_code(&mut self, _call_ids: &[CallId]) -> RemainingCode {
+        RemainingCode::Absent
+    }
+}
+
+/// Whether code of a call can run after its instance is dropped, as a function in a module-level queue can (X4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RemainingCode {
+    Absent,
+    /// No search was possible.
+    Possible,
+    Found,
 }
 
 /// Identifies an event that awaits [`Turn::respond`], in this turn or a later one.

@@ -19,7 +19,8 @@ use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
-    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, Turn, WebSocketEvent, migrations,
+    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn, WebSocketEvent,
+    migrations,
 };
 
 /// The time for a handler that no caller waits for, such as an alarm's.
@@ -31,6 +32,24 @@ pub(crate) struct CallOptions<'a> {
     pub idempotency_key: Option<&'a str>,
     pub call_depth: u32,
     pub is_read_only: bool,
+}
+
+/// Returns what a reset with `error` stores for the retries of a call that is not durable.
+fn select_final_progress(
+    error: &CallError,
+    had_effect: bool,
+    remaining_code: RemainingCode,
+) -> Option<Progress> {
+    let has_remaining_code = remaining_code == RemainingCode::Found;
+    match error.code {
+        ErrorCode::ApplicationError if had_effect || has_remaining_code => {
+            Some(Progress::Failed(error.message.clone()))
+        }
+        ErrorCode::Unavailable | ErrorCode::LimitExceeded if has_remaining_code && !had_effect => {
+            Some(Progress::Started)
+        }
+        _ => None,
+    }
 }
 
 impl EntityState {
@@ -320,7 +339,8 @@ impl EntityState {
 
     /// Drops the instance and fails its unanswered calls.
     pub fn reset_instance(&mut self, slot: &Arc<Slot>, error: &CallError) {
-        let Some(instance) = self.instance.take() else { return };
+        let Some(mut instance) = self.instance.take() else { return };
+        let remaining_code = instance.find_remaining_code();
         let Activity { calls, effect_count, .. } = instance.activity;
         if matches!(error.code, ErrorCode::ApplicationError | ErrorCode::LimitExceeded) {
             slot.get_host().metrics.failed_instances.increment(1);
@@ -339,12 +359,11 @@ impl EntityState {
             let is_suspended =
                 had_effect && call.durable_run.is_some() && error.code != ErrorCode::CallInterrupted;
             if let Some(fingerprint) = call.fingerprint
-                && had_effect
                 && call.durable_run.is_none()
-                && error.code == ErrorCode::ApplicationError
+                && let Some(progress) = select_final_progress(error, had_effect, remaining_code)
             {
-                // After a failure the key stays recorded as started, so a retry gets `call_interrupted`.
-                _ = self.store_failure(slot, &instance.class, fingerprint, error);
+                // After a failure, a key that is recorded as started stays so, and a retry gets `call_interrupted`.
+                _ = self.store_progress(slot, &instance.class, fingerprint, progress);
             }
             if is_suspended {
                 slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
@@ -360,7 +379,7 @@ impl EntityState {
                 } else if error.code == ErrorCode::CallInterrupted && call.is_read_only {
                     // Its retry can read the new database.
                     CallError { code: ErrorCode::Unavailable, ..error.clone() }
-                } else if !had_effect {
+                } else if !had_effect && (call.is_read_only || remaining_code == RemainingCode::Absent) {
                     responder.release_claim();
                     error.clone()
                 } else {
@@ -371,17 +390,17 @@ impl EntityState {
         }
     }
 
-    /// Commits `error` as the result for the retries of a call whose instance has ended.
-    fn store_failure(
+    /// Commits `progress` as the result for the retries of a call whose instance has ended.
+    fn store_progress(
         &mut self,
         slot: &Arc<Slot>,
         class: &Class,
         fingerprint: Fingerprint,
-        error: &CallError,
+        progress: Progress,
     ) -> Result<(), CallError> {
         let mut store = Store::open(slot, self.get_stored(), class, Duration::MAX, None)?;
         fingerprint.delete_row(&mut store)?;
-        fingerprint.insert_row(&mut store, Progress::Failed(error.message.clone()))?;
+        fingerprint.insert_row(&mut store, progress)?;
         store.commit(|| Ok(()))
     }
 

@@ -15,7 +15,7 @@ use crate::job::{Job, WebSocketJob};
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::{CallError, CallId, Entity, EntityError, OperationId, WebSocketId};
+use crate::{CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CallKind {
@@ -197,6 +197,17 @@ impl Instance {
             outdated_since: None,
             is_recently_used: false,
         }))
+    }
+
+    /// Precedes a reset. It covers the calls whose outcome would otherwise be `not_applied`.
+    pub fn find_remaining_code(&mut self) -> RemainingCode {
+        let call_ids: Vec<_> = (self.activity.calls.iter())
+            .filter(|(_, call)| call.responder.is_some() && !call.is_read_only)
+            .filter(|(_, call)| !call.may_have_had_effect(self.activity.effect_count))
+            .map(|(call_id, _)| *call_id)
+            .collect();
+        catch_entity_panic(|| Ok(self.entity.find_remaining_code(&call_ids)))
+            .unwrap_or(RemainingCode::Possible)
     }
 
     pub fn is_outdated(&self, slot: &Slot) -> bool {

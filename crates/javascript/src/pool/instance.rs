@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{Entity, EntityError, ErrorCode, Event, Turn, compute_handler_id};
+use pindb_runtime::{CallId, Entity, EntityError, ErrorCode, Event, RemainingCode, Turn, compute_handler_id};
 
 use super::table::{HOT_DURATION, InstanceEntry, IsolateEntry, IsolateTable, Priority, Sharing};
 use super::{DeferredActions, ISOLATE_LOST_MESSAGE, IsolatePool, remove_entry};
@@ -18,6 +18,8 @@ use crate::isolate::{InstanceState, Isolate};
 /// An idle instance blocks its thread for another instance's turn until that has lasted this long. It then starts again
 /// in another isolate, and loses only its fields.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
+/// How long a reset blocks its thread for the isolate, in order to search it for the functions of the failed calls.
+const RESET_WAIT_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_INTERRUPTED_ENTITIES: usize = 16_384;
 
 pub(crate) struct Instance {
@@ -283,6 +285,33 @@ impl Entity for Instance {
             let (pool, mut actions) = (self.pool.clone(), DeferredActions::default());
             self.stop_waiting(&mut pool.table.lock(), &mut actions);
         }
+    }
+
+    fn find_remaining_code(&mut self, call_ids: &[CallId]) -> RemainingCode {
+        let call_ids: Vec<_> = call_ids
+            .iter()
+            .copied()
+            .filter(|call_id| Some(*call_id) != self.state.single_turn_call_id)
+            .collect();
+        if call_ids.is_empty() {
+            return RemainingCode::Absent;
+        }
+        let (pool, start_time) = (self.pool.clone(), Instant::now());
+        let mut table = pool.table.lock();
+        while self.reserved_isolate.is_none() {
+            let Some(entry) = self.find_entry(&mut table) else { return RemainingCode::Absent };
+            let deadline = entry.reservation_time.min(start_time) + RESET_WAIT_TIMEOUT;
+            if !self.take_isolate(entry, Instant::now())
+                && pool.isolate_released.wait_until(&mut table, deadline).timed_out()
+            {
+                return RemainingCode::Possible;
+            }
+        }
+        drop(table);
+        let isolate = self.reserved_isolate.as_mut().expect("the loop has reserved the isolate");
+        let remaining_code = isolate.find_remaining_code(self.state.id, &call_ids);
+        self.release_reservation();
+        remaining_code
     }
 
     fn take_turn_request(&mut self) -> bool {

@@ -1,7 +1,7 @@
 //! The outcomes of failed calls, and what their retries get.
 
 use pindb_javascript::JavaScriptConfig;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{AppendRefusal, EntityKey};
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, Response};
 use serde_json::json;
@@ -38,6 +38,43 @@ async fn a_function_that_outlives_the_instance_makes_a_failure_unknown() {
         assert_eq!(call_method(&host, "a", method).await.unwrap_err().outcome, Outcome::Unknown, "{method}");
         assert_eq!(call_method(&host, "a", "queueInField").await.unwrap_err().outcome, Outcome::NotApplied);
     }
+}
+
+#[tokio::test]
+async fn a_function_that_outlives_a_reset_makes_a_failure_unknown() {
+    let members = "queue = [];
+        async fail(isInModule, reset) {
+          (isInModule ? moduleQueue : this.queue).push(() => this.env.Test.getByName('b').append(1));
+          await scheduler.wait(1);
+          await this[reset]();
+        }
+        throwInBlock() { return this.ctx.blockConcurrencyWhile(async () => { throw new Error('failure'); }); }
+        abort() { this.ctx.abort(); }
+        write() { this.append(1); }";
+    let source = format_main_module("const moduleQueue = [];", members);
+    for reset in ["throwInBlock", "abort", "write"] {
+        let host =
+            TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
+        host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+        for (is_in_module, expected) in [(false, Outcome::NotApplied), (true, Outcome::Unknown)] {
+            let result = host.call_method("Test", "a", "fail", json!([is_in_module, reset])).await;
+            assert_eq!(result.unwrap_err().outcome, expected, "{reset}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_retry_of_a_call_whose_function_outlives_a_reset_does_not_run() {
+    let members = "async run() {
+          moduleQueue.push(() => this.env.Test.getByName('b').append(1));
+          await scheduler.wait(1);
+          this.ctx.abort(`attempt ${moduleQueue.length}`);
+        }";
+    let source = format_main_module("const moduleQueue = [];", members);
+    let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
+    let error = call_with_key(&host, "run").await.unwrap_err();
+    assert_eq!(error.outcome, Outcome::Unknown);
+    assert_eq!(call_with_key(&host, "run").await.unwrap_err(), error);
 }
 
 #[tokio::test]
