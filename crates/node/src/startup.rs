@@ -27,7 +27,7 @@ use crate::cluster_version::follow_cluster_version;
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
-use crate::secret_rotation::{apply_recorded_rotation, complete_rotation};
+use crate::secret_rotation::{apply_recorded_rotation, complete_rotation, record_used_secret};
 use crate::{NodeConfig, SecurityConfig, identity};
 
 pub(crate) const RELAY_DIRECTORY: &str = "relay";
@@ -112,6 +112,8 @@ pub(crate) async fn start_node(
     })
     .await?;
     apply_recorded_rotation(&mut config.security, &bucket_identity)?;
+    let retires_secondary =
+        record_used_secret(&config.node.data_directory, &config.security, &bucket_identity)?;
     let authority = config.security.create_authority()?;
     let tls_acceptor = create_acceptor(&config.security)?;
     let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
@@ -211,6 +213,7 @@ pub(crate) async fn start_node(
             archive.clone(),
             config.security,
             bucket_identity,
+            retires_secondary,
         ));
     }
     let (node, routes) = Node::start(NodeOptions {
