@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{LayerId, LogPosition, PartitionChange, PartitionManifest};
@@ -20,9 +21,13 @@ use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{
     SEGMENT_DIRECTORY, format_layer_directory, format_segment_path, parse_layer_path, parse_segment_path,
 };
+use crate::format::segment::decode_directory;
 use crate::restore::reader::PartitionReader;
 
 const CONCURRENT_DELETES: usize = 8;
+/// The number of further reads that confirm the damage of a segment, which is then deleted without its directory.
+const CONFIRMATION_READ_COUNT: usize = 8;
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResult {
     let archive = &reader.archive;
@@ -215,16 +220,46 @@ impl<'a> Collector<'a> {
         pruned_segments: &'s [SegmentReference],
     ) -> Result<&'s [SegmentReference]> {
         let (mut expired_count, mut damage) = (0, None);
+        let mut unknown_indexes = Vec::new();
         for (index, segment) in pruned_segments.iter().enumerate() {
             match self.find_segment_use(log_id, segment, get_oldest_start).await? {
                 SegmentUse::Needed => break,
-                SegmentUse::Unknown(error) => damage = damage.or(Some(error)),
+                SegmentUse::Unknown(error) => {
+                    damage = damage.or(Some(error));
+                    unknown_indexes.push(index);
+                }
                 SegmentUse::Empty if damage.is_some() => {}
                 SegmentUse::Unused | SegmentUse::Empty => (expired_count, damage) = (index + 1, None),
             }
         }
         self.damage = damage.or(self.damage.take());
-        Ok(&pruned_segments[..expired_count])
+        unknown_indexes.retain(|&index| index < expired_count);
+        // Restore points differ between partitions, so an intact segment can be needed although a later one is not.
+        let intact_index = self.find_intact_segment(log_id, pruned_segments, &unknown_indexes).await?;
+        Ok(&pruned_segments[..intact_index.unwrap_or(expired_count)])
+    }
+
+    /// Reads the `segments` at `indexes` again, past every cache. Returns the first of `indexes` if any was intact.
+    async fn find_intact_segment(
+        &self,
+        log_id: LogId,
+        segments: &[SegmentReference],
+        indexes: &[usize],
+    ) -> Result<Option<usize>> {
+        let Some(&first_index) = indexes.first() else { return Ok(None) };
+        for _ in 0..CONFIRMATION_READ_COUNT {
+            tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+            for &index in indexes {
+                let segment = &segments[index];
+                let path = format_segment_path(log_id, segment);
+                match self.archive.get_object_range(&path, segment.index_offset..segment.object_bytes).await {
+                    Ok(content) if decode_directory(&content).is_ok() => return Ok(Some(first_index)),
+                    Err(error) if !error.is_damage() => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Compares the segment's records with `get_start` of the partitions that they belong to.

@@ -18,3 +18,4 @@ mod restore;
 mod s3;
 mod standbys;
 mod transfers;
+mod transient_damage;
