@@ -540,6 +540,8 @@ paths:
       operationId: setSecret
       summary: Set a secret
       security: [{ token: [deploy] }]
+      parameters:
+        - { name: force, in: query, schema: { type: boolean }, description: "Accept a value with which the current code does not load." }
       requestBody:
         required: true
         content:

@@ -116,6 +116,17 @@ async fn saved_files_are_deployed_unless_they_are_broken() {
         .await;
     save_file("value.js", "export default 'third';");
     wait_for_value("third").await;
+
+    // Each version loads only with its own secret.
+    for value in ["fourth", "fifth"] {
+        let check = format!("if (env.API_KEY !== '{value}') throw new Error('wrong secret');");
+        save_file("secrets.toml", &format!("API_KEY = '{value}'"));
+        save_file(
+            "index.js",
+            &format!("import {{ env }} from 'cloudflare:workers'; {check} {}", format_source("env.API_KEY")),
+        );
+        wait_for_value(value).await;
+    }
 }
 
 #[tokio::test]

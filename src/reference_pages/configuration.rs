@@ -8,7 +8,7 @@ use super::{check_page, format_table, read_crate_sources};
 const INTRODUCTION: &str = "# Configuration
 
 A node reads its settings at start-up from three sources, of which a later one wins. It refuses an unknown key or a bad
-value, and names it. A duration can be at most 100 years, and a size 256 TiB. [Deployment](deployment.md) shows how to create the file.
+value, and names it. A duration other than `archive.retention_seconds` can be at most 100 years, and a size 256 TiB. [Deployment](deployment.md) shows how to create the file.
 
 | Source | Example |
 |---|---|

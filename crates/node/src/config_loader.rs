@@ -178,12 +178,13 @@ mod tests {
             "host.max_turn_cpu_ms=0",
             "host.worker_threads=1000000",
             "relay.protocol.max_unsynced_mib=0",
-            "archive.retention_seconds=9223372036854775807",
+            "archive.checkpoint_age_seconds=9223372036854775807",
         ] {
             let message = load_text(FILE_TEXT, &[assignment]).unwrap_err();
             assert!(message.contains(assignment.split_once('=').unwrap().0), "{message}");
         }
-        load_text(FILE_TEXT, &["cluster.standby_hosts=0", "archive.retention_seconds=315360000"]).unwrap();
+        load_text(FILE_TEXT, &["cluster.standby_hosts=0", "archive.retention_seconds=9223372036854775807"])
+            .unwrap();
     }
 
     #[test]

@@ -45,6 +45,8 @@ const POSITIVE_KEYS: [&str; 26] = [
 /// The maximum follows from the unit in which `key` ends.
 fn get_range(key: &str) -> RangeInclusive<i64> {
     let maximum = match (key, key.rsplit('_').next()) {
+        // A very large value keeps all history, and its arithmetic saturates.
+        ("archive.retention_seconds", _) => i64::MAX,
         ("node.io_threads" | "host.worker_threads", _) => MAX_THREAD_COUNT,
         ("cluster.initial_hosts" | "cluster.initial_site_hosts" | "cluster.group_partitions_per_host", _) => {
             MAX_INITIAL_COUNT

@@ -147,18 +147,28 @@ impl LocalCluster {
 
     /// Sets the secrets, which top-level code may read, and then deploys the bundle.
     pub async fn deploy(&self, application: &LocalApplication) -> Result<(), LocalClusterError> {
-        let set_secret = async |(name, value): (&String, &String)| {
-            let path = format!("secrets/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        let set_secret = async |(name, value): (&String, &String), force: bool| {
+            let path = format!("secrets/{}?force={force}", utf8_percent_encode(name, NON_ALPHANUMERIC));
             self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await
         };
         let mut refused_secrets = Vec::new();
         for secret in &application.secrets {
-            refused_secrets.extend(set_secret(secret).await.err().map(|_| secret));
+            refused_secrets.extend(set_secret(secret, false).await.err().map(|_| secret));
         }
-        let response = self.send_to_host(Method::POST, "deployments", &application.bundle).await?;
+        let deploy_bundle = || self.send_to_host(Method::POST, "deployments", &application.bundle);
+        let response = match deploy_bundle().await {
+            // Each version of the code may load only with its own values.
+            Err(LocalClusterError::Deployment(_)) if !refused_secrets.is_empty() => {
+                for secret in refused_secrets.drain(..) {
+                    set_secret(secret, true).await?;
+                }
+                deploy_bundle().await?
+            }
+            result => result?,
+        };
         // Only the new code may load with these values.
         for secret in refused_secrets {
-            set_secret(secret).await?;
+            set_secret(secret, false).await?;
         }
         for (node_id, reason) in response.pending_nodes {
             tracing::warn!(

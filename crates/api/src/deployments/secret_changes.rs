@@ -13,12 +13,13 @@ const MAX_SECRET_BYTES: usize = 16 << 10;
 type Secrets = BTreeMap<String, String>;
 
 impl Deployments {
-    pub async fn set_secret(&self, name: &str, value: &str) -> Result<(), CallError> {
+    /// With `force`, the current deployment need not load with the value.
+    pub async fn set_secret(&self, name: &str, value: &str, force: bool) -> Result<(), CallError> {
         if !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
             return Err(reject_request("a secret's name can have only letters, digits and '_'"));
         }
         let encrypted = select_bucket_secret(&self.archive, &self.security).await?.encrypt_text(name, value);
-        self.change_secrets(|secrets| {
+        self.change_secrets(force, |secrets| {
             secrets.insert(name.into(), encrypted.clone());
             if name.len() + value.len() > MAX_SECRET_BYTES || secrets.len() > MAX_SECRET_COUNT {
                 let message =
@@ -33,18 +34,21 @@ impl Deployments {
     pub async fn delete_secret(&self, name: &str) -> Result<(), CallError> {
         let create_error =
             || CallError::not_applied(ErrorCode::NotFound, format!("no secret is named {name:?}"));
-        self.change_secrets(|secrets| secrets.remove(name).map(drop).ok_or_else(create_error)).await
+        self.change_secrets(false, |secrets| secrets.remove(name).map(drop).ok_or_else(create_error)).await
     }
 
     async fn change_secrets(
         &self,
+        force: bool,
         change: impl Fn(&mut Secrets) -> Result<(), CallError>,
     ) -> Result<(), CallError> {
         loop {
             let manifest = self.read_manifest().await?;
             let mut changed = manifest.clone();
             change(&mut changed.secrets)?;
-            self.check_secret_change(&manifest, &changed).await?;
+            if !force {
+                self.check_secret_change(&manifest, &changed).await?;
+            }
             // A rotation may have encrypted the other secrets again, which changes neither the version nor the names.
             let apply_change = |current: &mut DeploymentManifest| _ = change(&mut current.secrets);
             if self.try_update_manifest(manifest.version, apply_change).await? {

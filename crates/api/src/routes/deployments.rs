@@ -91,10 +91,11 @@ async fn set_secret(
     State(node): State<Arc<Node>>,
     _: Deployer,
     PathParameters(name): PathParameters<String>,
+    QueryParameters(query): QueryParameters<DeploymentQuery>,
     JsonBody(body): JsonBody<SecretBody>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        node.deployments.set_secret(&name, body.value.expose()).await.map(|()| json!({}))
+        node.deployments.set_secret(&name, body.value.expose(), query.force).await.map(|()| json!({}))
     })
     .await
 }
