@@ -69,6 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let archive =
         Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
     pindb_node::ignore_unordered_records(&archive).await;
+    pindb_node::relax_copied_records(&archive, &config).await;
     let partitions = archive.list_root_partitions().await?;
     ensure!(
         !partitions.is_empty(),

@@ -102,8 +102,7 @@ pub async fn back_up_cluster(arguments: CopyArguments) -> anyhow::Result<()> {
     );
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
     wait_for_acknowledged_writes(&source, &config).await?;
-    let report =
-        back_up_bucket(&source, &config.security, &copy, &Spinner(ProgressBar::new_spinner())).await?;
+    let report = back_up_bucket(&source, &config, &copy, &Spinner(ProgressBar::new_spinner())).await?;
     check_report(
         &report,
         "Run the command again. If that fails too, check the source with `pindb archive verify`",

@@ -10,7 +10,7 @@ use super::*;
 
 const NODE_IDS: [&str; 4] = ["a", "b", "c", "d"];
 
-fn open_prefix(directory: &Path, prefix: &str) -> Archive {
+pub fn open_prefix(directory: &Path, prefix: &str) -> Archive {
     let overrides = [format!("object_store.prefix={prefix}")];
     let config = NodeConfig::load_unvalidated(Some(&directory.join("node.toml")), &overrides).unwrap();
     let store = connect_object_store(&config.object_store).unwrap();
@@ -229,6 +229,24 @@ async fn commands_report_each_kind_of_damaged_object() {
         run_script(&format!("{script} --config node.toml")).await.expect_success();
     }
 
+    // Another tool can copy the records after their manifests.
+    let synced = open_prefix(directory, "synced");
+    let earlier_paths = earlier.list_paths("").await.unwrap();
+    let is_earlier = |path: &str| {
+        earlier_paths.iter().any(|other| other == path)
+            && !["epochs/", "versions/"].iter().any(|prefix| path.starts_with(prefix))
+    };
+    copy_prefix(directory, "synced", |path| !is_earlier(path)).await;
+    for path in earlier_paths.iter().filter(|path| is_earlier(path)) {
+        synced.put_object(path, earlier.get_object(path).await.unwrap()).await.unwrap();
+    }
+    for arguments in
+        ["archive verify", "archive export-all synced", "cluster backup --bucket bookings --prefix resynced"]
+    {
+        let script = format!("PINDB_OBJECT_STORE__PREFIX=synced pindb {arguments} --config node.toml");
+        run_script(&script).await.expect_success();
+    }
+
     let segment_path = list_paths("segments").await.remove(0);
     let partition_path = format!("partitions/{}", manifest.partition);
     let earlier_version = open_prefix(directory, "earlier").get_object(&partition_path).await.unwrap();
@@ -253,6 +271,15 @@ async fn commands_report_each_kind_of_damaged_object() {
         copy_prefix(directory, &prefix, |copied_path| copied_path != path).await;
         if let Some(content) = content {
             open_prefix(directory, &prefix).put_object(&path, content).await.unwrap();
+        }
+        if index == 0 {
+            // An earlier manifest is damage in a cluster's own bucket, which this copy stands for.
+            let set_location = |identity: &serde_json::Value| {
+                let mut identity = identity.clone();
+                identity["location"] = format!("bookings/{prefix}").into();
+                Ok::<_, std::convert::Infallible>(identity)
+            };
+            open_prefix(directory, &prefix).update_manifest("identity", set_location).await.unwrap();
         }
         let run_on_copy = async |arguments: &str| {
             let command = format!("PINDB_OBJECT_STORE__PREFIX={prefix} pindb {arguments} --config node.toml");

@@ -11,7 +11,7 @@ use pindb_protocol::PlacementGroup;
 use pindb_replication::DECISIONS_PATH;
 use serde::de::IgnoredAny;
 
-use crate::SecurityConfig;
+use crate::NodeConfig;
 use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
 
 /// Each pass copies less than the one before, so the cluster changes less during it.
@@ -51,22 +51,36 @@ pub async fn ignore_unordered_records(archive: &Archive) -> bool {
     is_unordered
 }
 
+/// Relaxes the records of `archive` if another tool has copied it to the location in `config`, and returns whether one has.
+/// Such a tool may copy a record after its manifest.
+pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> bool {
+    let identity =
+        read_identity(archive).await.ok().flatten().filter(|identity| identity.copy_state.is_none());
+    let location = identity.and_then(|identity| identity.location);
+    let is_copy = location.is_some_and(|location| location != config.object_store.format_location());
+    if is_copy {
+        archive.relax_records();
+    }
+    is_copy
+}
+
 /// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
 /// complete if the returned report has no problem.
 pub async fn back_up_bucket(
     source: &Archive,
-    security: &SecurityConfig,
+    config: &NodeConfig,
     target: &Archive,
     progress: &impl CopyProgress,
 ) -> anyhow::Result<VerificationReport> {
     let identity =
         read_identity(source).await?.context("the bucket in the configuration holds no cluster")?;
-    identity.check_access(security)?;
+    identity.check_access(&config.security)?;
     ensure!(
         matches!(identity.copy_state, None | Some(CopyState::Backup)),
         "the bucket in the configuration holds an incomplete backup or fork"
     );
     ignore_unordered_records(source).await;
+    let is_ordered = !relax_copied_records(source, config).await;
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
     let stored = read_identity(target).await?;
@@ -99,7 +113,10 @@ pub async fn back_up_bucket(
         // The cluster may have been upgraded or have changed its secret during the copy.
         let mut complete = read_identity(source).await?.context("the cluster's identity was deleted")?;
         complete.set_copy_state(CopyState::Backup);
-        let problems = target.reconcile_copy(true).await?;
+        if !is_ordered {
+            target.delete_version_records(&INHERITED_PATHS).await?;
+        }
+        let problems = target.reconcile_copy(is_ordered).await?;
         report = verify_copy(target, problems, progress).await?;
         if report.problems.is_empty() {
             update_identity(target, |identity| *identity = complete.clone()).await?;

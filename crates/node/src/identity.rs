@@ -38,6 +38,9 @@ pub(crate) struct BucketIdentity {
     /// Identifies the latest run of a backup or a fork. Earlier runs stop once it has changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_nonce: Option<u64>,
+    /// The bucket and prefix on which a node started last. Anywhere else, this object is a copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub location: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -61,6 +64,7 @@ impl BucketIdentity {
             protocol_version: ProtocolVersion::CURRENT,
             copy_state: None,
             copy_nonce: None,
+            location: None,
         }
     }
 
@@ -173,6 +177,10 @@ pub(crate) async fn register_process(
     record_boot(archive, instance).await?;
     if last_boot.is_none_or(|last_boot| last_boot.bucket_url != bucket_url) {
         reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;
+    }
+    let location = Some(config.object_store.format_location());
+    if bucket.location != location {
+        update_identity(archive, |identity| identity.location = location.clone()).await?;
     }
     if disk.is_none() {
         write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id.clone() })?;

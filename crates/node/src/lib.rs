@@ -28,6 +28,7 @@ pub use allocator::{Allocator, disable_huge_pages};
 pub use archive_wait::wait_until_archived;
 pub use backup::{
     CopyProgress, back_up_bucket, find_metadata_problems, find_partition_problems, ignore_unordered_records,
+    relax_copied_records,
 };
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};

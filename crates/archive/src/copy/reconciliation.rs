@@ -193,6 +193,16 @@ impl Archive {
         Ok(partitions)
     }
 
+    /// Whether a log's manifest has dropped batches that a restore of `leaf` replays.
+    pub(crate) async fn has_pruned_batches(&self, leaf: &PartitionManifest) -> Result<bool> {
+        for (log_id, required) in find_required_batches(std::slice::from_ref(leaf)) {
+            if required.first <= self.require_log_manifest(log_id).await?.get_pruned_index() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Describes each leaf whose manifest was copied so early that its commits have been pruned from the copied logs.
     async fn find_outdated_leaves(
         &self,
@@ -207,10 +217,8 @@ impl Archive {
             }
         }
         let check_leaf = async |leaf: &PartitionManifest, paths: &[&str]| {
-            for (log_id, required) in find_required_batches(std::slice::from_ref(leaf)) {
-                if required.first <= self.require_log_manifest(log_id).await?.get_pruned_index() {
-                    return self.check_newer_layers(leaf, paths, segments).await;
-                }
+            if self.has_pruned_batches(leaf).await? {
+                return self.check_newer_layers(leaf, paths, segments).await;
             }
             Ok(())
         };

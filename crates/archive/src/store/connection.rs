@@ -89,6 +89,11 @@ impl ObjectStoreConfig {
         parts.into_iter().filter(|part| !part.is_empty()).flat_map(|part| [part, "/"]).collect()
     }
 
+    /// The bucket and prefix, which unlike the endpoint are the same for every client.
+    pub fn format_location(&self) -> String {
+        format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/'))
+    }
+
     /// The configured client, for a caller that adjusts it before `connect_with`.
     pub fn create_builder(&self) -> Result<AmazonS3Builder> {
         let is_static = self.credentials == CredentialSource::Static;

@@ -81,6 +81,11 @@ impl Archive {
         // The record bounds only a manifest that is read after it.
         match self.read_partition_manifest(partition).await? {
             Some(manifest) if is_current(&manifest) => Ok(Some(manifest)),
+            Some(manifest)
+                if self.has_relaxed_records() && !Box::pin(self.has_pruned_batches(&manifest)).await? =>
+            {
+                Ok(Some(manifest))
+            }
             Some(_) => Err(record.create_error(partition, EARLIER_VERSION)),
             None => Err(record.create_error(partition, "the manifest does not exist")),
         }

@@ -30,6 +30,7 @@ pub(crate) struct VersionBounds {
     seen_versions: Mutex<BTreeMap<String, u64>>,
     writes_records: AtomicBool,
     ignores_records: AtomicBool,
+    has_relaxed_records: AtomicBool,
 }
 
 fn format_record_path(path: &str) -> String {
@@ -51,6 +52,16 @@ impl Archive {
 
     pub(crate) fn ignores_records(&self) -> bool {
         self.shared.version_bounds.ignores_records.load(Ordering::Relaxed)
+    }
+
+    /// Like [`Self::ignore_records`], but a record still shows that its manifest must exist. An earlier partition
+    /// manifest is accepted only if its logs are not pruned past it.
+    pub fn relax_records(&self) {
+        self.shared.version_bounds.has_relaxed_records.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn has_relaxed_records(&self) -> bool {
+        self.shared.version_bounds.has_relaxed_records.load(Ordering::Relaxed)
     }
 
     /// Deletes every version, epoch and progress record.
@@ -139,6 +150,7 @@ impl Archive {
         let record_path = format_record_path(path);
         let reads = futures::future::try_join(self.read_record(&record_path), self.read_versioned(path));
         let (record, manifest): (Option<VersionRecord>, _) = Box::pin(reads).await?;
+        let record = record.filter(|_| manifest.is_none() || !self.has_relaxed_records());
         self.check_version(path, manifest, record.unwrap_or_default().version).await
     }
 

@@ -56,7 +56,9 @@ impl Archive {
         let reads = futures::future::try_join(self.read_record(&record_path), self.read_versioned(&path));
         let (record, mut manifest): (Option<ProgressRecord>, _) = Box::pin(reads).await?;
         let check_manifest = |manifest: &Option<Versioned<LogManifest>>| match (record, manifest) {
-            (Some(record), Some(manifest)) => record.check_manifest(&manifest.body, &record_path),
+            (Some(record), Some(manifest)) if !self.has_relaxed_records() => {
+                record.check_manifest(&manifest.body, &record_path)
+            }
             _ => Ok(()),
         };
         if check_manifest(&manifest).is_err() {
