@@ -23,11 +23,13 @@ export { registerClasses, setVariables } from "./classes.ts";
 export { createDirectContext, enterSession } from "./context.ts";
 export { formatGeneralValue } from "./json.ts";
 export { closeSession } from "./session.ts";
-export { clearTurn, hasCodeOutsideInstance } from "./turn.ts";
+export { clearTurn, hasCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {
   const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };
   enterSession(session);
+  // If the constructor is aborted, the functions of another instance's turn must not count as its own.
+  host.resetUnresolvedPromiseCount();
   return session;
 }
 

@@ -13,7 +13,7 @@ import {
 } from "./context.ts";
 import { describeError } from "./errors.ts";
 import { host, loadModule } from "./host.ts";
-import type { Session } from "./session.ts";
+import type { FunctionRecord, Session } from "./session.ts";
 import { undoChanges } from "./undo-log.ts";
 
 interface TurnFailures {
@@ -262,7 +262,7 @@ export function recordCreatedFunctions(): void {
   }
 }
 
-function listLiveFunctions({ createdFunctions }: Handler): object[] {
+function listLiveFunctions({ createdFunctions }: FunctionRecord): object[] {
   return createdFunctions?.flatMap((reference) => reference.deref() ?? []) ?? [];
 }
 
@@ -280,14 +280,14 @@ export function untrackAnsweredHandlers(session: Session, trackedHandlers: Map<n
   if (trackedHandlers.size === 0) session.trackedHandlers = undefined;
 }
 
-/** Whether a function of one of `handlers` may outlive its instance, as one in a module-level queue does (X4). */
+/** Whether a function in one of `records` may outlive its instance, as one in a module-level queue does (X4). */
 export function hasFunctionOutsideInstance(
   session: Session,
-  handlers: Handler[],
+  records: FunctionRecord[],
   maxHeapBytes: number,
 ): boolean {
-  const functions = handlers.flatMap(listLiveFunctions);
-  const hasUntrackedFunctions = handlers.some((handler) => handler.hasUntrackedFunctions);
+  const functions = records.flatMap(listLiveFunctions);
+  const hasUntrackedFunctions = records.some((record) => record.hasUntrackedFunctions);
   if (functions.length === 0 && !hasUntrackedFunctions) return false;
   return host.isAnyReachable(
     functions,

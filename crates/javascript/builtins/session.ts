@@ -23,6 +23,8 @@ export interface EntityClass {
   isDurableObject: boolean;
 }
 
+export type FunctionRecord = Pick<Handler, "createdFunctions" | "hasUntrackedFunctions">;
+
 type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
 
 const MIN_BACKGROUND_SWEEP_COUNT = 16;
@@ -50,6 +52,8 @@ export interface Session {
   trackedHandlers?: Map<number, Handler>;
   /** Those of them that the latest turn has answered. They stay, because its commit can still be refused. */
   answeredCallIds?: number[];
+  /** The functions of the turn that has been aborted. */
+  abortedTurn?: FunctionRecord;
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether the first handler waits for the constructor, so that all code that runs is the constructor's. */

@@ -30,7 +30,13 @@ import {
   untrackAnsweredHandlers,
 } from "./handler.ts";
 import { host } from "./host.ts";
-import { discardOperations, isSessionOpen, removeFinishedBackgroundWork, type Session } from "./session.ts";
+import {
+  discardOperations,
+  type FunctionRecord,
+  isSessionOpen,
+  removeFinishedBackgroundWork,
+  type Session,
+} from "./session.ts";
 import {
   clearSavepoints,
   openSavepoints,
@@ -112,13 +118,23 @@ function discardAbortedJobs(session: Session): void {
   for (const [context, job] of otherJobs) enqueueJob(context as Context, job);
 }
 
+/** Follows an aborted turn, before any other. Returns whether it has left a function alive. */
+export function recordAbortedFunctions(): boolean {
+  const createdFunctions = host.getNewFunctions().map((created) => new WeakRef(created));
+  const hasUntrackedFunctions = host.hasUntrackedFunctions();
+  if (createdFunctions.length === 0 && !hasUntrackedFunctions) return false;
+  (currentSession as Session).abortedTurn = { createdFunctions, hasUntrackedFunctions };
+  return true;
+}
+
 /** Precedes a reset of the current session, which fails the calls with `callIds`. */
 export function hasCodeOutsideInstance(callIds: number[], maxHeapBytes: number): boolean {
   const session = currentSession as Session;
-  const handlers = callIds.flatMap((callId) => session.trackedHandlers?.get(callId) ?? []);
-  if (handlers.length === 0) return false;
+  const records: FunctionRecord[] = callIds.flatMap((callId) => session.trackedHandlers?.get(callId) ?? []);
+  if (session.abortedTurn !== undefined) records.push(session.abortedTurn);
+  if (records.length === 0) return false;
   discardAbortedJobs(session);
-  return hasFunctionOutsideInstance(session, handlers, maxHeapBytes);
+  return hasFunctionOutsideInstance(session, records, maxHeapBytes);
 }
 
 /** Ends the instance, and returns true, if only cancelled handlers have work left. */

@@ -70,7 +70,7 @@ pub(crate) struct InstanceState {
     pub is_busy: bool,
     pub has_discarded_code: bool,
     pub had_busy_neighbors: bool,
-    /// The call that has both begun and ended in the latest turn.
+    /// The call that has both begun and ended in the latest turn, unless that was aborted and left a function alive.
     pub single_turn_call_id: Option<CallId>,
     /// The net growth of the heap during the instance's turns.
     pub heap_bytes: usize,
@@ -199,6 +199,9 @@ impl Isolate {
         if has_passed_heap_limit && !(self.has_other_busy_instances && self.try_free_instance(instance.id)) {
             self.engine.usage.mark_corrupt();
         }
+        if result.is_err() && self.record_aborted_functions(instance.id) {
+            instance.single_turn_call_id = None;
+        }
         if !self.is_corrupt() {
             self.engine.usage.update_charge();
         }
@@ -208,6 +211,18 @@ impl Isolate {
             .single_turn_call_id
             .take_if(|call_id| answers.iter().all(|answer| answer.call_id != *call_id));
         Ok(answers)
+    }
+
+    /// Returns whether the aborted turn may have left a function alive.
+    fn record_aborted_functions(&mut self, instance_id: u64) -> bool {
+        if self.is_corrupt() || !self.dispatcher.has_session(instance_id) {
+            return false;
+        }
+        let result = self.engine.enter(begin_startup(), |ctx| {
+            self.dispatcher.enter_session(ctx.into(), instance_id, None)?;
+            call_export(&self.dispatcher.get_namespace(ctx.into())?, "recordAbortedFunctions", ())
+        });
+        result.unwrap_or(true)
     }
 
     /// Searches the heap outside an instance for the functions that its calls with `call_ids` have created.

@@ -43,22 +43,24 @@ async fn a_function_that_outlives_the_instance_makes_a_failure_unknown() {
 #[tokio::test]
 async fn a_function_that_outlives_a_reset_makes_a_failure_unknown() {
     let members = "queue = [];
-        async fail(isInModule, reset) {
+        async fail(isInModule, reset, awaits) {
           (isInModule ? moduleQueue : this.queue).push(() => this.env.Test.getByName('b').append(1));
-          await scheduler.wait(1);
+          if (awaits) await scheduler.wait(1);
           await this[reset]();
         }
         throwInBlock() { return this.ctx.blockConcurrencyWhile(async () => { throw new Error('failure'); }); }
         abort() { this.ctx.abort(); }
         write() { this.append(1); }";
     let source = format_main_module("const moduleQueue = [];", members);
-    for reset in ["throwInBlock", "abort", "write"] {
+    for (reset, awaits) in
+        [("throwInBlock", true), ("throwInBlock", false), ("abort", true), ("abort", false), ("write", true)]
+    {
         let host =
             TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
         host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
         for (is_in_module, expected) in [(false, Outcome::NotApplied), (true, Outcome::Unknown)] {
-            let result = host.call_method("Test", "a", "fail", json!([is_in_module, reset])).await;
-            assert_eq!(result.unwrap_err().outcome, expected, "{reset}");
+            let result = host.call_method("Test", "a", "fail", json!([is_in_module, reset, awaits])).await;
+            assert_eq!(result.unwrap_err().outcome, expected, "{reset}, awaits: {awaits}");
         }
     }
 }
