@@ -48,10 +48,10 @@ cases, assertions or helpers, or followed a changed signature, are as strict as 
 
 One run each of `pindb-fleet-simulation --hosts 24 --sites 8 --store-gets-per-second N`, with the virtual time until every node has its routes after a cold start:
 
-| N | The same limit per host at 2,400 hosts | 0.3.0 | 0.4.0 at 5c8d346 |
-|---|---|---|---|
-| 55 | 5,500 | 12.1 s | not in 300 s |
-| 110 | 11,000 | 4.8 s | not in 300 s |
-| 220 | 22,000 | 1.4 s | 21.3 s |
+| N | The same limit per host at 2,400 hosts | 0.3.0 | 0.4.0 at 5c8d346 | Without the first claim's second read |
+|---|---|---|---|---|
+| 55 | 5,500 | 12.1 s | not in 300 s | not in 300 s |
+| 110 | 11,000 | 4.8 s | not in 300 s | 15.8 s |
+| 220 | 22,000 | 1.4 s | 21.3 s | 6.3 s |
 
-So a cold start on a throttled object store has regressed: [its bug](bugs/throttled_cold_start_does_not_finish.md) is open.
+So a cold start on a throttled object store has regressed: [its bug](bugs/throttled_cold_start_is_slow.md) is fixed only in part.

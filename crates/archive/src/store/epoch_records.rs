@@ -100,6 +100,12 @@ impl Archive {
             false if raised.is_reached_by(*current) => Ok(*current),
             false => Err(current.create_error(manifest.partition, EARLIER_VERSION)),
         };
+        // The first claim of a partition finds no record, so a read before the put would only load the object store.
+        let is_first_claim = manifest.epoch == Epoch(1)
+            && manifest.checkpoint == PartitionManifest::new(manifest.partition).checkpoint;
+        if is_first_claim && self.create_manifest(&path, raised).await? == raised {
+            return Ok(());
+        }
         self.store_record(&path, raised, raise_record).await
     }
 

@@ -226,3 +226,15 @@ fn unknown_home_site_is_an_error() {
         assert_eq!(result, Err(RouteError::UnknownSite { site: "nowhere".into() }));
     });
 }
+
+#[test]
+fn cold_start_finishes_on_a_throttled_object_store() {
+    pindb_fleet_simulation::run_in_virtual_time(async {
+        let config = crate::support::build_config(24, 8, 1);
+        let mut fleet =
+            Fleet::new(pindb_fleet_simulation::FleetConfig { writes_per_host_per_second: 2, ..config });
+        fleet.limit_store_gets(110);
+        fleet.add_nodes(24, &[Role::Host, Role::Relay]).await;
+        assert_within(&fleet, 60, "the cold start", is_converged).await;
+    });
+}
