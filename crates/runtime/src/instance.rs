@@ -180,7 +180,7 @@ pub(crate) struct Instance {
     pub activity: Activity,
     /// The latest deadline of the instance's calls.
     pub last_deadline: Instant,
-    /// When the instance was first found to hold up the jobs of a later deployment.
+    /// When the instance was first found to hold up the jobs of a later deployment, or to run one of its calls.
     pub outdated_since: Option<Instant>,
     /// Whether the instance was used again since the cache last considered evicting it.
     pub is_recently_used: bool,
@@ -281,7 +281,9 @@ impl Instance {
             );
         }
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
-        (has_deferred_jobs
+        let delays_deploy =
+            has_deferred_jobs || (self.outdated_since.is_some() && self.activity.has_running_handler());
+        (delays_deploy
             && self.is_outdated(slot)
             && now > *self.outdated_since.get_or_insert(now) + drain_timeout)
             .then_some(

@@ -38,6 +38,8 @@ pub(crate) type Action = Box<dyn FnOnce(&mut EntityState, &Arc<Slot>, Responder)
 pub(crate) enum Job {
     Request(RequestJob),
     Action(Action, Responder),
+    /// The rest of a SQL stream's request, which lets other jobs run between two of its transactions.
+    ContinueStream(Action, Responder),
     WebSocket(Box<WebSocketJob>),
     /// The permit bounds the partition's alarms that wait for a worker or a restore.
     Alarm(Option<OwnedSemaphorePermit>),
@@ -51,7 +53,7 @@ impl Job {
     pub fn needs_database(&self) -> bool {
         match self {
             Self::Request(request) => !matches!(request.operation, Operation::Delete),
-            Self::Action(..) | Self::WebSocket(_) | Self::Alarm(_) => true,
+            Self::Action(..) | Self::ContinueStream(..) | Self::WebSocket(_) | Self::Alarm(_) => true,
             Self::Completion(..) | Self::Restored(_) | Self::ContinueReplacement | Self::CheckTimeouts => {
                 false
             }
@@ -115,7 +117,7 @@ impl Job {
     pub fn get_responder(&self) -> Option<&Responder> {
         match self {
             Self::Request(request) => Some(&request.responder),
-            Self::Action(_, responder) => Some(responder),
+            Self::Action(_, responder) | Self::ContinueStream(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder.as_ref(),
             _ => None,
         }
@@ -125,7 +127,7 @@ impl Job {
     pub fn refuse(self, error: &CallError) {
         let responder = match self {
             Self::Request(request) => Some(request.responder),
-            Self::Action(_, responder) => Some(responder),
+            Self::Action(_, responder) | Self::ContinueStream(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder,
             _ => None,
         };

@@ -230,7 +230,9 @@ impl EntityState {
             }
             Job::Completion(operation_id, output) => self.handle_completion(slot, operation_id, output),
             Job::Restored(result) => self.finish_restore(slot, *result),
-            Job::Action(action, responder) => action(self, slot, responder),
+            Job::Action(action, responder) | Job::ContinueStream(action, responder) => {
+                action(self, slot, responder)
+            }
             Job::ContinueReplacement => self.continue_replacement(slot),
             Job::CheckTimeouts => {
                 self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
@@ -259,7 +261,11 @@ impl EntityState {
         match job {
             Job::Request(request) => request.call_depth == 0 && !self.continues_transaction(job),
             Job::Action(..) | Job::WebSocket(_) | Job::Alarm(_) => true,
-            Job::Completion(..) | Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => false,
+            Job::Completion(..)
+            | Job::Restored(_)
+            | Job::ContinueStream(..)
+            | Job::ContinueReplacement
+            | Job::CheckTimeouts => false,
         }
     }
 
@@ -270,6 +276,12 @@ impl EntityState {
     fn handle_request(&mut self, slot: &Arc<Slot>, request: RequestJob) {
         let RequestJob { operation, idempotency_key, call_depth, responder, .. } = request;
         let idempotency_key = idempotency_key.as_deref();
+        if let Some(instance) = &mut self.instance
+            && call_depth > 0
+            && instance.is_finishing_handlers(slot)
+        {
+            instance.outdated_since.get_or_insert_with(Instant::now);
+        }
         match operation {
             Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
                 let options = CallOptions { idempotency_key, call_depth, is_read_only: false };

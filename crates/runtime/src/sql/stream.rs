@@ -113,7 +113,7 @@ impl EntityState {
                 let action: Action = Box::new(move |state, slot, responder| {
                     state.continue_sql_stream(slot, request, responder, Some(continuation));
                 });
-                return self.deferred_jobs.push_back(Job::Action(action, responder));
+                return self.deferred_jobs.push_back(Job::ContinueStream(action, responder));
             }
             Err(error) if had_committed || has_committed => Err(error.into_unknown()),
             Err(error) => Err(error),

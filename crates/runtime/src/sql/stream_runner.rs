@@ -195,6 +195,8 @@ impl StreamRunner<'_, '_> {
 
     fn roll_back(&mut self) {
         self.store.roll_back();
+        // After a timeout the store has no open transaction, but the baton may have `defer_foreign_keys` set.
+        self.store.session.set_declared_transaction(false);
         self.transaction = DeclaredTransaction::default();
     }
 

@@ -78,6 +78,14 @@ impl ScriptEntity {
                     awaited_id =
                         Some(turn.call_entity(key, "add", "[1]".into())?).filter(|_| step[2] != "detached");
                 }
+                "callInBackground" => {
+                    turn.call_entity(
+                        EntityKey::new("Script", step[1].as_str().unwrap())?,
+                        "run",
+                        "[]".into(),
+                    )?;
+                    turn.set_background_work(true);
+                }
                 "recurse" => {
                     awaited_id = Some(turn.call_entity(
                         turn.get_key().clone(),

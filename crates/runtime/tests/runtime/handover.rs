@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pindb_protocol::PartitionHost;
+use pindb_protocol::{EntityKey, PartitionHost};
 use tokio::time::{Instant, sleep};
 
 use crate::fixtures::*;
@@ -90,4 +90,22 @@ async fn old_code_accepts_a_deferred_entity_call_once_it_awaits_an_entity() {
     assert_eq!(host.execute_json(entity_call).await.unwrap(), 1);
     assert_eq!(old_call.await.unwrap().unwrap().body, "1");
     assert_eq!(client_call.await.unwrap().unwrap().body, "11");
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_code_that_accepts_entity_calls_is_reset_after_the_deploy_timeout() {
+    let host = start_simulated_host(HostConfig { deploy_drain_timeout_ms: 3000, ..HostConfig::default() });
+    // The callee blocks its events, so the background call stays unanswered.
+    let mut blocking_request =
+        with_timeout(create_script(json!([["block", true], ["sleep", 20_000]])), 30_000);
+    blocking_request.key = EntityKey::new("Script", "b").unwrap();
+    let _blocking_call = spawn_request(&host, blocking_request);
+    run_until_idle().await;
+    host.execute_json(create_script(json!([["callInBackground", "b"]]))).await.unwrap();
+    host.runtime.set_application(create_application(create_counter_class()));
+    let start_time = Instant::now();
+    let entity_call = with_depth(with_timeout(create_script(json!([["sleep", 10_000]])), 30_000), 2);
+    let error = host.execute_json(entity_call).await.unwrap_err();
+    assert!(error.message.contains("host.deploy_drain_timeout_ms"), "{error}");
+    assert!((3..6).contains(&start_time.elapsed().as_secs()));
 }

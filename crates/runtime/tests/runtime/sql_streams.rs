@@ -1,5 +1,7 @@
 use std::sync::Arc;
 
+use pindb_protocol::PartitionHost;
+
 use crate::fixtures::*;
 
 fn create_step(sql: &str, condition: Option<StepCondition>) -> SqlStep {
@@ -144,4 +146,53 @@ async fn a_rollback_makes_a_stream_usable_after_its_transaction_has_timed_out() 
         !response.is_in_transaction && response.results.iter().all(|result| matches!(result, Some(Ok(_))))
     );
     assert_eq!(get_value(&host, "Counter", "a").await, 2);
+}
+
+#[tokio::test]
+async fn a_rollback_after_a_timeout_keeps_the_counters_and_resets_deferred_foreign_keys() {
+    let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 20, ..Default::default() });
+    let steps = vec![
+        SqlStep::resume_stream(String::new()),
+        create_step("BEGIN", None),
+        create_step("PRAGMA defer_foreign_keys = ON", None),
+        create_step("INSERT INTO counter VALUES (5)", None),
+    ];
+    let checkpoint = run_steps(&host, false, steps).await.unwrap().take_checkpoint().unwrap();
+    // This call runs once the transaction has timed out.
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let steps = vec![
+        SqlStep::resume_stream(checkpoint),
+        create_step("ROLLBACK", None),
+        create_step("PRAGMA defer_foreign_keys", None),
+        create_step("SELECT total_changes(), changes(), last_insert_rowid()", None),
+    ];
+    let results = run_steps(&host, true, steps).await.unwrap().results;
+    let get_rows = |index: usize| results[index].clone().unwrap().unwrap().rows;
+    assert_eq!(get_rows(3), [[1, 1, 2].map(SqlValue::Integer)]);
+    assert_eq!(get_rows(2), [[SqlValue::Integer(0)]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_finishes_a_request_that_waits_between_its_transactions() {
+    let host = start_simulated_host(HostConfig::default());
+    let spawn_steps = |stream_id, is_in_transaction, statements: &[&str]| {
+        let steps = statements.iter().map(|sql| create_step(sql, None)).collect();
+        let request = SqlStreamRequest { stream_id, is_in_transaction, read_only: false, steps };
+        spawn_request(&host, Request::new(create_key("a"), Operation::SqlStream(Arc::new(request))))
+    };
+    spawn_steps(1, false, &["BEGIN", "UPDATE counter SET value = 10"]).await.unwrap().unwrap();
+    let other_begin = spawn_steps(2, false, &["BEGIN", "UPDATE counter SET value = value + 1"]);
+    run_until_idle().await;
+    let pipeline = spawn_steps(
+        1,
+        true,
+        &["COMMIT", "BEGIN", "UPDATE counter SET value = value * 2 RETURNING value", "COMMIT"],
+    );
+    other_begin.await.unwrap().unwrap();
+    let closing = host.runtime.close_partition(TEST_PARTITION);
+    spawn_steps(2, true, &["COMMIT"]).await.unwrap().unwrap();
+    let response: SqlStreamResponse = SqlStreamResponse::decode(&pipeline.await.unwrap().unwrap()).unwrap();
+    assert_eq!(response.results[2].clone().unwrap().unwrap().rows, [[SqlValue::Integer(22)]]);
+    assert!(!response.is_in_transaction);
+    closing.await.unwrap();
 }

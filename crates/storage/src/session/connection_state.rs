@@ -31,8 +31,10 @@ impl ConnectionState {
 }
 
 impl Session {
+    /// Private counters include the changes of an open transaction, since SQLite keeps them after a rollback.
     pub fn get_connection_state(&self) -> ConnectionState {
-        self.connection_state.get()
+        let state = self.connection_state.get();
+        ConnectionState { counters: state.counters.map(|_| self.get_counters()), ..state }
     }
 
     /// The settings apply from the next application statement, and the counters from the next transaction.
