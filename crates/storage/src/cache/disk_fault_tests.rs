@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-use pindb_protocol::page_delta::compute_image_checksum;
+use pindb_protocol::page_delta::{compute_image_checksum, compute_page_checksum};
 use pindb_protocol::{PAGE_BYTES, PageSource, RestoreError};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
-use super::PageTable;
+use super::{Origin, PageTable, copy_to_frame};
 use crate::error::Result;
 use crate::{Database, Storage, StorageConfig, StorageError};
 
@@ -141,6 +141,33 @@ fn a_busy_cache_stops_asking_for_drops_once_its_disk_has_space() {
     (0..2).for_each(|_| evictor.run_maintenance(cache));
     assert_eq!(storage.get_excess_bytes(), 0);
     assert!(cache.can_spill_fetched_pages());
+}
+
+#[test]
+fn a_released_page_that_is_evicted_without_a_write_loses_its_outdated_address() {
+    let config = StorageConfig { cache_bytes: 1 << 20, spill_bytes: 16 << 20, ..StorageConfig::default() };
+    let storage = Storage::new(config, None).unwrap();
+    let cache = &storage.0.cache;
+    let table = PageTable::new(cache);
+    // Without free memory, the first version goes directly to the spill files.
+    cache.add_resident_pages(cache.budget_pages);
+    table.write_pages(0, &[[1; PAGE_BYTES]], Origin::Local).unwrap();
+    cache.add_resident_pages(-cache.budget_pages);
+    cache.evictor.wait_for_round();
+
+    let page = [2; PAGE_BYTES];
+    table.store_frames([(0, compute_page_checksum(0, &page), copy_to_frame(&page))].into_iter());
+    table.mark_local_pages();
+    table.release_marked_pages();
+
+    while cache.can_spill_fetched_pages() {
+        cache.spill.write_pages(&[page; 16], &mut [None; 16]).unwrap();
+    }
+    let spill_bytes = storage.get_usage().spill_bytes;
+    cache.add_resident_pages(cache.budget_pages);
+    (0..3).for_each(|_| cache.evictor.wait_for_round());
+    assert!(!table.contains_page(0));
+    assert_eq!(storage.get_usage().spill_bytes, spill_bytes - PAGE_BYTES as u64);
 }
 
 #[test]

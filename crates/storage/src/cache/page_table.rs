@@ -313,6 +313,8 @@ impl PageTable {
             for page_index in run_indexes {
                 state.slots.update_slot(page_index, |slot| {
                     if !std::mem::take(&mut slot.is_referenced) && !needs_write(slot) && !is_pinned {
+                        // The address of a dirty page holds an earlier version of it.
+                        unused.extend(slot.address.take_if(|_| slot.is_dirty));
                         (slot.frame, slot.is_dirty) = (None, false);
                     }
                 });
