@@ -27,10 +27,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
 
+use self::response_body::forward_chunks;
 use crate::http_server::MeteredStream;
 use crate::routes::ApiError;
 use crate::{Node, SecurityConfig};
 
+mod response_body;
 mod web_socket;
 
 /// The `Host` header that the client sent to the forwarding node.
@@ -100,7 +102,8 @@ impl OwnerProxy {
         reply.headers().get(NODE_ID_HEADER).is_some_and(|value| value == node_id.as_str())
     }
 
-    /// The exchange is cut off when `replacement` completes, since a paused owner would never end it.
+    /// The exchange is cut off when `replacement` has completed and no more data arrives, since a paused owner would
+    /// never end it.
     pub async fn forward_exchange(
         &self,
         owner_url: &str,
@@ -135,6 +138,7 @@ impl OwnerProxy {
         parts.version = Version::HTTP_11;
         let mut replacement = Box::pin(replacement);
         let reply = tokio::select! {
+            biased;
             reply = self.0.request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
             () = &mut replacement => return Err(CallError::unknown(ErrorCode::NoOwner, "the owner did not reply")),
         };
@@ -144,17 +148,11 @@ impl OwnerProxy {
             for name in [header::CONNECTION, header::TRANSFER_ENCODING] {
                 head.1.remove(name);
             }
-            let replacement = async move {
-                replacement.await;
-                drop(permit);
-            };
+            let chunks = forward_chunks(reply.into_body().into_data_stream(), replacement);
+            // The body holds the permit.
+            let body = Body::from_stream(chunks.inspect(move |_| _ = &permit));
             // The client detects a truncated body by its Content-Length.
-            return Ok((
-                head.0,
-                head.1,
-                Body::from_stream(reply.into_body().into_data_stream().take_until(replacement)),
-            )
-                .into_response());
+            return Ok((head.0, head.1, body).into_response());
         }
         tokio::spawn(async move {
             let (Ok(client), Ok(owner)) = (client_upgrade.await, hyper::upgrade::on(reply).await) else {
