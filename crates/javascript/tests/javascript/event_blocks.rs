@@ -34,8 +34,10 @@ async fn timers_keep_their_order_across_consecutive_and_nested_callbacks() {
     let members = "async run() {
         const [events, timers] = [[], []];
         let depth = 0;
+        // The timers of a turn count from its first one, which starts after the previous callback has ended.
+        let startTimeMs = performance.now();
         const startTimer = (delayMs, check) => {
-          const dueTimeMs = performance.now() + delayMs;
+          const dueTimeMs = startTimeMs + delayMs;
           timers.push(scheduler.wait(delayMs).then(() => events.push(check() && performance.now() > dueTimeMs - 1)));
         };
         const block = (index, isNested) => this.ctx.blockConcurrencyWhile(async () => {
@@ -48,6 +50,7 @@ async fn timers_keep_their_order_across_consecutive_and_nested_callbacks() {
           events.push(`${order}` === '1,3,2,0');
           if (!isNested) await block(index, true);
           isOpen = false;
+          startTimeMs = performance.now();
           depth--;
         });
         for (let index = 0; index < 20; index++) {
