@@ -26,8 +26,8 @@ use crate::owner_proxy::NODE_ID_HEADER;
 use crate::process_metrics::render_metrics;
 use crate::routes::ApiError;
 
-/// A usual start is shorter, and its connections wait in the listener's backlog.
-const ACCEPT_DELAY: Duration = Duration::from_secs(1);
+/// A usual start or its refusal is shorter, and its connections wait in the listener's backlog.
+const ACCEPT_DELAY: Duration = Duration::from_secs(3);
 /// Limits the wait of a request for the start, and the time for which a connection takes requests.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 4096;
