@@ -82,5 +82,6 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [fourth-audit](fourth-audit.md) | The audit of 0.3.0: shared turns, the change feed, durable methods, standbys and upgrades |
 | | [fifth-audit](fifth-audit.md) | The audit of the optimizations: disk caches, dropped entities, copies of a bucket, and three findings |
 | | [bugs/](bugs) | One file for each bug since 0.3.0: its finder, symptom, cause, fix and test |
+| | [changed-tests](changed-tests.md) | A model's check of each test that was changed or loosened, with its verdict |
 | | [promise-gaps](promise-gaps.md) | Where pages contradicted each other or promised too little, and how each was settled |
 | | [first-use](first-use.md) | A model's trial as a new user, the upgrade from 0.1.0, and a deadlock in restores |

@@ -229,11 +229,22 @@ fn unknown_home_site_is_an_error() {
 
 #[test]
 fn cold_start_finishes_on_a_throttled_object_store() {
+    check_throttled_cold_start(110);
+}
+
+/// A known issue: 0.3.0 finishes in 12 s.
+#[test]
+#[should_panic(expected = "the cold start")]
+fn cold_start_finishes_on_a_heavily_throttled_object_store() {
+    check_throttled_cold_start(55);
+}
+
+fn check_throttled_cold_start(gets_per_second: u32) {
     pindb_fleet_simulation::run_in_virtual_time(async {
         let config = crate::support::build_config(24, 8, 1);
         let mut fleet =
             Fleet::new(pindb_fleet_simulation::FleetConfig { writes_per_host_per_second: 2, ..config });
-        fleet.limit_store_gets(110);
+        fleet.limit_store_gets(gets_per_second);
         fleet.add_nodes(24, &[Role::Host, Role::Relay]).await;
         assert_within(&fleet, 60, "the cold start", is_converged).await;
     });
