@@ -30,10 +30,29 @@ cases, assertions or helpers, or followed a changed signature, are as strict as 
 | `exit_process_holds_only_unlinked_files_and_the_catalog_and_records_the_exit` | It allows one more open file. | As strict: exactly one, by its name, and its record must be written. |
 | `expired_requests_begin_an_overload_which_ends_without_late_requests` | Five expirations instead of one | As strict: the first four must not begin an overload, and the fifth must. |
 | `send_timeout_applies_only_to_a_client_that_makes_no_progress` | It moved to the codec's tests. | As strict: it asserts both a slow and a stalled client. |
-| `waiting_call_continues` | It no longer runs on a `DurableObject`, which is now reset. | As strict: `durable_object_is_reset_when_its_writes_are_refused` has the same statements, with exact outcomes. |
 | `rollback_of_the_first_turn_includes_the_constructor` (f198805) | Four `finally` blocks that await | As strict: each has an exact outcome and rows. One that waits for a timer commits, as documented. |
 | `random_programs` (e2f223b) | A refused retry is checked before it is repeated. | As strict. After a first attempt with a possible effect, a refusal describes only the retry; the last retry must agree with the first result, and endless refusals fail. |
 | The simulation's durable calls (540aa14) | Reverted | The checker is the same as before that commit. |
+
+## Later changes
+
+Another model that had written none of these changes read them, up to 9528e28. It ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `waiting_call_continues` | It no longer runs on a `DurableObject`, which is now reset. | Weaker, repaired as this model proposed: `durable_object_is_reset_when_its_writes_are_refused` now has the rows, the timer, the resumed call, the key and the durable methods. |
+| `commands_report_each_kind_of_damaged_object` | Only the copy with an earlier manifest sets `location`. | Weaker, repaired as proposed: each damage is tested in a cluster's own bucket and in a copy. |
+| `a_number_outside_its_range_is_refused` | `archive.retention_seconds` has no maximum, so `archive.checkpoint_age_seconds` is refused instead. | Weaker, repaired as proposed: that setting is shown to accept 10 years. |
+| `donors_share_the_idle_cores_until_their_reservations_expire` | The default threshold: 3, 0, 2 and 3 grants instead of 4, 0, 1 and 4 | As strict: the counts follow from 0.8 and 0.4 required cores. A new test asserts the minimum of 0.65 at 85%. |
+| `deltas_arrive_for_pages_that_the_standby_has_never_fetched` | Exactly 8,126,464 bytes instead of at most two thirds | As strict as before 6d17994: the same wait, and an exact count of two steps of 32 blocks. |
+| The five fleet scenarios that depend on the threshold | They also run at 75%, with call rates scaled by 75/85. | As strict: at 85% the rates, limits and seeds are unchanged. The scaled runs are additional, and do not resolve the missed return with unscaled rates at 75%. |
+| `timers_keep_their_order_across_consecutive_and_nested_callbacks` | Due times count from the end of the previous callback. | As strict, apart from the time from there to the turn's first timer. The former bound was wrong, since a turn's timers share one start time. Preemption can no longer fail an assertion, short of a timeout. |
+| `work_that_a_refused_call_has_queued_does_not_outlive_it` | The retry stores the queue's length, which a later call used to read. | As strict: it must still be exactly 1. |
+| tests/placement.rs | The default lease instead of 5 s | Stricter. |
+| `saved_files_are_deployed_unless_they_are_broken`, `a_function_that_outlives_a_reset_makes_a_failure_unknown` | Further cases | Stricter: the former cases are unchanged. |
+| `cold_start_finishes_on_a_throttled_object_store` | Its body is shared with an expected failure at 55 GETs a second. | As strict: still 110 GETs a second and 60 s. |
+| The case `refused_call_runs_from_module_queue` | The call no longer awaits. | As strict: it reproduces the part that is still open. `a_function_that_outlives_a_reset_makes_a_failure_unknown` covers a refusal after an await. |
+| The cases `awaiting_constructor_creates_entity` and `waiting_calls_reordered_by_failover` | Deleted, since their bugs are fixed | Allowed for an expected failure, and each fix has a test. That of the order is only a unit test. |
 
 ## Earlier changes
 

@@ -266,14 +266,17 @@ async fn commands_report_each_kind_of_damaged_object() {
         replacements.push((path.clone(), Some(content.slice(..content.len() / 2))));
         replacements.extend(is_required.then_some((path, None)));
     }
-    let check_commands = async |(index, (path, content)): (usize, (String, Option<bytes::Bytes>))| {
+    // An earlier manifest is damage only in a cluster's own bucket, and a damaged identity cannot name a location.
+    let own_buckets = replacements.iter().filter(|(path, _)| path != "identity").map(|damage| (damage, true));
+    let copies = replacements[1..].iter().map(|damage| (damage, false));
+    let check_commands = async |(index, (damage, is_own_bucket)): (usize, (&(String, _), bool))| {
+        let (path, content): (String, Option<bytes::Bytes>) = damage.clone();
         let prefix = format!("damaged-{index}");
         copy_prefix(directory, &prefix, |copied_path| copied_path != path).await;
         if let Some(content) = content {
             open_prefix(directory, &prefix).put_object(&path, content).await.unwrap();
         }
-        if index == 0 {
-            // An earlier manifest is damage in a cluster's own bucket, which this copy stands for.
+        if is_own_bucket {
             let set_location = |identity: &serde_json::Value| {
                 let mut identity = identity.clone();
                 identity["location"] = format!("bookings/{prefix}").into();
@@ -302,7 +305,7 @@ async fn commands_report_each_kind_of_damaged_object() {
             output.expect_failure("error");
         }
     };
-    futures::future::join_all(replacements.into_iter().enumerate().map(check_commands)).await;
+    futures::future::join_all(own_buckets.chain(copies).enumerate().map(check_commands)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

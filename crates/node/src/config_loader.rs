@@ -185,6 +185,7 @@ mod tests {
         }
         load_text(FILE_TEXT, &["cluster.standby_hosts=0", "archive.retention_seconds=9223372036854775807"])
             .unwrap();
+        load_text(FILE_TEXT, &["archive.checkpoint_age_seconds=315360000"]).unwrap();
     }
 
     #[test]

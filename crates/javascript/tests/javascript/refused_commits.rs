@@ -130,16 +130,36 @@ async fn timer_does_not_keep_the_fields_of_a_call_that_the_log_refuses() {
 #[tokio::test]
 async fn durable_object_is_reset_when_its_writes_are_refused() {
     for (statement, code) in REFUSED_STATEMENTS {
-        let host = start_durable_object(&format!(
-            "{MEMBERS} {COUNTER} async run() {{ this.append(++this.count); {statement}; }}"
-        ));
-        create_tables(&host).await;
-        let (transferred, ()) = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
-            let error = call_method(&host, "a", "run").await.unwrap_err();
-            assert_eq!((error.code, error.outcome), (code, Outcome::NotApplied), "{statement}");
-            assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0, "{statement}");
-        });
-        assert_eq!(transferred.unwrap_err().outcome, Outcome::Unknown);
+        let members = format!(
+            "{MEMBERS} {COUNTER} async run() {{
+               this.append(++this.count); this.resumption.resolve(); setTimeout(() => this.append('late')); {statement};
+             }}"
+        );
+        for (transfer, run) in [("transfer", "run"), ("transferDurably", "run"), ("transfer", "runDurably")] {
+            if run == "runDurably" && code == ErrorCode::ApplicationError {
+                continue;
+            }
+            let (host, label) = (start_durable_object(&members), format!("{transfer}, {run}: {statement}"));
+            create_tables(&host).await;
+            let (transferred, resumed, ()) = tokio::join!(
+                biased;
+                call_method(&host, "a", transfer),
+                call_method(&host, "a", "resume"),
+                async {
+                    let error = host.execute_json(create_keyed_request(run)).await.unwrap_err();
+                    assert_eq!((error.code, error.outcome), (code, Outcome::NotApplied), "{label}");
+                    assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0, "{label}");
+                    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                    call_method(&host, "a", "finish").await.unwrap();
+                }
+            );
+            assert_eq!(transferred.unwrap_err().outcome, Outcome::Unknown, "{label}");
+            assert_eq!(resumed.unwrap_err().outcome, Outcome::NotApplied, "{label}");
+            // A resumed durable call repeats the code that is outside its steps.
+            let is_resumed = transfer == "transferDurably";
+            let expected = if is_resumed { json!(["debit", "debit", "credit"]) } else { json!(["debit"]) };
+            assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected, "{label}");
+        }
     }
 }
 
