@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
@@ -268,3 +269,26 @@ async def test_a_backlog_of_bodies_does_not_delay_another_entity() -> None:
         backlog = [client.get_entity("Flight", "a").call("upload", "x" * 30_000) for _ in range(100)]
         await asyncio.gather(*backlog, client.get_entity("Flight", "b").call("small", 1))
     assert [call.headers[":path"].split("/")[-1] for call in node.calls].index("small") < 20
+
+
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run])
+def test_addresses_that_refuse_or_ignore_a_connection_are_skipped(
+    monkeypatch: pytest.MonkeyPatch, run_coroutine: Callable[[Any], None]
+) -> None:
+    async def send_call(failing_ports: list[int]) -> None:
+        async def resolve_name(_loop: object, host: str, port: int, **_options: object) -> list[Any]:
+            ports = [*failing_ports, port] if host == "localhost" else [port]
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
+
+        async with start_node(echo_arguments) as node:
+            monkeypatch.setattr(type(asyncio.get_running_loop()), "getaddrinfo", resolve_name)
+            async with AsyncClient(node.url.replace("127.0.0.1", "localhost"), "token") as client:
+                assert await client.get_entity("Flight", "a").call("echo", 1) == [1]
+
+    with (
+        socket.socket() as refusing_socket,
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full_listener,
+        socket.create_connection(full_listener.getsockname()),
+    ):
+        refusing_socket.bind(("127.0.0.1", 0))
+        run_coroutine(send_call([refusing_socket.getsockname()[1], full_listener.getsockname()[1]]))

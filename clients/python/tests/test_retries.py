@@ -5,6 +5,7 @@ import json
 import math
 import multiprocessing
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -241,3 +242,17 @@ def test_no_copy_is_sent_while_a_response_arrives() -> None:
     ):
         assert client.get_entity("Flight", "a").read("get") == 7
     assert len(node.requests) == 1
+
+
+def test_a_name_lookup_may_take_longer_than_the_connect_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    get_addresses = socket.getaddrinfo
+
+    def resolve_name(_host: str, *arguments: Any, **options: Any) -> Any:
+        time.sleep(3.2)
+        return get_addresses("127.0.0.1", *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    with start_node(Reply()) as node:
+        url = node.url.replace("127.0.0.1", "localhost")
+        with Client(url, "token", attempt_timeout_seconds=30, use_direct_routing=False) as client:
+            assert client.get_entity("Flight", "a").call("hold") == 7

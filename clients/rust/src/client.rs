@@ -140,7 +140,16 @@ impl Client {
 
     /// Sends `request` once, without a deadline, and converts an error status into an [`Error`].
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let mut response = self.shared.network.http.execute(request.build()?).await?;
+        let (request, network) = (request.build()?, &self.shared.network);
+        // A name's first lookup has no earlier addresses as a fallback, so it precedes the connect timeout.
+        if let Some(host) = request.url().domain()
+            && network.resolver.get_last_addresses(host).is_none()
+        {
+            network.resolver.resolve_host(host).await.map_err(|error| {
+                Error::from_transport(&std::io::Error::other(format!("cannot resolve {host}: {error}")), true)
+            })?;
+        }
+        let mut response = network.http.execute(request).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);

@@ -18,6 +18,7 @@ mod connection;
 mod delivery;
 mod entity;
 mod error;
+mod name_resolver;
 mod network;
 mod node;
 mod readiness;

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
+use crate::name_resolver::NameResolver;
 use crate::{ClientConfig, Error};
 
 /// The interval between connections to nodes from the routes while none is reachable. It bounds the sockets that a
@@ -32,6 +33,7 @@ pub(crate) struct Network {
     pub tls: TlsConnector,
     /// For streamed bodies, and for servers without HTTP/2.
     pub http: reqwest::Client,
+    pub resolver: NameResolver,
     pub use_http2: bool,
     /// Signals that a node has become usable or unusable, or that a route has changed.
     /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
@@ -75,9 +77,11 @@ impl Network {
         // A shared HTTP/2 connection would stay on a node that a TCP load balancer has dropped.
         let mut http1_tls_config = tls_config.clone();
         http1_tls_config.alpn_protocols = vec![b"http/1.1".into()];
+        let resolver = NameResolver::new(config.attempt_timeout / 8);
         let http = reqwest::Client::builder()
             .default_headers([(AUTHORIZATION, authorization.clone())].into_iter().collect())
             .connect_timeout(config.attempt_timeout / 2)
+            .dns_resolver(resolver.clone())
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
             // By default reqwest repeats a request after REFUSED_STREAM, although a proxy may have forwarded it.
@@ -88,6 +92,7 @@ impl Network {
             authorization,
             tls: Arc::new(tls_config).into(),
             http,
+            resolver,
             use_http2: config.use_http2,
             changes: Notify::new(),
             direct_access: Mutex::new(DirectAccess::Untried),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::uri::{PathAndQuery, Scheme};
 use http::{Request, Response, StatusCode, Uri};
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -353,8 +353,9 @@ impl ConnectionTask {
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
         // The system's resolver has its own timeouts, and needs 5 s if its first nameserver is down.
-        let lookup = self.run_step_with_timeout(lookup_host((host, port)), LOOKUP_TIMEOUT);
-        let addresses = Vec::from_iter(lookup.await??);
+        let lookup = self.run_step_with_timeout(network.resolver.resolve_host(host), LOOKUP_TIMEOUT);
+        let mut addresses = lookup.await??;
+        addresses.iter_mut().for_each(|address| address.set_port(port));
         let socket = self.run_step(TcpStream::connect(&*addresses)).await??;
         socket.set_nodelay(true)?;
         if !uses_tls(url) {

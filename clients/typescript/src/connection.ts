@@ -29,6 +29,8 @@ export interface Connection {
 }
 
 export interface ConnectionListener {
+  /** How long the node's previous handshake took to fail, or 0 if it did not fail. */
+  readonly failedHandshakeMs: number;
   /** One round trip of the handshake has ended. */
   onHandshakeStep(): void;
   /** The connection has opened, has a new `streamLimit`, or is no longer silent. */

@@ -3,6 +3,15 @@ import { CONNECT_TIMEOUT_MS, type Connection, type ConnectionListener } from "./
 import { createConnectionError } from "./error.ts";
 import { createTimeoutHeader, type Request, type Response } from "./request.ts";
 
+const MAX_PROBE_TIMEOUT_MS = 12_000;
+
+/** A probe includes a name lookup, whose end `fetch` does not report. So its timeout doubles after it has expired. */
+function computeProbeTimeoutMs(url: string, failedHandshakeMs: number): number {
+  const isIpAddress = /^(\[.*\]|[\d.]+)$/.test(new URL(url).hostname);
+  const timeoutMs = isIpAddress ? 0 : Math.min(Math.ceil(2 * failedHandshakeMs), MAX_PROBE_TIMEOUT_MS);
+  return Math.max(timeoutMs, CONNECT_TIMEOUT_MS);
+}
+
 /** Only a connection that never opened is known to have sent nothing. */
 function isConnectFailure(cause: unknown): boolean {
   if (cause instanceof AggregateError) return cause.errors.every(isConnectFailure);
@@ -54,7 +63,7 @@ export function connectWithFetch(
 
   /** Any status shows that the server is reachable. The path is under `/v1/`, where CORS applies. */
   async function probeServer(): Promise<void> {
-    const signal = AbortSignal.timeout(CONNECT_TIMEOUT_MS);
+    const signal = AbortSignal.timeout(computeProbeTimeoutMs(url, listener.failedHandshakeMs));
     await (await fetchUrl(`${url}/v1/`, { redirect: "manual", signal })).text();
   }
 

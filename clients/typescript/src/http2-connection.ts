@@ -31,6 +31,8 @@ const DEFAULT_WINDOW_BYTES = 65_535;
 const MAX_WINDOW_BYTES = 2 ** 31 - 1;
 const MAX_STREAM_ID = 2 ** 31 - 1;
 const MAX_HEADER_BLOCK_BYTES = 2 ** 18;
+/** The system's resolver has its own timeouts, and needs 5 s if its first nameserver is down. */
+const LOOKUP_TIMEOUT_MS = 30_000;
 const PING_DELAY_MS = 100;
 const PING_TIMEOUT_MS = 150;
 /** A connection that stays silent this long is replaced, since a firewall may have dropped it. */
@@ -101,7 +103,8 @@ class Http2Connection implements Connection {
     this.#listener = listener;
     this.#writer = new FrameWriter(this.#socket);
     this.#encoder = new HeaderEncoder(parsedUrl);
-    this.#timer = this.#startTimer(CONNECT_TIMEOUT_MS);
+    this.#timer = this.#startTimer(isIP(host) ? CONNECT_TIMEOUT_MS : LOOKUP_TIMEOUT_MS);
+    this.#socket.once("lookup", () => this.#scheduleCheck(CONNECT_TIMEOUT_MS));
     this.#socket.setNoDelay().unref();
     this.#socket.on("data", (data) => this.#handleData(data));
     this.#socket.on("error", (error) => this.#abort(error));
@@ -339,7 +342,8 @@ class Http2Connection implements Connection {
   #checkLiveness(): void {
     if (this.#state === "connecting" || this.#state === "awaiting_settings") {
       this.#close();
-      return this.#listener.onClose(new Error(`the handshake took over ${CONNECT_TIMEOUT_MS} ms`));
+      const message = `the handshake took over ${CONNECT_TIMEOUT_MS} ms, or its name lookup over ${LOOKUP_TIMEOUT_MS} ms`;
+      return this.#listener.onClose(new Error(message));
     }
     if (this.#state !== "open") return;
     if (this.#liveness === "silent") return this.drain();

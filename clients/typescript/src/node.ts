@@ -95,6 +95,7 @@ export class Node {
   readonly #network: Network;
   #link: Link | undefined;
   #reconnectIntervalMs = 0;
+  #failedHandshakeMs = 0;
 
   constructor(
     readonly url: string,
@@ -157,6 +158,7 @@ export class Node {
     };
     onHandshakeStep();
     this.#network.connect(this.url, {
+      failedHandshakeMs: this.#failedHandshakeMs,
       onHandshakeStep,
       onSilent,
       onReady: (connection) => this.#handleReady(link, connection),
@@ -194,6 +196,7 @@ export class Node {
   #handleClose(link: Link, cause: unknown): void {
     if (this.#link !== link) return;
     this.#link = undefined;
+    this.#failedHandshakeMs = link.connection ? 0 : performance.now() - link.startTime;
     this.queue.setLimits(0);
     const waitingAttempts = this.queue.listWaitingItems();
     if (cause === undefined && waitingAttempts.length === 0) return;

@@ -1,6 +1,7 @@
 // Retries, routing and outcomes, against scripted HTTP/1.1 nodes without `/v1/routes`.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import dns from "node:dns";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -210,4 +211,24 @@ test("no copy is sent while a response arrives", async (context) => {
   const client = new Client({ urls: url, token: "token", attemptTimeoutMs: 1000 });
   assert.equal(await client.getEntity("Flight", "a").read("get"), "ü".repeat(50));
   assert.equal(requests.length, 1);
+});
+
+test("a name lookup may take longer than the connect timeout", async (context) => {
+  const { url } = await startNode(context, succeed);
+  const { lookup } = dns;
+  context.mock.method(dns, "lookup", (_host: string, options: dns.LookupOptions, callback: () => void) =>
+    setTimeout(() => lookup("127.0.0.1", options, callback), 3200),
+  );
+  const client = new Client({ urls: url.replace("127.0.0.1", "localhost"), token: "token", timeoutMs: 90_000 });
+  assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
+});
+
+test("a probe through fetch has more time after a timeout", async () => {
+  const fetchAfterLookup: typeof fetch = (_url, options) =>
+    new Promise((resolve, reject) => {
+      options?.signal?.addEventListener("abort", () => reject(new Error("aborted")));
+      setTimeout(() => resolve(Response.json({ result: 7, sequence: 1 })), options?.method ? 0 : 3200);
+    });
+  const client = new Client({ urls: "http://localhost", token: "token", fetch: fetchAfterLookup });
+  assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
 });

@@ -8,6 +8,8 @@ from ._errors import PindbError
 from ._requests import Request
 
 CONNECT_TIMEOUT_SECONDS = 3
+# The system's resolver has its own timeouts, and needs 5 s if its first nameserver is down.
+LOOKUP_TIMEOUT_SECONDS = 30
 # A node is silent while a round trip of its handshake takes longer.
 MAX_HANDSHAKE_STEP_SECONDS = 0.25
 

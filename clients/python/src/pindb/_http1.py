@@ -1,11 +1,19 @@
 """Requests to a server without HTTP/2, such as some proxies."""
 
+import time
 from collections.abc import Callable
 from typing import Any
 
 import httpx
 
-from ._connection import CONNECT_TIMEOUT_SECONDS, ConnectionListener, Header, Response, ResultHandler
+from ._connection import (
+    CONNECT_TIMEOUT_SECONDS,
+    LOOKUP_TIMEOUT_SECONDS,
+    ConnectionListener,
+    Header,
+    Response,
+    ResultHandler,
+)
 from ._errors import create_connection_error
 from ._network import Network
 from ._requests import Request
@@ -20,10 +28,14 @@ class Http1Connection:
         self._listener = listener
         self._network = network
         self._pool = network.get_http1_pool()
+        self._connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS
 
-    async def probe_server(self) -> None:
+    async def probe_server(self, handshake_start_time: float) -> None:
         """A server that is exiting or full also rejects HTTP/2, so HTTP/1.1 must prove to work."""
-        await self._pool.get(f"{self._url}/healthz", timeout=CONNECT_TIMEOUT_SECONDS)
+        # The connect timeout of httpx includes a name lookup, for which requests get the handshake's time.
+        timeout = httpx.Timeout(CONNECT_TIMEOUT_SECONDS, connect=LOOKUP_TIMEOUT_SECONDS)
+        await self._pool.get(f"{self._url}/healthz", timeout=timeout)
+        self._connect_timeout_seconds += time.monotonic() - handshake_start_time
         self._listener.handle_ready(self)
 
     def send_request(
@@ -60,7 +72,7 @@ class Http1Connection:
                 self._url + request.path,
                 headers=headers,
                 content=request.body,
-                timeout=httpx.Timeout(None, connect=CONNECT_TIMEOUT_SECONDS),
+                timeout=httpx.Timeout(None, connect=self._connect_timeout_seconds),
             ) as response:
                 async for chunk in response.aiter_bytes():
                     chunks.append(chunk)

@@ -21,6 +21,7 @@ from ._http1 import Http1Connection
 from ._http2 import Http2Connection
 from ._network import Network
 from ._requests import Request
+from ._sockets import Address, connect_socket, resolve_host
 from ._stream_queue import StreamQueue, compute_window_growth
 
 _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
@@ -203,33 +204,33 @@ class _Link:
         self._node = node
         self._network = network
         self._url = httpx.URL(node.url)
-        # asyncio runs the TCP and TLS handshakes as one step.
+        # One timer covers the name lookup and the TCP and TLS handshakes.
         self._start_handshake_timer(round_trip_count=2 if self._url.scheme == "https" else 1)
 
     async def run_connection(self) -> None:
         # An eager task factory must not report a failure before the first attempt is queued.
         await asyncio.sleep(0)
-        node, network, uses_tls = self._node, self._network, self._url.scheme == "https"
-        options: dict[str, Any] = {}
-        # Other event loops, such as uvloop's, lack this parameter and try a host's addresses in turn.
-        if isinstance(network.loop, asyncio.BaseEventLoop):
-            options["happy_eyeballs_delay"] = MAX_HANDSHAKE_STEP_SECONDS
-        try:
-            handshake = network.loop.create_connection(
-                lambda: Http2Connection(node.url, self),
-                self._url.raw_host.decode(),
-                self._url.port or (443 if uses_tls else 80),
-                ssl=network.config.tls_context if uses_tls else None,
-                **options,
+        host, uses_tls = self._url.raw_host.decode(), self._url.scheme == "https"
+
+        async def open_connection(addresses: list[Address]) -> Http2Connection:
+            _, connection = await self._network.loop.create_connection(
+                lambda: Http2Connection(self._node.url, self),
+                sock=await connect_socket(addresses),
+                ssl=self._network.config.tls_context if uses_tls else None,
+                server_hostname=host if uses_tls else None,
             )
-            _, connection = await asyncio.wait_for(handshake, CONNECT_TIMEOUT_SECONDS)
+            return connection
+
+        try:
+            addresses = await resolve_host(host, self._url.port or (443 if uses_tls else 80))
+            connection = await asyncio.wait_for(open_connection(addresses), CONNECT_TIMEOUT_SECONDS)
             self._handshake_timer.cancel()
             if not self.connection:
                 self._start_handshake_timer(round_trip_count=1)
             with closing(connection):
                 is_rejected = await connection.closed
             if is_rejected:
-                await Http1Connection(node.url, self, network).probe_server()
+                await Http1Connection(self._node.url, self, self._network).probe_server(self.start_time)
         except Exception as cause:
             self.handle_close(cause)
 
