@@ -256,3 +256,39 @@ def test_a_name_lookup_may_take_longer_than_the_connect_timeout(monkeypatch: pyt
         url = node.url.replace("127.0.0.1", "localhost")
         with Client(url, "token", attempt_timeout_seconds=30, use_direct_routing=False) as client:
             assert client.get_entity("Flight", "a").call("hold") == 7
+
+
+@pytest.mark.parametrize("first_import", ["sys", "pindb"])
+def test_clients_open_and_close_independently_under_gevent(first_import: str) -> None:
+    program = f"""
+import {first_import}, gevent.monkey
+gevent.monkey.patch_all()
+import sys, pindb
+clients = [pindb.Client(sys.argv[1], "token") for _ in range(4)]
+entities = [client.get_entity("Flight", "a") for client in clients]
+gevent.joinall([gevent.spawn(entity.call, "hold") for entity in entities[:3]], raise_error=True)
+for client, entity in zip(clients, entities):
+    print(entity.call("hold"))
+    client.close()
+"""
+    with start_node(Reply()) as node:
+        command = [sys.executable, "-c", program, node.url.replace("127.0.0.1", "localhost")]
+        assert subprocess.check_output(command, timeout=90) == b"7\n" * 4
+
+
+def test_a_forked_child_does_not_run_its_parents_event_loop_under_gevent() -> None:
+    program = """
+import gevent.monkey
+gevent.monkey.patch_all()
+import asyncio, os, sys, pindb
+entity = pindb.Client(sys.argv[1], "token").get_entity("Flight", "a")
+entity.call("hold")
+parent_id = os.getpid()
+asyncio.get_running_loop().call_soon_threadsafe(lambda: os.getpid() == parent_id or os._exit(1))
+if os.fork() == 0:
+    gevent.sleep(0.6)
+    os._exit(entity.call("hold"))
+print(os.waitstatus_to_exitcode(os.waitpid(-1, 0)[1]), entity.call("hold"))
+"""
+    with start_node(Reply()) as node:
+        assert subprocess.check_output([sys.executable, "-c", program, node.url], timeout=90) == b"7 7\n"

@@ -9,6 +9,7 @@ from typing import Any
 from ._base_client import BaseClient
 from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
 from ._errors import CLIENT_CLOSED_MESSAGE
+from ._event_loop import get_process_key
 from ._requests import (
     DEFAULT_OPTIONS,
     READ_ONLY,
@@ -26,7 +27,7 @@ from ._requests import (
     build_sql_request,
     create_entity_target,
 )
-from ._transport_thread import TransportThread, get_process_key
+from ._transport_thread import TransportThread
 
 
 class Entity:

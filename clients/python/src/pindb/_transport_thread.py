@@ -1,75 +1,43 @@
 """Runs the event loop of a blocking client, so that its threads share connections."""
 
 import asyncio
-import os
+import queue
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing, suppress
-from queue import SimpleQueue
+from contextlib import suppress
 from typing import Any
 
 from ._delivery import Transport
 from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
+from ._event_loop import create_loop, get_process_key, run_on_thread_loop, uses_gevent_threads
 from ._network import Config
 from ._requests import Request
 
 _ResultHandler = Callable[[bytes | Exception], None]
-_fork_count = 0
-
-
-def _count_fork() -> None:
-    global _fork_count
-    _fork_count += 1
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_count_fork)
-
-
-def get_process_key() -> tuple[int, int]:
-    """A descendant can get a dead ancestor's process id, and a fork in C code runs no handlers."""
-    return os.getpid(), _fork_count
-
-
-class _ResolverExecutor(ThreadPoolExecutor):
-    """Runs host name lookups. The base class refuses work once the main thread has returned."""
-
-    def submit(self, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Future[Any]:
-        future: Future[Any] = Future()
-        future.set_running_or_notify_cancel()
-
-        def run_function() -> None:
-            try:
-                future.set_result(function(*arguments, **keywords))
-            except Exception as error:
-                future.set_exception(error)
-
-        try:
-            threading.Thread(target=run_function, name="pindb-resolver", daemon=True).start()
-        except RuntimeError:
-            # Python 3.12 and later start no thread during the interpreter's shutdown.
-            run_function()
-        return future
 
 
 class TransportThread:
     def __init__(self, config: Config) -> None:
         self._process_key = get_process_key()
-        self._loop = asyncio.new_event_loop()
-        self._loop.set_default_executor(_ResolverExecutor())
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._has_started, self._has_stopped = threading.Event(), threading.Event()
         self._stop_event = asyncio.Event()
         # Guards the next two attributes. It is reentrant because a finalizer can run at any time.
         self._lock = threading.RLock()
         self._submissions: list[tuple[Request[Any], _ResultHandler]] = []
         # Why no further request is accepted.
         self._stop_message: str | None = None
-        self._loop.call_soon(self._create_transport, config)
-        self._thread = threading.Thread(target=self._run_loop, name="pindb-client", daemon=True)
+        self._thread = threading.Thread(
+            target=self._run_loop, args=[config, create_loop()], name="pindb-client", daemon=True
+        )
         self._thread.start()
+        self._has_started.wait()
+        if self._stop_message:
+            raise RuntimeError(self._stop_message)
 
     def deliver_request(self, request: Request[Any]) -> bytes | PindbError:
-        results: SimpleQueue[bytes | Exception] = SimpleQueue()
+        # gevent can replace SimpleQueue after this module has been imported.
+        results: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
         try:
             with self._lock:
                 if self._stop_message:
@@ -95,14 +63,15 @@ class TransportThread:
             with self._lock:
                 if not self._stop_message:
                     self._stop_message = CLIENT_CLOSED_MESSAGE
-                    self._loop.call_soon_threadsafe(self._stop_event.set)
+                    self._schedule_callback(self._stop_event.set)
 
     def close(self) -> None:
         self.request_stop()
-        self._thread.join()
-
-    def _create_transport(self, config: Config) -> None:
-        self._transport = Transport(config)
+        if uses_gevent_threads():
+            # The thread goes on while other clients share its loop.
+            self._has_stopped.wait()
+        else:
+            self._thread.join()
 
     def _start_deliveries(self) -> None:
         with self._lock:
@@ -120,22 +89,29 @@ class TransportThread:
     def _schedule_callback(self, callback: Callable[[], None]) -> None:
         # The loop may have closed, in which case it has completed every submitted request.
         with suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(callback)
+            if self._loop:
+                self._loop.call_soon_threadsafe(callback)
 
-    async def _serve_until_stopped(self) -> None:
-        await self._stop_event.wait()
-        self._start_deliveries()
-        await self._transport.aclose()
-        await self._loop.shutdown_asyncgens()
+    async def _serve_until_stopped(self, config: Config) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._transport = Transport(config)
+        self._has_started.set()
+        try:
+            await self._stop_event.wait()
+            self._start_deliveries()
+            await self._transport.aclose()
+        finally:
+            self._has_stopped.set()
 
-    def _run_loop(self) -> None:
-        with closing(self._serve_until_stopped()) as coroutine, closing(self._loop):
-            try:
-                self._loop.run_until_complete(coroutine)
-            except RuntimeError as error:
-                # Under gevent all threads are one native thread, which can run only one event loop.
-                with self._lock:
-                    self._stop_message = message = f"cannot run the client's event loop: {error}"
-                    submissions, self._submissions = self._submissions, []
-                for _, handle_completion in submissions:
-                    handle_completion(RuntimeError(message))
+    def _run_loop(self, config: Config, new_loop: asyncio.AbstractEventLoop) -> None:
+        try:
+            run_on_thread_loop(self._serve_until_stopped(config), new_loop)
+        except Exception as error:
+            # Under gevent, for example, the application's own event loop can occupy the native thread.
+            with self._lock:
+                self._stop_message = message = f"cannot run the client's event loop: {error}"
+                submissions, self._submissions = self._submissions, []
+            for _, handle_completion in submissions:
+                handle_completion(RuntimeError(message))
+            self._has_started.set()
+            self._has_stopped.set()
