@@ -2,12 +2,16 @@
 //!
 //! QuickJS does not survive every failed allocation. So past a limit the allocator requests an interrupt, and goes on
 //! granting blocks up to `MAX_EXCESS_BYTES`. See journal/javascript-limits.md.
+//!
+//! Nor can it collect reference cycles inside an allocation. So the heap may grow to twice an instance's limit until the
+//! next poll, which collects them and then applies the limit.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 use pindb_runtime::{EntityError, ErrorCode};
+use rquickjs::Ctx;
 use rquickjs::allocator::{Allocator, RustAllocator};
 use rquickjs::qjs::JSContext;
 
@@ -40,6 +44,10 @@ pub(crate) struct HeapUsage {
     /// The sum of the allocations that were granted past a limit.
     excess_bytes: AtomicUsize,
     is_interrupt_requested: AtomicBool,
+    /// The running instance's highest size since it passed its limit, or 0 if no collection is due.
+    uncollected_peak_bytes: AtomicUsize,
+    /// Whether a collection of this turn has freed so little that further ones would dominate its time.
+    is_nearly_full: AtomicBool,
     largest_block_bytes: AtomicUsize,
     /// Null, or the isolate's live context.
     context: AtomicPtr<JSContext>,
@@ -79,7 +87,13 @@ impl HeapUsage {
     pub fn end_turn(&self) {
         self.neighbor_bytes.store(usize::MAX, Relaxed);
         self.excess_bytes.store(0, Relaxed);
-        for flag in [&self.is_exhausted, &self.is_budget_exhausted, &self.is_interrupt_requested] {
+        self.uncollected_peak_bytes.store(0, Relaxed);
+        for flag in [
+            &self.is_exhausted,
+            &self.is_budget_exhausted,
+            &self.is_interrupt_requested,
+            &self.is_nearly_full,
+        ] {
             flag.store(false, Relaxed);
         }
     }
@@ -108,6 +122,44 @@ impl HeapUsage {
         let is_refused = !self.charge.try_raise(byte_count, self.budget, heap_use);
         self.is_budget_exhausted.fetch_or(is_refused, Relaxed);
         is_refused
+    }
+
+    /// Whether a heap of `byte_count` bytes, which [`Self::exceeds_limit`] because of a block of `block_bytes`, is granted
+    /// until [`Self::apply_deferred_limit`]. The host's budget is never exceeded.
+    #[cold]
+    fn try_defer_limit(&self, byte_count: usize, block_bytes: usize) -> bool {
+        let max_bytes = self.max_mib.saturating_mul(1 << 20);
+        let own_bytes = byte_count.saturating_sub(self.neighbor_bytes.load(Relaxed));
+        let flags = [&self.is_exhausted, &self.is_budget_exhausted, &self.is_corrupt, &self.is_nearly_full];
+        let is_deferred = !flags.iter().any(|flag| flag.load(Relaxed))
+            && block_bytes <= max_bytes
+            && own_bytes / 2 <= max_bytes
+            && (byte_count <= self.charge.get_byte_count()
+                || self.charge.try_raise(byte_count, self.budget, HeapUse::LargeInstance));
+        if is_deferred {
+            self.uncollected_peak_bytes.fetch_max(own_bytes, Relaxed);
+            self.limit_poll_interval(0);
+        }
+        is_deferred
+    }
+
+    /// If the heap has passed the instance's limit, collects cycles, and fails the turn unless they were the reason. It must
+    /// not be called inside an allocation.
+    pub fn apply_deferred_limit(&self, ctx: &Ctx<'_>) {
+        let peak_bytes = self.uncollected_peak_bytes.load(Relaxed);
+        if peak_bytes == 0 {
+            return;
+        }
+        let initial_bytes = self.get_byte_count();
+        // A failed allocation runs JavaScript to create its error, and so can poll.
+        if !self.is_corrupt() && !self.is_exhausted() {
+            ctx.run_gc();
+        }
+        self.uncollected_peak_bytes.store(0, Relaxed);
+        let live_bytes = peak_bytes.saturating_sub(initial_bytes.saturating_sub(self.get_byte_count()));
+        let max_bytes = self.max_mib.saturating_mul(1 << 20);
+        self.is_exhausted.fetch_or(live_bytes > max_bytes, Relaxed);
+        self.is_nearly_full.store(peak_bytes - live_bytes < max_bytes / 64, Relaxed);
     }
 
     pub fn get_max_mib(&self) -> usize {
@@ -191,7 +243,9 @@ impl LimitedAllocator {
     /// Runs `allocate`, which replaces a block of `old_size` bytes, if `new_size` bytes can be granted.
     fn resize_block(&self, old_size: usize, new_size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
         let other_bytes = self.usage.get_byte_count() - old_size;
-        let is_over_limit = self.usage.exceeds_limit(other_bytes.saturating_add(new_size));
+        let byte_count = other_bytes.saturating_add(new_size);
+        let is_over_limit =
+            self.usage.exceeds_limit(byte_count) && !self.usage.try_defer_limit(byte_count, new_size);
         if is_over_limit {
             self.usage.is_exhausted.store(true, Relaxed);
         }

@@ -66,7 +66,9 @@ impl Engine {
             self.context.with(|ctx| {
                 // SAFETY: the runtime is alive. It may have run on another thread's stack before.
                 unsafe { qjs::JS_UpdateStackTop(self.context.get_runtime_ptr()) };
-                body(&ctx).map_err(|error| describe_error(&ctx, error))
+                let result = body(&ctx).map_err(|error| describe_error(&ctx, error));
+                self.usage.apply_deferred_limit(&ctx);
+                result
             })
         })
     }
@@ -102,14 +104,15 @@ impl InterruptHandler {
     /// error needs memory, and QuickJS discards it if it comes from a stack trace hook or a promise's executor.
     /// So this also provides the memory, removes the hook, and makes every further function call fail.
     fn poll_interrupt(&self) -> bool {
+        // SAFETY: QuickJS calls the handler only while this thread runs the runtime's only context.
+        let ctx = unsafe { Ctx::from_raw(self.context) };
+        self.usage.apply_deferred_limit(&ctx);
         if !host::should_stop() || !self.is_interrupt_due() {
             self.usage.shorten_poll_interval();
             return false;
         }
         self.usage.mark_corrupt();
         self.usage.grant_reserve();
-        // SAFETY: QuickJS calls the handler only while this thread runs the runtime's only context.
-        let ctx = unsafe { Ctx::from_raw(self.context) };
         // Each assignment calls a setter and so counts toward the next poll. A random number of them keeps a loop
         // from being polled at the same instruction every time.
         for _ in 0..rand::random_range(1..=64) {

@@ -79,6 +79,24 @@ async fn a_single_call_of_a_slow_builtin_hits_the_cpu_limit() {
 }
 
 #[tokio::test]
+async fn a_builtin_over_many_big_integers_hits_the_cpu_limit() {
+    for statement in [
+        "Array(2000).fill(integer).join()",
+        "Array(2000).fill(integer).sort()",
+        "new BigInt64Array(Array(2000).fill('9'.repeat(5e4)))",
+        "Array(2e5).fill(integer).includes(integer - 1n)",
+        "Array(2e5).fill(integer).indexOf(integer - 1n)",
+        "Array(2e5).fill(integer).lastIndexOf(integer - 1n)",
+        "Array(2e5).fill('a'.repeat(1e6) + 'b').includes('a'.repeat(1e6) + 'c')",
+        "for (let index = 0; index < 500; index++) integer * integer",
+    ] {
+        let body = format!("const integer = (1n << 200_000n) - 1n; {statement};");
+        let host_config = HostConfig { max_turn_cpu_ms: 100, ..HostConfig::default() };
+        check_runaway(&body, host_config, ErrorCode::LimitExceeded, "CPU").await;
+    }
+}
+
+#[tokio::test]
 async fn a_long_run_of_combining_marks_is_normalized_and_compared_within_the_cpu_limit() {
     let host = start_class(
         r"run() {
@@ -158,6 +176,24 @@ async fn cyclic_garbage_does_not_exceed_the_heap_limit() {
             "buffer = new ArrayBuffer(12 << 20); run() {{ for (let index = 0; index < 1e5; index++) {{ {statement} }} }}"
         );
         call_method(&TestHost::start(load_class(&members, &config)), "a", "run").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_live_data_makes_a_large_allocation_fail() {
+    let config = JavaScriptConfig { max_heap_mib: 32, ..JavaScriptConfig::default() };
+    for expression in ["new ArrayBuffer(22 << 20)", "'a'.repeat(22 << 20)", "Array(1.2e6).fill(0)"] {
+        let members = format!(
+            "createItem() {{ const item = {{ value: {expression} }}; item.parent = item; return [item]; }}
+             dropItems() {{ for (let index = 0; index < 3; index++) this.createItem(); }}
+             keepItem() {{ this.items = this.createItem(); {expression}; }}"
+        );
+        let host = TestHost::start(load_class(&members, &config));
+        for _ in 0..2 {
+            assert_eq!(call_method(&host, "a", "dropItems").await.err(), None, "{expression}");
+        }
+        let error = call_method(&host, "a", "keepItem").await.unwrap_err();
+        assert_contains(&error.message, "javascript.max_heap_mib = 32");
     }
 }
 
