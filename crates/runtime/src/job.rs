@@ -85,6 +85,10 @@ impl Job {
         }
     }
 
+    pub fn is_read_only_call(&self) -> bool {
+        matches!(self, Self::Request(RequestJob { operation: Operation::ReadOnlyCall { .. }, .. }))
+    }
+
     pub fn is_sql(&self) -> bool {
         let Self::Request(request) = self else { return false };
         matches!(request.operation, Operation::Sql { .. } | Operation::SqlStream(_))

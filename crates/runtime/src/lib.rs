@@ -39,6 +39,7 @@ mod page_release;
 mod panic_guard;
 mod partition;
 mod quarantine;
+mod read_copies;
 mod read_only;
 mod request;
 mod reservation;

@@ -217,9 +217,13 @@ impl Slot {
         Some(job)
     }
 
+    pub fn has_queued_job(&self, predicate: impl Fn(&Job) -> bool) -> bool {
+        self.inbox.lock().jobs.iter().any(predicate)
+    }
+
     /// Queues an alarm unless one is waiting already.
     pub fn enqueue_alarm(self: &Arc<Self>, permit: Option<OwnedSemaphorePermit>) {
-        if !self.inbox.lock().jobs.iter().any(|job| matches!(job, Job::Alarm(_))) {
+        if !self.has_queued_job(|job| matches!(job, Job::Alarm(_))) {
             self.enqueue(Job::Alarm(permit));
         }
     }

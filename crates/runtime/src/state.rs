@@ -37,6 +37,8 @@ pub(crate) struct EntityState {
     /// The stored calls whose latest run was ended by a reset that it did not cause.
     pub exempt_durable_call_ids: Vec<i64>,
     pub is_restoring: bool,
+    /// See [`Self::wait_for_cancellations`].
+    pub cancellation_deadline: Option<Instant>,
     /// The latest argument of [`Slot::set_paused`] from [`Self::update_pause`].
     is_paused: bool,
     pub is_in_instance_cache: bool,
@@ -76,7 +78,7 @@ impl EntityState {
         match job {
             Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => true,
             _ if self.exclusive_work.is_some() => self.continues_transaction(job),
-            _ if self.is_restoring => false,
+            _ if self.is_restoring || self.cancellation_deadline.is_some() => false,
             _ if job.get_interruption().is_some() => true,
             _ => self.instance.as_ref().is_none_or(|instance| instance.accepts(slot, job)),
         }
@@ -220,6 +222,7 @@ impl EntityState {
         if let Err(error) = reservation {
             return self.refuse_event(slot, job, error);
         }
+        let read_start_time = self.is_read_only_turn(&job).then(Instant::now);
         let is_event = job.get_handler_name().is_some();
         match job {
             Job::Request(request) => self.handle_request(slot, request),
@@ -235,6 +238,7 @@ impl EntityState {
             }
             Job::ContinueReplacement => self.continue_replacement(slot),
             Job::CheckTimeouts => {
+                self.cancellation_deadline.take_if(|deadline| *deadline <= Instant::now());
                 self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
                 self.check_instance_timeouts(slot);
                 self.resume_instance(slot);
@@ -242,6 +246,9 @@ impl EntityState {
         }
         if is_event {
             self.release_reservation();
+        }
+        if let Some(start_time) = read_start_time {
+            self.wait_for_cancellations(slot, start_time.elapsed());
         }
     }
 

@@ -15,6 +15,7 @@ mod modules;
 mod nesting;
 mod outcomes;
 mod random_programs;
+mod read_copies;
 mod read_only;
 mod refused_commits;
 mod shared_isolates;
