@@ -140,12 +140,23 @@ fn get_time_zone_name(ctx: Ctx<'_>, name: String) -> Result<Option<String>> {
 }
 
 /// The English zone names that differ between ICU4X's data (CLDR 49) and V8's (CLDR 48).
-const RENAMED_ZONES: [(&str, &str); 4] = [
+const RENAMED_ZONES: [(&str, &str); 5] = [
     ("American Samoa Time", "American Samoa Standard Time"),
     ("French Southern Territories Time", "French Southern & Antarctic Time"),
     ("Hawaii Time", "Hawaii-Aleutian Standard Time"),
+    ("West Samoa Daylight Time", "Samoa Daylight Time"),
     ("West Samoa Standard Time", "Samoa Standard Time"),
 ];
+
+/// Whether V8's data has only an offset for `zone`, at a time for which ICU4X's has a name.
+fn is_unnamed_in_v8(zone: TimeZone, time_ms: i64, offset_seconds: i32) -> bool {
+    let is_zone = |iana_id| zone == TimeZone::from_iana_id(iana_id);
+    is_zone("Asia/Urumqi")
+        // These left Chile's time on 2016-12-03 and 2025-03-20.
+        || (is_zone("America/Punta_Arenas") && time_ms >= 1_480_806_000_000)
+        || (is_zone("America/Coyhaique") && time_ms >= 1_742_439_600_000)
+        || (offset_seconds != 0 && ["Europe/Guernsey", "Europe/Isle_of_Man", "Europe/Jersey"].into_iter().any(is_zone))
+}
 
 /// Formats a UTS 35 time zone field, such as `z`.
 fn format_time_zone(
@@ -166,6 +177,9 @@ fn format_time_zone(
         let formatted = check(&ctx, names.include_for_pattern(&pattern))?.format(&zone);
         Ok(check(&ctx, formatted.try_write_to_string())?.into_owned())
     };
+    if is_unnamed_in_v8(zone.id(), time_ms, offset_seconds) {
+        return format_field(if field == "z" { "O" } else { "OOOO" });
+    }
     let name = format_field(&field)?;
     // ICU4X finds no abbreviation for the zones of the British Isles, which have their own summer names.
     if name == "GMT+0" && format_field("zzzz")? == "Greenwich Mean Time" {

@@ -161,3 +161,16 @@ async fn time_zone_names_are_those_of_v8() {
     let expected = json!(["Hawaii-Aleutian Standard Time", "Samoa Standard Time", "GMT"]);
     assert_eq!(evaluate_body(body).await, expected);
 }
+
+#[tokio::test]
+async fn a_time_zone_without_a_name_in_v8_is_formatted_as_its_offset() {
+    let body = r#"
+        const getName = (timeZone, timeZoneName = "long", year = 2026) =>
+          new Intl.DateTimeFormat("en-GB", { timeZone, timeZoneName }).formatToParts(Date.UTC(year, 6, 15)).at(-1).value;
+        return [
+          getName("Asia/Urumqi"), getName("America/Punta_Arenas"), getName("America/Coyhaique"),
+          getName("America/Coyhaique", "long", 2020), getName("Europe/Jersey", "short"), getName("Europe/London", "short"),
+        ];"#;
+    let expected = json!(["GMT+06:00", "GMT-03:00", "GMT-03:00", "Chile Standard Time", "GMT+1", "BST"]);
+    assert_eq!(evaluate_body(body).await, expected);
+}
