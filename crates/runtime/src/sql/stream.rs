@@ -133,6 +133,10 @@ impl EntityState {
         continuation: Option<Continuation>,
         has_committed: &mut bool,
     ) -> Result<StreamProgress, CallError> {
+        // After a commit, the caller's timeout does not abandon the request.
+        if continuation.is_some() && Instant::now() >= responder.deadline {
+            return Err(CallError::deadline_exceeded());
+        }
         let is_in_transaction = request.is_in_transaction && continuation.is_none();
         let (checkpoint, results, script_offset, byte_count) = match continuation {
             Some(Continuation { checkpoint, results, script_offset, response_bytes, .. }) => {

@@ -130,6 +130,29 @@ async fn a_waiting_call_runs_between_the_transactions_of_one_request() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_that_times_out_between_its_transactions_commits_nothing_more() {
+    for (first_sql, outcome, value) in
+        [("ROLLBACK", Outcome::NotApplied, 0), ("COMMIT", Outcome::Unknown, 10)]
+    {
+        let host = start_simulated_host(HostConfig::default());
+        let create_request = |stream_id, is_in_transaction, statements: &[&str]| {
+            let steps = statements.iter().map(|sql| create_step(sql, None)).collect();
+            let request = SqlStreamRequest { stream_id, is_in_transaction, read_only: false, steps };
+            Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)))
+        };
+        begin_update(&host).await;
+        let _other_stream = spawn_request(&host, create_request(8, false, &["BEGIN"]));
+        run_until_idle().await;
+        let mut request =
+            create_request(7, true, &[first_sql, "BEGIN", "UPDATE counter SET value = 99", "COMMIT"]);
+        request.timeout_ms = Some(100);
+        let error = host.runtime.execute(request).await.unwrap_err();
+        assert_eq!((error.code, error.outcome), (ErrorCode::DeadlineExceeded, outcome));
+        assert_eq!(get_value(&host, "Counter", "a").await, value);
+    }
+}
+
 #[tokio::test]
 async fn a_rollback_makes_a_stream_usable_after_its_transaction_has_timed_out() {
     let host = start_host_with(HostConfig { transaction_idle_timeout_ms: 20, ..Default::default() });
