@@ -37,6 +37,8 @@ export interface Handler {
   functionSweepCount?: number;
   /** Whether one of its turns had more live functions than `host.getNewFunctions` lists. */
   hasUntrackedFunctions?: boolean;
+  /** Whether one of its turns may have changed a field, or has also run another handler. */
+  mayHaveSharedState?: boolean;
   /** By name. It is set once the handler has begun any step. */
   nestedSteps?: Map<string, NestedStep>;
 }

@@ -182,13 +182,10 @@ function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler)
 }
 
 /** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */
-export function cancelRefusedTurn({ entityClass }: Session, description: string): TurnFailures {
+export function cancelRefusedTurn(description: string): TurnFailures {
   turnFailures = undefined;
   cancelTurn(description, () => false);
-  const failures = getTurnFailures();
-  // A `DurableObject` does not expect its fields to keep the changes of a call that is `not_applied`.
-  if (entityClass.isDurableObject) failures.hasRolledBackWrites = true;
-  return failures;
+  return getTurnFailures();
 }
 
 /** Rolls the turn back. Each of `handlers` fails with `description`, unless it has failed or been cancelled before. */
@@ -244,10 +241,11 @@ export function needsInstanceEnd(failures: TurnFailures): boolean {
   return failures.hasCaller && failures.responses.keys().some((handler) => mayHaveQueuedWork(handler, 0));
 }
 
-/** Assigns the turn's live functions to each of its calls that has failed in it or can still fail. */
+/** Assigns the turn's live functions to each of its calls that has failed in it or can still fail, as by a refused commit. */
 export function recordCreatedFunctions(): void {
+  if (!host.hasNewFunctions(0)) return;
   for (const handler of turnHandlers) {
-    const canFail = handler.responseTurnId === undefined || turnFailures?.responses.has(handler);
+    const canFail = (handler.responseTurnId ?? currentTurnId) === currentTurnId;
     if (handler.respond === undefined || !canFail) continue;
     const functions = host.getNewFunctions();
     if (host.hasUntrackedFunctions()) handler.hasUntrackedFunctions = true;
@@ -266,15 +264,18 @@ function listLiveFunctions({ createdFunctions }: FunctionRecord): object[] {
   return createdFunctions?.flatMap((reference) => reference.deref() ?? []) ?? [];
 }
 
+export function hasLiveFunctions(record: FunctionRecord): boolean {
+  return record.hasUntrackedFunctions === true || listLiveFunctions(record).length > 0;
+}
+
 /** Removes the handlers for whose calls a reset of the instance needs no search. */
 export function untrackAnsweredHandlers(session: Session, trackedHandlers: Map<number, Handler>): void {
   for (const callId of session.answeredCallIds ?? []) trackedHandlers.delete(callId);
   session.answeredCallIds = undefined;
   for (const handler of turnHandlers) {
-    const { callId, responseTurnId, hasUntrackedFunctions = false } = handler;
+    const { callId, responseTurnId } = handler;
     if (callId === undefined || responseTurnId === undefined || !trackedHandlers.has(callId)) continue;
-    if (hasUntrackedFunctions || listLiveFunctions(handler).length > 0)
-      (session.answeredCallIds ??= []).push(callId);
+    if (hasLiveFunctions(handler)) (session.answeredCallIds ??= []).push(callId);
     else trackedHandlers.delete(callId);
   }
   if (trackedHandlers.size === 0) session.trackedHandlers = undefined;

@@ -42,6 +42,8 @@ export interface Host {
   runWithoutFunctionTracking<T>(callback: () => T): T;
   getNewFunctions(): object[];
   hasUntrackedFunctions(): boolean;
+  /** Returns 0 if what `root` refers to cannot be hashed. */
+  hashObjectGraph(root: unknown, excluded: object[]): number;
   isAnyReachable(
     targets: object[],
     includesUntracked: boolean,
@@ -69,6 +71,7 @@ export interface Host {
   endConstructor(): void;
   endInstance(): void;
   retireInstance(): void;
+  reportStaleFields(): void;
   setBackgroundWork(isRunning: boolean): void;
   abort(message: string, exceptionJson?: string): void;
 
@@ -96,6 +99,9 @@ export interface Host {
   ): (callId: number, result: unknown) => void;
   /** Commits, and sends the queued responses. Returns the description of a refusal, which has rolled back. */
   commitTurn(): string | undefined;
+  isRefusalTransient(): boolean;
+  resetAfterRefusal(): void;
+  reportDiscardedCall(callId: number): void;
   queueJson(callId: number, json: string): void;
   queueFailure(
     callId: number,

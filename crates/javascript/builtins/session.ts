@@ -54,6 +54,10 @@ export interface Session {
   answeredCallIds?: number[];
   /** The functions of the turn that has been aborted. */
   abortedTurn?: FunctionRecord;
+  /** The hash of the fields after the latest turn, or 0 if it is not known. */
+  fieldHash?: number;
+  /** The number of turns until the next attempt to hash the fields. */
+  skippedHashCount?: number;
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether the first handler waits for the constructor, so that all code that runs is the constructor's. */

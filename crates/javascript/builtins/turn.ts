@@ -13,11 +13,13 @@ import {
   trackDirectCall,
   turnHandlers,
 } from "./context.ts";
+import { detectFieldChanges } from "./fields.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   cancelRefusedTurn,
   endFailureTracking,
   hasFunctionOutsideInstance,
+  hasLiveFunctions,
   needsInstanceEnd,
   newHandler,
   queueFailures,
@@ -165,16 +167,28 @@ function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boole
 }
 
 /** Commits before the turn ends, so that a refusal cancels only the turn's handlers. */
-function commitTurn(session: Session): void {
+function commitTurn(session: Session, hasChangedFields: boolean): void {
+  const hasWrites = attributeWrites() > 0;
   const refusal = host.commitTurn();
   if (refusal === undefined) return;
-  const failures = cancelRefusedTurn(session, refusal);
-  // A promise or function of the new call that outlives its operations may be work for another handler (X4).
-  if (newHandler !== undefined) discardOperations(newHandler);
+  const failures = cancelRefusedTurn(refusal);
+  const isTransient = host.isRefusalTransient();
+  // A promise or function of a call that outlives its operations may be work for another handler (X4).
+  for (const handler of turnHandlers)
+    if (handler === newHandler || !handler.mayHaveSharedState) discardOperations(handler);
   for (let context; (context = host.getNextAsyncContext()) !== null;) {
     if (context === undefined || context.handler.isCancelled) discardJob();
     else postponeJob(context);
   }
+  if (hasChangedFields && (hasWrites || isTransient)) {
+    // The waiting calls must not commit the changes of a call that will be retried. A `DurableObject` expects a reset.
+    if (session.entityClass.isDurableObject || (isTransient && failures.responses.size > 0))
+      host.resetAfterRefusal();
+    else host.reportStaleFields();
+  }
+  for (const handler of failures.responses.keys())
+    if (isTransient && !handler.mayHaveSharedState && !hasLiveFunctions(handler))
+      host.reportDiscardedCall(handler.callId as number);
   queueFailures(failures, false);
 }
 
@@ -186,21 +200,23 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (host.hasUnhandledRejections())
     for (const [reason, context] of host.takeUnhandledRejections())
       recordUncaughtError(context?.handler, reason);
+  const hasChangedFields = detectFieldChanges(session);
+  if (hasChangedFields || turnHandlers.length > 1)
+    for (const handler of turnHandlers) handler.mayHaveSharedState = true;
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
     if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);
     else rollBackIfCancelledStepWrote(turnFailures);
     recordCreatedFunctions();
+    if (turnFailures.hasRolledBackWrites && hasChangedFields) host.reportStaleFields();
     const shouldEnd = session.isStale ?? (isEntity && needsInstanceEnd(turnFailures));
     queueFailures(turnFailures, shouldEnd && endInstanceIfIdle(session));
   } else {
-    if (session.unansweredCallCount > 0) recordCreatedFunctions();
+    recordCreatedFunctions();
     if (session.isStale) endInstanceIfIdle(session);
   }
   // Otherwise the commit follows the release of the isolate, and a refusal drops the instance.
-  // A `DurableObject` relies on that, since its fields may cache the refused writes.
-  if (hasWorkOutsideTurn(session) && !(session.entityClass.isDurableObject && attributeWrites() > 0))
-    commitTurn(session);
+  if (hasWorkOutsideTurn(session)) commitTurn(session, hasChangedFields);
   if (session.trackedHandlers !== undefined) untrackAnsweredHandlers(session, session.trackedHandlers);
   if (session.backgroundWork !== undefined) removeFinishedBackgroundWork(session);
   clearTurn();

@@ -70,7 +70,7 @@ pub(crate) struct InstanceState {
     pub is_busy: bool,
     pub has_discarded_code: bool,
     pub had_busy_neighbors: bool,
-    /// The call that has both begun and ended in the latest turn, unless that was aborted and left a function alive.
+    /// The call that has both begun and ended in the latest turn, unless that has left a function alive.
     pub single_turn_call_id: Option<CallId>,
     /// The net growth of the heap during the instance's turns.
     pub heap_bytes: usize,
@@ -185,6 +185,7 @@ impl Isolate {
             self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
             dispatcher.enter_session(context, instance.id, new_key.as_ref())?;
             let is_idle = dispatcher.dispatch_event(context, event, was_idle);
+            instance.single_turn_call_id.take_if(|_| is_idle.is_ok() && host::has_new_functions(context));
             instance.heap_bytes = get_growth_bytes().saturating_sub(neighbor_bytes);
             let output = host::take_turn_output(ctx);
             instance.has_discarded_code |= output.has_discarded_code;

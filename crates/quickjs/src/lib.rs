@@ -69,6 +69,11 @@ unsafe extern "C" {
         max_heap_bytes: usize,
     ) -> bool;
 
+    /// Returns a 53-bit hash of all that `root` refers to, except module-level variables, prototypes, and the objects
+    /// that are in the array `excluded` or directly inherit from one of those. Of a promise it covers only the result.
+    /// Returns 0 if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
+    pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> u64;
+
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
 

@@ -204,6 +204,15 @@ pub trait Turn {
     /// The entity must then fail each call that has run in the transaction. Its caller receives that reason.
     fn try_respond_to_all(&mut self, answers: &mut [Answer]) -> Result<(), EntityError>;
 
+    /// Whether [`Turn::try_respond_to_all`] has returned a refusal after which a retry can succeed.
+    fn is_refusal_transient(&self) -> bool;
+
+    /// Follows a refusal, and makes the next answers reset the instance. The other calls get `unavailable`.
+    fn reset_after_refusal(&mut self);
+
+    /// Reports that the instance holds no state or work of a refused call, so that its retry needs no reset.
+    fn report_discarded_call(&mut self, call_id: CallId);
+
     /// Discards the open transaction with its alarm change, events, entity calls, tasks, WebSocket messages and changes
     /// of WebSocket states.
     fn roll_back(&mut self);
@@ -310,6 +319,10 @@ pub trait Turn {
 
     /// Lets the unanswered calls finish, and then gives later events to a new instance, as a deploy does.
     fn retire_instance(&mut self);
+
+    /// Reports that the instance's memory may reflect a transaction that was rolled back. Its operations still
+    /// complete, but all other events wait for a new instance. It is reset if they would have to wait too long.
+    fn report_stale_fields(&mut self);
 
     /// Says whether the instance runs a handler whose event is answered already. A deploy and a planned move wait for
     /// it as for a call, while the instance has an unfinished operation.

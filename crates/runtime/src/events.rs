@@ -48,6 +48,9 @@ fn select_final_progress(
         ErrorCode::Unavailable | ErrorCode::LimitExceeded if has_remaining_code && !had_effect => {
             Some(Progress::Started)
         }
+        ErrorCode::SqlError | ErrorCode::TooLarge if has_remaining_code && !had_effect => {
+            Some(Progress::Refused(error.clone()))
+        }
         _ => None,
     }
 }
@@ -348,7 +351,12 @@ impl EntityState {
                 tracing::warn!(entity = %slot.key, %error, "an entity's instance was reset");
             }
         }
+        let waiting_call_error = CallError::not_applied(
+            ErrorCode::Unavailable,
+            "the entity was reset because the commit of another call's turn was refused",
+        );
         for call in calls.into_values() {
+            let error = if call.is_outside_refused_turn { &waiting_call_error } else { error };
             let had_effect = call.may_have_had_effect(effect_count);
             let read_only_error = call.read_only_error.map(|error| CallError::from(*error));
             let error = read_only_error

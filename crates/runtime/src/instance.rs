@@ -17,6 +17,9 @@ use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::{CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
 
+/// How long events wait for an instance with stale fields that has no entity call or task in progress.
+const STALE_FIELDS_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CallKind {
     #[default]
@@ -42,6 +45,10 @@ pub(crate) struct PendingCall {
     /// Set once the open transaction has the call's result: whether the call may have had or may still have an
     /// effect outside that transaction.
     pub has_other_effect: Option<bool>,
+    /// See [`crate::Turn::report_discarded_call`].
+    pub is_discarded: bool,
+    /// Whether the instance is being reset for the refusal of a turn in which this call did not run.
+    pub is_outside_refused_turn: bool,
     pub durable_run: Option<Box<DurableRun>>,
     /// The close of the socket that this call opens. It is delivered once the call has accepted the socket.
     pub deferred_close: Option<Box<WebSocketJob>>,
@@ -117,6 +124,8 @@ pub(crate) struct Activity {
     pub is_stale: bool,
     /// Until this time, later events wait for the operations of a stale instance, so that they reach a new one.
     pub drain_deadline: Option<Instant>,
+    /// See [`crate::Turn::report_stale_fields`].
+    pub has_stale_fields: bool,
     /// See [`crate::Turn::retire_instance`].
     pub is_retired: bool,
     /// The [`PendingOperation::origin_call_id`] of the running or latest turn.
@@ -180,7 +189,7 @@ pub(crate) struct Instance {
     pub activity: Activity,
     /// The latest deadline of the instance's calls.
     pub last_deadline: Instant,
-    /// When the instance was first found to hold up the jobs of a later deployment, or to run one of its calls.
+    /// When the instance was first found to hold up the jobs of its successor, or to run a call of a later deployment.
     pub outdated_since: Option<Instant>,
     /// Whether the instance was used again since the cache last considered evicting it.
     pub is_recently_used: bool,
@@ -218,9 +227,9 @@ impl Instance {
                 .is_ok_and(|class| Arc::ptr_eq(&class, &self.class))
     }
 
-    /// Whether new work waits for outdated code.
+    /// Whether new work waits for outdated code, or for an instance with stale fields.
     pub fn is_finishing_handlers(&self, slot: &Slot) -> bool {
-        self.activity.has_running_handler() && self.is_outdated(slot)
+        self.activity.has_stale_fields || (self.activity.has_running_handler() && self.is_outdated(slot))
     }
 
     /// Whether `job` may run now. After a deploy, new work waits until the old code has answered its calls, and
@@ -230,6 +239,9 @@ impl Instance {
             _ if self.activity.is_waiting_for_reservation => false,
             (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
+            _ if self.activity.has_stale_fields => {
+                job.get_handler_name().is_none() && !self.is_outdated(slot)
+            }
             (Job::Request(request), None)
                 if request.may_be_awaited
                     || (request.call_depth > 0 && self.may_be_caller(request.call_depth)) =>
@@ -281,6 +293,20 @@ impl Instance {
             );
         }
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
+        if self.activity.has_stale_fields && has_deferred_jobs {
+            let operations = &self.activity.operations;
+            let timeout = if operations.values().any(|operation| operation.kind != OperationKind::Timer) {
+                drain_timeout
+            } else if operations.is_empty() && !self.entity.may_request_turn() {
+                // Only one of the deferred events could finish the calls.
+                Duration::ZERO
+            } else {
+                drain_timeout.min(STALE_FIELDS_TIMEOUT)
+            };
+            return (now >= *self.outdated_since.get_or_insert(now) + timeout).then_some(
+                "the entity was reset because another call's turn was rolled back after it may have changed fields",
+            );
+        }
         let delays_deploy =
             has_deferred_jobs || (self.outdated_since.is_some() && self.activity.has_running_handler());
         (delays_deploy

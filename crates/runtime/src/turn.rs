@@ -1,6 +1,6 @@
 //! The implementation of [`Turn`]: it ties responses, operations and messages to their transaction.
 
-use std::collections::Bound;
+use std::collections::{BTreeSet, Bound};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +61,8 @@ pub(crate) struct ActiveTurn<'a> {
     failure: Option<CallError>,
     /// Why the turn's writes could not commit, if the instance lives on. It replaces the errors of the turn's calls.
     refusal: Option<CallError>,
+    /// See [`Turn::reset_after_refusal`].
+    needs_reset: bool,
 }
 
 impl<'a> ActiveTurn<'a> {
@@ -84,6 +86,7 @@ impl<'a> ActiveTurn<'a> {
             savepoints,
             failure: None,
             refusal: None,
+            needs_reset: false,
         }
     }
 
@@ -225,6 +228,13 @@ impl<'a> ActiveTurn<'a> {
     }
 
     fn answer_calls(&mut self, answers: &[Answer]) -> Result<(), CallError> {
+        if let Some(refusal) = self.refusal.clone().filter(|_| self.needs_reset) {
+            let refused_call_ids: BTreeSet<_> = answers.iter().map(|answer| answer.call_id).collect();
+            for (call_id, call) in &mut self.activity.calls {
+                call.is_outside_refused_turn = !refused_call_ids.contains(call_id);
+            }
+            return Err(refusal);
+        }
         // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive.
         if let Some(refusal) = self.get_transient_refusal()
             && !answers.is_empty()
@@ -248,8 +258,10 @@ impl<'a> ActiveTurn<'a> {
         self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
         let had_effect = call.may_have_had_effect(self.activity.effect_count);
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
-        let has_unfinished_work = (answer.has_queued_work && answer.result.is_err())
-            || self.activity.operations.range(later_ids).next().is_some();
+        let needs_no_reset = call.is_discarded && call.fingerprint.is_some();
+        let has_unfinished_work = !needs_no_reset
+            && ((answer.has_queued_work && answer.result.is_err())
+                || self.activity.operations.range(later_ids).next().is_some());
         // A success that leaves work or its result in the instance's memory must not become `not_applied` if its
         // response is lost at the output gate (X4).
         let may_keep_result = call.fingerprint.is_some() && self.new_call_id != Some(answer.call_id);
@@ -528,6 +540,20 @@ impl Turn for ActiveTurn<'_> {
         Err(EntityError::new(&self.refusal.insert(refusal).message))
     }
 
+    fn is_refusal_transient(&self) -> bool {
+        self.get_transient_refusal().is_some()
+    }
+
+    fn reset_after_refusal(&mut self) {
+        self.needs_reset = true;
+    }
+
+    fn report_discarded_call(&mut self, call_id: CallId) {
+        if let Some(call) = self.activity.calls.get_mut(&call_id) {
+            call.is_discarded = true;
+        }
+    }
+
     fn roll_back(&mut self) {
         self.run_unless_failed(|turn| {
             turn.activity.is_stale |= turn.store.get_failure().is_some() || turn.store.has_changes();
@@ -747,6 +773,10 @@ impl Turn for ActiveTurn<'_> {
 
     fn retire_instance(&mut self) {
         (self.activity.is_stale, self.activity.is_retired) = (true, true);
+    }
+
+    fn report_stale_fields(&mut self) {
+        (self.activity.is_stale, self.activity.has_stale_fields) = (true, true);
     }
 
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId> {

@@ -10,6 +10,7 @@ use rquickjs::atom::PredefinedAtom;
 use rquickjs::qjs;
 
 use super::HostObject;
+use super::jobs::has_new_functions;
 use super::json::format_json;
 use super::responses::queue_json;
 use super::scope::{Scope, with_scope};
@@ -106,7 +107,10 @@ impl<'a> DirectCall<'a> {
         let (value, has_thrown, is_queued) =
             match self.invoke_method(instance.borrow(), arguments, async_context) {
                 // Beside other work, a refused commit must cancel this call alone, which needs its handler.
-                Ok(None) if self.was_idle && !needs_tracking(async_context) => {
+                // So does the search for its functions that follows a refusal.
+                Ok(None)
+                    if self.was_idle && !needs_tracking(async_context) && !has_new_functions(context) =>
+                {
                     *spare_async_context = Some(stored_context);
                     return Ok(true);
                 }

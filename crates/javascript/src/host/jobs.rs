@@ -62,6 +62,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("runWithoutFunctionTracking", |callback: Function<'js>| {
         run_without_function_tracking(callback.ctx(), || callback.call::<_, Value<'js>>(()))
     })?;
+    host.define_native(c"hashObjectGraph", hash_object_graph)?;
     host.define("isAnyReachable", is_any_reachable)?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
@@ -121,6 +122,19 @@ fn is_any_reachable(
             max_heap_bytes,
         )
     }
+}
+
+fn hash_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let [root, excluded] = [0, 1].map(|index| call.get_argument(index).as_raw());
+    // SAFETY: the context and the arguments are alive.
+    let hash = unsafe { patched::JS_HashObjectGraph(call.context.as_ptr(), root, excluded) };
+    Ok(call.context.create_number(hash as f64))
+}
+
+/// Whether the turn has created a function that has not been freed.
+pub(crate) fn has_new_functions(context: RawContext<'_>) -> bool {
+    // SAFETY: the context is alive.
+    unsafe { patched::JS_HasNewFunctions(context.as_ptr(), 0) }
 }
 
 fn get_enqueued_job_count<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

@@ -25,6 +25,11 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         let mut answers = take_answers(&ctx);
         use_turn(&ctx, |turn| turn.try_respond_to_all(&mut answers).err().map(|error| error.message))
     })?;
+    host.define("isRefusalTransient", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.is_refusal_transient()))?;
+    host.define("resetAfterRefusal", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.reset_after_refusal()))?;
+    host.define("reportDiscardedCall", |ctx: Ctx<'js>, call_id: u64| {
+        use_turn(&ctx, |turn| turn.report_discarded_call(CallId(call_id)))
+    })?;
     host.define_native(c"createQueueResult", create_queue_result)?;
     host.define("queueJson", |call_id: u64, json: String| queue_json(call_id, json.into()))?;
     host.define(

@@ -52,5 +52,6 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         use_turn(&ctx, |turn| turn.set_background_work(is_running))
     })?;
     host.define("retireInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.retire_instance()))?;
+    host.define("reportStaleFields", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.report_stale_fields()))?;
     host.define("abort", abort_instance)
 }

@@ -292,11 +292,11 @@ async fn a_cancelled_step_of_a_durable_object_commits_once() {
         let members = format_members(&format!(
             "{wait}
              const {{ promise, resolve }} = Promise.withResolvers();
-             await Promise.all([promise, this.step('a', () => {{ this.append('debit'); (this.wake ?? ((f) => f()))(resolve); }})]);
+             await Promise.all([promise, this.step('a', () => {{ this.append('debit'); (globalThis.wake ?? ((f) => f()))(resolve); }})]);
              await this.step('b', () => this.append('credit')); }}
              async consume() {{
-               const resolve = await new Promise((wake) => this.wake = wake);
-               this.wake = undefined;
+               const resolve = await new Promise((wake) => globalThis.wake = wake);
+               globalThis.wake = undefined;
                this.ctx.storage.transactionSync(() => {{ resolve(); throw new Error(); }});"
         ));
         for host in [start_class(&members), start_durable_object(&members)] {

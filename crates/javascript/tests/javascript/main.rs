@@ -19,6 +19,7 @@ mod read_copies;
 mod read_only;
 mod refused_commits;
 mod shared_isolates;
+mod stale_fields;
 mod support;
 mod transactions;
 mod uncaught_exceptions;

@@ -188,3 +188,57 @@ async fn retry_of_a_permanent_refusal_gets_the_same_error() {
         assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 1);
     }
 }
+
+#[tokio::test]
+async fn waiting_call_does_not_keep_the_fields_of_a_call_that_the_log_refuses() {
+    let members = format!("{MEMBERS} {COUNTER} run() {{ this.append(++this.count); }}");
+    for host in [start_class(&members), start_durable_object(&members)] {
+        assert_eq!(retry_refused_call(&host).await.unwrap_err().code, ErrorCode::Unavailable);
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", 1]));
+    }
+}
+
+#[tokio::test]
+async fn refusal_of_a_later_turn_of_a_keyed_call_keeps_the_waiting_calls() {
+    let members = format!(
+        "{MEMBERS} async run() {{ await scheduler.wait(1); this.append('retried'); await this.ctx.storage.sync(); }}"
+    );
+    for host in [start_class(&members), start_durable_object(&members)] {
+        retry_refused_call(&host).await.unwrap();
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", "retried", "credit"]));
+    }
+}
+
+#[tokio::test]
+async fn refused_commit_resets_a_durable_object_only_if_its_fields_have_changed() {
+    for (value, expected) in [("1", None), ("++this.count", Some(ErrorCode::Unavailable))] {
+        let host = start_durable_object(&format!(
+            "{MEMBERS} {COUNTER} run() {{ this.sql.exec('INSERT INTO children VALUES (?)', {value}); }}"
+        ));
+        create_tables(&host).await;
+        let (transferred, ()) = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
+            assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::SqlError);
+            call_method(&host, "a", "finish").await.unwrap();
+        });
+        assert_eq!(transferred.err().map(|error| error.code), expected);
+    }
+}
+
+#[tokio::test]
+async fn function_in_a_module_level_queue_makes_a_refusal_unknown() {
+    for (statement, code) in REFUSED_STATEMENTS {
+        for wait in ["", "await scheduler.wait(1);"] {
+            for (owner, outcome) in [("this", Outcome::NotApplied), ("globalThis", Outcome::Unknown)] {
+                let body = format!("{wait} {owner}.task = () => this.append(1); {statement};");
+                let host = start_class(&format!("async run() {{ {body} }}"));
+                create_tables(&host).await;
+                let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
+                assert_eq!((error.code, error.outcome), (code, outcome), "{body}");
+                if outcome == Outcome::Unknown {
+                    host.run_sql("Test", "a", "INSERT INTO parents VALUES (1)").await.unwrap();
+                    assert_eq!(host.execute_json(create_keyed_request("run")).await, Err(error), "{body}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! No later call observes what a turn that was rolled back has left in its instance's fields.
+
+use pindb_runtime::{ErrorCode, Outcome};
+use serde_json::json;
+
+use crate::support::*;
+
+const MEMBERS: &str = "signal = Promise.withResolvers();
+    waitForSignal() { return this.signal.promise; }
+    getValue() { this.signal.resolve(); return this.readValue(); }";
+
+#[tokio::test]
+async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
+    let changes = [
+        ("value = 0", "this.value++", "this.value"),
+        ("#value = '0'", "this.#value = '1'", "+this.#value"),
+        ("value = [{ count: 0.5 }]", "this.value[0].count++", "this.value[0].count - 0.5"),
+        ("value = new Map([[1, new Set()]])", "this.value.get(1).add(1)", "this.value.get(1).size"),
+        ("value = new Uint8Array(9)", "this.value[8]++", "this.value[8]"),
+        ("value = new Date(0)", "this.value.setTime(1)", "+this.value"),
+        ("value = 1n << 70n", "this.value++", "Number(this.value % 2n)"),
+        ("value = new Proxy([], {})", "this.value.push(1)", "this.value.length"),
+        ("add = ((count) => (step) => count += step)(0)", "this.add(1)", "this.add(0)"),
+        ("value = !(globalThis.map = new WeakMap([[this, 0]]))", "map.set(this, 1)", "map.get(this)"),
+        ("value = [0, 1].values()", "this.value.next()", "this.value.next().value"),
+        ("value = Array(20000).fill(0)", "this.value[19999]++", "this.value[19999]"),
+    ];
+    let checks = changes.map(async |(field, change, value)| {
+        let host = start_class(&format!(
+            "{MEMBERS} {field}; readValue() {{ return {value}; }}
+             run() {{ this.append(1); {change}; throw new Error('failure'); }}"
+        ));
+        let (waited, ()) = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+            assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, Outcome::Unknown, "{field}");
+            assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), 0, "{field}");
+        });
+        assert_eq!(waited.unwrap_err().code, ErrorCode::Unavailable, "{field}");
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn later_call_waits_for_a_timer_of_the_stale_instance() {
+    let host = start_class(
+        "count = 0;
+         startTimer() { setTimeout(() => this.append('timer'), 500); }
+         run() { this.append(++this.count); throw new Error('failure'); }
+         getState() { return [this.count, this.readLog()]; }",
+    );
+    let calls = ["startTimer", "run", "getState"].map(|method| call_method(&host, "a", method));
+    assert_eq!(futures::future::join_all(calls).await[2], Ok(json!([0, ["timer"]])));
+}
+
+#[tokio::test]
+async fn rollback_that_changes_no_field_keeps_the_waiting_calls() {
+    let host = start_class(&format!(
+        "{MEMBERS} storage = this.ctx.storage; stub = this.env.Test.getByName('b'); controller = new AbortController();
+         sockets = [new WebSocketPair()[0]]; cache = new Map([['a', {{ text: 'x'.repeat(1000) }}]]);
+         readValue = () => this.cache.size;
+         run() {{ this.storage.kv.put('a', this.cache); this.stub.append(1); throw new Error('failure'); }}"
+    ));
+    let calls = ["waitForSignal", "run", "getValue"].map(|method| call_method(&host, "a", method));
+    let results = futures::future::join_all(calls).await;
+    assert_eq!((&results[0], &results[2]), (&Ok(json!(null)), &Ok(json!(1))));
+}
