@@ -74,6 +74,7 @@ define_requests! {
     UpdateStandby on Control -> Vec<StandbyReport>;
     PrepareStandby on Calls -> Result<bool, NotAccepting>;
     GetStandbyStatus on Control -> StandbyStatus;
+    ImportReadResults on Calls -> Result<(), NotAccepting>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -209,6 +210,13 @@ impl Claim {
 pub(crate) struct Release {
     pub epoch: Epoch,
     pub last_batch: BatchIndex,
+}
+
+/// Precedes the `Claim` of a planned move. It needs protocol version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ImportReadResults {
+    /// See [`pindb_protocol::PartitionHost::export_read_results`].
+    pub chunk: bytes::Bytes,
 }
 
 /// Gives a standby the owner's latest manifests. The reply has a report for each partition, and does not wait for the

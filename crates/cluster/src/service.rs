@@ -153,6 +153,11 @@ fn handle_request(
             });
             send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
         }
+        Request::ImportReadResults(request) => {
+            let reply =
+                cluster.get_accepting_log().map(|owned| owned.host.import_read_results(&request.chunk));
+            send_reply::<messages::ImportReadResults>(responder, reply.ok_or(NotAccepting));
+        }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {
             if cluster.get_accepting_log().is_some() {
                 prepare_move(&cluster, &request.partitions).await;

@@ -134,6 +134,14 @@ pub trait PartitionHost: Send + Sync + 'static {
     /// is confirmed, and no further record will be appended and no read answered.
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), crate::LogEnded>>;
 
+    /// Returns the results that the host keeps only in memory for the retries of requests to a closed partition.
+    fn export_read_results(&self, _partition: PartitionId) -> Vec<Bytes> {
+        Vec::new()
+    }
+
+    /// `chunk` is an element of another host's [`Self::export_read_results`]. It precedes [`Self::open_partition`].
+    fn import_read_results(&self, _chunk: &[u8]) {}
+
     /// Drops every partition on `log_id` with all its cached and unconfirmed state (R3).
     fn discard_partitions(&self, log_id: LogId);
 

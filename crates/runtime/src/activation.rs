@@ -195,6 +195,18 @@ async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: D
     }
 }
 
+pub(crate) fn create_stored_entity(
+    slot: &Slot,
+    database: Database,
+    metadata: EntityMetadata,
+) -> StoredEntity {
+    let (host, mut stored) = (slot.get_host(), StoredEntity::new(database, metadata));
+    if !metadata.exists() {
+        stored.keep_results(host, host.read_results.list_rows(&slot.key));
+    }
+    stored
+}
+
 impl Slot {
     /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable.
     pub fn load_archived_metadata(&self) -> EntityMetadata {
@@ -218,7 +230,7 @@ impl EntityState {
         }
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            let stored = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
+            let stored = create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata);
             self.stored = Some(StoredEntity { lacks_deleted_keys: true, ..stored });
             return self.restore_deleted_keys(slot);
         }
@@ -310,7 +322,7 @@ impl EntityState {
                 copy.database.clone(),
             ));
         }
-        self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
+        self.stored = Some(create_stored_entity(slot, copy.database, copy.metadata));
         self.end_restore();
         slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())

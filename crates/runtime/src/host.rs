@@ -42,6 +42,7 @@ pub(crate) struct Host {
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
+    pub read_results: crate::idempotency::ReadResults,
     pub sql_streams: crate::sql::StreamRegistry,
     pub outgoing_calls: tokio_util::task::TaskTracker,
     pub metrics: HostMetrics,

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
@@ -94,6 +95,7 @@ impl Runtime {
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
+            read_results: Default::default(),
             sql_streams: Default::default(),
             outgoing_calls: Default::default(),
             metrics: HostMetrics::register(),
@@ -306,6 +308,14 @@ impl PartitionHost for Runtime {
         partition.drain.start();
         let closing = self.host.tasks.spawn(async move { partition.close_after_draining().await });
         closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
+    }
+
+    fn export_read_results(&self, partition: PartitionId) -> Vec<Bytes> {
+        self.host.read_results.export_chunks(partition)
+    }
+
+    fn import_read_results(&self, chunk: &[u8]) {
+        self.host.read_results.import_chunk(&self.host, chunk);
     }
 
     fn discard_partitions(&self, log_id: LogId) {

@@ -299,7 +299,9 @@ impl<'a> Store<'a> {
         }
         abort_on_panic(|| self.try_commit(claim)).map_err(|error| self.abort(error))?;
         if self.initial_database.is_some() {
-            self.stored.keep_results(self.slot.get_host(), unstored_rows);
+            let host = self.slot.get_host();
+            host.read_results.insert_rows(host, &self.slot.key, &unstored_rows);
+            self.stored.keep_results(host, unstored_rows);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use pindb_archive::UpdateError;
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
-use pindb_protocol::{NodeId, PartitionId};
+use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::claim::{build_route_fact, claim_children, start_claims};
@@ -17,7 +17,7 @@ use super::owned_log::{OwnedLog, ServedPartition};
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
-use crate::messages::{Claim, Release, send_request};
+use crate::messages::{Claim, ImportReadResults, Release, send_request};
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
 
@@ -115,6 +115,27 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
     join_all(tasks).await;
 }
 
+/// Returns false if `successor` may lack a result, so that it would run the retry of an answered request again.
+async fn send_read_results(
+    cluster: &Cluster,
+    owned: &OwnedLog,
+    partition: PartitionId,
+    successor: &NodeId,
+) -> bool {
+    if cluster.get_peer_version(successor) < ProtocolVersion::V3 {
+        return true;
+    }
+    let reply_timeout = cluster.membership.get_reply_timeout(successor) + SUCCESSOR_TIMEOUT;
+    for chunk in owned.host.export_read_results(partition) {
+        let reply =
+            send_request(&cluster.membership.context, successor, ImportReadResults { chunk }, reply_timeout);
+        if !matches!(reply.await, Ok(Ok(()))) {
+            return false;
+        }
+    }
+    true
+}
+
 pub(super) async fn hand_over(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
@@ -132,7 +153,8 @@ pub(super) async fn hand_over(
         let has_failed = directory.get_node(successor).is_none_or(|entry| entry.get_open_log().is_none());
         (entry.epoch > epoch || has_failed).then_some(entry.epoch > epoch)
     };
-    if matches!(reply.await, Ok(Ok(())))
+    if send_read_results(cluster, owned, partition, successor).await
+        && matches!(reply.await, Ok(Ok(())))
         && timeout(SUCCESSOR_TIMEOUT, membership.wait_for_directory(is_claimed)).await == Ok(true)
     {
         // A route is published only after the put that it describes, so the manifest no longer names `epoch`.

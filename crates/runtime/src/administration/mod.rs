@@ -22,6 +22,7 @@ pub(crate) use replacement::Replacement;
 use serde_json::json;
 pub(crate) use staged_pages::{spawn_archived_page_cleanups, spawn_page_cleanup};
 
+use crate::activation::create_stored_entity;
 use crate::gate::Output;
 use crate::responder::Responder;
 use crate::slot::Slot;
@@ -68,7 +69,7 @@ impl EntityState {
             Some(stored) => stored.metadata,
             None => slot.load_archived_metadata(),
         };
-        let mut deleted = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
+        let mut deleted = create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata);
         let exists = metadata.exists() && self.stored.as_ref().is_none_or(StoredEntity::exists);
         let has_pages = metadata.page_count > 0;
         if has_pages {

@@ -5,6 +5,7 @@
 mod erasure;
 mod expiry;
 mod key_index;
+mod read_results;
 mod request_hash;
 mod row;
 mod transfer;
@@ -18,6 +19,7 @@ pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use key_index::Bucket;
 use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;
+pub(crate) use read_results::ReadResults;
 pub(crate) use request_hash::{combine_hashes, hash_json_value};
 pub(crate) use row::ResultRow;
 pub(crate) use transfer::copy_keys;

@@ -1,3 +1,5 @@
+use pindb_protocol::PartitionHost;
+
 use crate::fixtures::*;
 
 #[tokio::test]
@@ -202,6 +204,29 @@ async fn the_first_commit_stores_the_keys_of_earlier_reads() {
     host.fail_over();
     for (request, expected) in [call, batch].into_iter().zip(responses) {
         assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn the_results_of_reads_of_a_new_name_outlive_their_partition() {
+    let (mut owner, successor) = (start_host(), start_host());
+    let statements = json!([{ "sql": "SELECT value, hex(randomblob(300000)) FROM counter" }]);
+    let requests = ["1", "2", "3"].map(|key| with_key(create_sql_request("Counter", "a", &statements), key));
+    let mut responses = Vec::new();
+    for request in &requests {
+        responses.push(owner.runtime.execute(request.clone()).await.unwrap());
+    }
+    owner.runtime.close_partition(TEST_PARTITION).await.unwrap();
+    let chunks = owner.runtime.export_read_results(TEST_PARTITION);
+    assert_eq!(chunks.len(), 2);
+    chunks.iter().for_each(|chunk| successor.runtime.import_read_results(chunk));
+    owner.fail_over();
+    for mut host in [owner, successor] {
+        assert_eq!(host.runtime.execute(create_call("add", json!([5]))).await.unwrap().sequence.0, 1);
+        host.fail_over();
+        for (request, expected) in requests.iter().zip(&responses) {
+            assert!(host.runtime.execute(request.clone()).await.unwrap() == *expected);
+        }
     }
 }
 
