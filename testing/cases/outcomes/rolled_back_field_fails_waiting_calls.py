@@ -1,0 +1,57 @@
+"""The rollback of a turn must not fail a call that was only waiting (X3), also if the turn has changed a field.
+
+Input: one call waits until a later call wakes it. A method inserts a row, increments a field and throws. In the
+control, it leaves the field unchanged.
+Expected: the waiting call succeeds.
+Got: 503 unavailable.
+Cause: the later call must not read the field, so it waits for a new instance, and the old one is reset.
+"""
+
+from harness import (
+    SELECT_ENTRIES,
+    Cluster,
+    Response,
+    Verdict,
+    read_response,
+    require_condition,
+    run_case,
+    start_cluster,
+    wait_until,
+)
+
+SOURCE = """
+export class Counter extends Entity {
+  static migrations = ["CREATE TABLE entries (value)"];
+  count = 0;
+  signal = Promise.withResolvers();
+  #insertRow() { this.ctx.storage.sql.exec("INSERT INTO entries VALUES (1)"); }
+  waitForSignal() { this.#insertRow(); return this.signal.promise; }
+  sendSignal() { this.signal.resolve(); }
+  writeAndThrow(increment) {
+    this.#insertRow();
+    this.count += increment;
+    throw new Error("declined");
+  }
+}
+"""
+
+
+def wait_during_rollback(cluster: Cluster, increment: int) -> Response:
+    entity = f"Counter/{increment}"
+    connection = cluster.start_call(entity, "waitForSignal")
+    wait_until(lambda: cluster.query_column(entity, SELECT_ENTRIES), "the start of waitForSignal")
+    response = cluster.call_method(entity, "writeAndThrow", increment)
+    require_condition(response.status == 422, f"expected status 422, got {response}")
+    cluster.call_method(entity, "sendSignal").require_success()
+    return read_response(connection)
+
+
+def check_case() -> Verdict:
+    with start_cluster(SOURCE) as cluster:
+        wait_during_rollback(cluster, increment=0).require_success()
+        response = wait_during_rollback(cluster, increment=1)
+    return Verdict(response.status == 200, f"the waiting call got {response}")
+
+
+if __name__ == "__main__":
+    run_case(check_case)
