@@ -4,6 +4,7 @@ import {
   type Context,
   createContext,
   currentSession,
+  currentTurnId,
   enqueueJob,
   getContext,
   type Handler,
@@ -77,6 +78,8 @@ export interface Operation {
   /** The context of the code that started the operation. */
   context: Context;
   onCompleted: CompletionCallback;
+  /** The turn that passed it to `watchOperation`. */
+  turnId?: number;
 }
 
 export function closeSession(session: Session): void {
@@ -135,6 +138,7 @@ export function removeFinishedBackgroundWork(session: Session): void {
 
 export function watchOperation(operationId: number, operation: Operation): void {
   const session = getSession();
+  operation.turnId = currentTurnId;
   (session.operations ??= new Map()).set(operationId, operation);
   session.gate?.operations.add(operation);
 }
@@ -159,12 +163,13 @@ export function cancelOperation(operationId: number): void {
   if (getSession().operations?.delete(operationId)) host.cancelOperation(operationId);
 }
 
-/** Cancels the operations of a cancelled `handler`, and hands them to a job, like `discardWork`. */
+/** Cancels the operations that a cancelled `handler` has started in this turn, and hands them to a job, like `discardWork`. */
 export function discardOperations(handler: Handler): void {
   const { operations = [], timers = [] } = handler.session;
-  const entries = [...operations].filter(([, { context }]) => context.handler === handler);
-  for (const { id, context } of [...timers])
-    if (context.handler === handler) loadModule("timers").clearTimeout(id);
+  const isDiscarded = ({ context, turnId }: Operation): boolean =>
+    context.handler === handler && turnId === currentTurnId;
+  const entries = [...operations].filter(([, operation]) => isDiscarded(operation));
+  for (const { id } of timers.filter(isDiscarded)) loadModule("timers").clearTimeout(id);
   for (const [operationId] of entries) cancelOperation(operationId);
   enqueueJob({ handler, savepointId: 0 }, () => entries);
 }

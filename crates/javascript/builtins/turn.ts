@@ -175,7 +175,8 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
   const isTransient = host.isRefusalTransient();
   // A promise or function of a call that outlives its operations may be work for another handler (X4).
   for (const handler of turnHandlers)
-    if (handler === newHandler || !handler.mayHaveSharedState) discardOperations(handler);
+    if (handler === newHandler || (failures.responses.has(handler) && !handler.mayHaveSharedState))
+      discardOperations(handler);
   for (let context; (context = host.getNextAsyncContext()) !== null;) {
     if (context === undefined || context.handler.isCancelled) discardJob();
     else postponeJob(context);
