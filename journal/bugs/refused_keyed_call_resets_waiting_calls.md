@@ -4,5 +4,5 @@
 - **Symptom:** Under backpressure, a keyed call that wrote and then awaited `sync()` reset the instance.
 - **Cause:** The promises of its own rolled-back operations counted as work that it had left behind.
 - **Fix:** The operations of a call that is refused in its first turn are discarded before its promises and functions are counted.
-- **Still open:** A keyed call that the log refuses in a later turn, before any commit, still resets the instance, because its promises of earlier turns are not tracked.
+- **Later:** [refused_keyed_call_fails_waiting_calls](refused_keyed_call_fails_waiting_calls.md) covers the refusal of a later turn.
 - **Test:** `call_that_the_log_refuses_can_be_retried_beside_a_waiting_call`; the case `refused_keyed_call_resets_waiting_calls`.
