@@ -19,6 +19,21 @@ unsafe extern "C" {
     /// Whether the open transaction has changed the connection's parsed schema, even in a statement that failed.
     pub fn sqlite3_has_schema_change(connection: *mut sqlite3) -> c_int;
 
+    /// Makes SQLite call `hook` for each row that is deleted from a full-text table or updated in it, unless the table
+    /// sets FTS5's option `secure-delete`. `root_page` is that of the shadow table with the index's leaves. If `hook`
+    /// returns 1, the terms of the pending deletions are erased in place. It must return 0 if `index_bytes` is 0, which
+    /// means that the index does not support that.
+    pub fn sqlite3_full_text_delete_hook(
+        connection: *mut sqlite3,
+        hook: unsafe extern "C" fn(
+            context: *mut c_void,
+            root_page: u32,
+            term_count: u64,
+            index_bytes: u64,
+        ) -> c_int,
+        context: *mut c_void,
+    );
+
     /// Passes `context`, and the rowid and blob of the last row up to `max_row_id`, to `reader`. A transaction must be
     /// open, and `table` must consist of an `INTEGER PRIMARY KEY` and a blob, with no index.
     pub fn sqlite3_read_blob_row(

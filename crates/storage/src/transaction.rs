@@ -64,6 +64,15 @@ impl Transaction {
         }
     }
 
+    /// The bytes of pages that SQLite can still write within `max_commit_bytes` and `max_database_bytes`.
+    pub fn get_headroom_bytes(&self) -> u64 {
+        let config = &self.database.get_cache().config;
+        let pending_bytes =
+            convert_to_bytes(self.pending.count_large_pages().unwrap_or(MAX_SMALL_PAGES as u32));
+        let commit_headroom_bytes = config.max_commit_bytes.saturating_sub(pending_bytes);
+        commit_headroom_bytes.min(config.max_database_bytes.saturating_sub(self.get_size_bytes()))
+    }
+
     /// Called before SQLite writes the commit's pages.
     pub fn begin_commit(&mut self) {
         let is_unchanged = self.pending.is_empty() && self.file_page_count == self.layout.file_page_count;

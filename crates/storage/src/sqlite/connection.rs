@@ -8,9 +8,10 @@
 //! - Change counters, which are replaced (see `counters`).
 //! - Settings, which are replaced before each application statement. The guard forbids temporary objects.
 
+mod full_text;
 mod settings;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
 use std::ptr;
 use std::rc::Rc;
@@ -24,6 +25,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
 
+use self::full_text::FullTextDeletions;
 use super::blob::{read_blob, write_blob};
 use super::catalog::list_filtered_forms;
 use super::counters::{get_counters, set_counters};
@@ -99,6 +101,7 @@ pub(crate) struct EntityConnection {
     settings: Cell<Settings>,
     /// If present, the commit scans for rows without a parent, and fails if it finds more than this.
     max_orphan_count: Cell<Option<u64>>,
+    full_text_deletions: RefCell<FullTextDeletions>,
 }
 
 impl EntityConnection {
@@ -123,7 +126,7 @@ impl EntityConnection {
         };
         inner.sqlite.authorizer(Some(authorize))?;
         inner.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_interrupt))?;
-        Ok(Rc::new(Self {
+        let connection = Rc::new(Self {
             application_statements: StatementCache::new(),
             internal_statements: StatementCache::new(),
             inner,
@@ -144,7 +147,10 @@ impl EntityConnection {
             has_run_uncounted_write: Cell::new(false),
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
-        }))
+            full_text_deletions: RefCell::default(),
+        });
+        connection.install_deletion_hook();
+        Ok(connection)
     }
 
     /// The memory of the parsed schema of a reusable connection, whose schema never changes.
@@ -200,6 +206,7 @@ impl EntityConnection {
         }
         self.set_counters(counters);
         self.max_orphan_count.set(None);
+        self.full_text_deletions.replace(FullTextDeletions::new(files.cache.config.max_commit_bytes));
         // SQLite has reset the first without recompiling statements. The second would affect internal queries.
         let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
         self.apply_settings(settings.with(Setting::ReverseUnorderedSelects, false))?;
@@ -276,6 +283,7 @@ impl EntityConnection {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
             None => self.check_orphan_count().and_then(|()| {
+                self.merge_full_text_indexes()?;
                 if let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() {
                     transaction.begin_commit();
                 }

@@ -137,6 +137,14 @@ fn compare_statement(session: &Session, reference: &Connection, sql: &str) -> bo
             "{sql}"
         );
     }
+    if expected.is_ok()
+        && let Some((table, _)) =
+            sql.strip_prefix("CREATE VIRTUAL TABLE ").and_then(|tail| tail.split_once(' '))
+    {
+        // With an explicit `secure-delete`, the shadow tables are those of plain SQLite.
+        let sql = format!("INSERT INTO {table} ({table}, rank) VALUES ('secure-delete', 0)");
+        return compare_statement(session, reference, &sql);
+    }
     true
 }
 

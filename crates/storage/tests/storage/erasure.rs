@@ -6,9 +6,9 @@ use rusqlite::Connection;
 
 use crate::support::*;
 
-const MARKER: &str = "qzerasedqz";
+pub const MARKER: &str = "qzerasedqz";
 
-fn count_matches(image: &[u8], pattern: impl AsRef<[u8]>) -> usize {
+pub fn count_matches(image: &[u8], pattern: impl AsRef<[u8]>) -> usize {
     image.windows(pattern.as_ref().len()).filter(|window| *window == pattern.as_ref()).count()
 }
 
@@ -24,7 +24,7 @@ fn import_sql(sql: &str) -> TestEntity {
 }
 
 /// Commits `concurrent_sql` before each chunk, and checks the file's integrity.
-fn read_export(entity: &TestEntity, concurrent_sql: &str) -> Vec<u8> {
+pub fn read_export(entity: &TestEntity, concurrent_sql: &str) -> Vec<u8> {
     let mut export = entity.open().create_export().unwrap().prepare_file().unwrap();
     let read_chunk = || entity.execute(concurrent_sql).and_then(|()| export.read_chunk()).unwrap();
     let image = Vec::from_iter(std::iter::from_fn(read_chunk)).concat();
@@ -33,7 +33,7 @@ fn read_export(entity: &TestEntity, concurrent_sql: &str) -> Vec<u8> {
     image
 }
 
-fn query_text(image: &[u8], sql: &str) -> String {
+pub fn query_text(image: &[u8], sql: &str) -> String {
     open_image(image).query_row(sql, [], |row| row.get(0)).unwrap()
 }
 
@@ -98,8 +98,9 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
             "CREATE {definition}; INSERT INTO a_b VALUES ({live_row}), ({deleted_row}); ANALYZE;
              DELETE FROM a_b WHERE rowid = 2"
         );
-        for entity in [import_sql(&sql), TestEntity::with_sql(&create_storage(8 << 20), &sql)] {
-            assert_ne!(count_matches(&entity.export(), pattern), 0, "{definition}");
+        let written_entity = TestEntity::with_sql(&create_storage(8 << 20), &sql);
+        for (entity, is_erased) in [(import_sql(&sql), false), (written_entity, definition.contains("fts"))] {
+            assert_eq!(count_matches(&entity.export(), pattern) == 0, is_erased, "{definition}");
             let image = read_export(&entity, "");
             assert_eq!(count_matches(&image, pattern), 0, "{definition}");
             assert_eq!(
@@ -148,6 +149,7 @@ fn an_export_has_no_deleted_terms_after_a_large_deletion_or_an_earlier_merge() {
         for row_id in 1..=1000 {
             entity.execute(&format!("INSERT INTO notes VALUES ('{}')", format_term(row_id))).unwrap();
         }
+        entity.execute("INSERT INTO notes (notes, rank) VALUES ('secure-delete', 0)").unwrap();
         entity.execute("DELETE FROM notes WHERE rowid <= 500").unwrap();
         let mut image = read_export(&entity, "");
         if has_merge {
@@ -171,10 +173,10 @@ fn an_export_has_no_delete_marker_of_an_index_with_one_segment() {
         let entity = import_sql(&format!(
             "CREATE TABLE notes (body); INSERT INTO notes VALUES ('live'), ('{MARKER}');
              CREATE VIRTUAL TABLE search USING {module}(body, content=notes, prefix='2,3');
-             INSERT INTO search (rowid, body) VALUES (7, ''), (8, '');"
+             INSERT INTO search (rowid, body) VALUES (7, ''), (8, '');
+             BEGIN; INSERT INTO search (rowid, body) VALUES (1, 'live'); {deletion};
+             DELETE FROM notes WHERE rowid = 2; COMMIT; VACUUM"
         ));
-        let prepare_counts = "INSERT INTO search (rowid, body) VALUES (1, 'live')";
-        entity.execute(&format!("{prepare_counts}; {deletion}; DELETE FROM notes WHERE rowid = 2")).unwrap();
         assert_ne!(count_matches(&entity.export(), MARKER), 0, "{module}");
         let mut export = entity.open().create_export().unwrap().prepare_file().unwrap();
         let image = export.read_chunk().unwrap().unwrap();

@@ -7,7 +7,9 @@ use rusqlite::StatementStatus;
 
 use crate::support::*;
 
+/// With an explicit `secure-delete`, the shadow tables are those of plain SQLite.
 const SCHEMA: &str = "CREATE VIRTUAL TABLE IF NOT EXISTS main.notes USING FTS5 (title, body);
+    INSERT INTO notes (notes, rank) VALUES ('secure-delete', 0);
     CREATE VIRTUAL TABLE terms USING fts5vocab (notes, row)";
 
 /// `$N` is a small integer.

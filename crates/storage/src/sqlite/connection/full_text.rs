@@ -1,0 +1,142 @@
+//! Erases the terms of deleted rows from full-text indexes, in the commit that deletes the rows.
+//!
+//! FTS5 can erase a term in place, which rewrites one leaf. A merge rewrites the whole index, which costs less for many
+//! terms, and is the only method for FTS3, FTS4 and `contentless_delete`. Each is bounded by the commit limit, so that
+//! a deletion that would exceed it leaves SQLite's delete markers instead of failing.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::ptr;
+use std::rc::Rc;
+
+use pindb_protocol::PAGE_BYTES;
+use pindb_sqlite::sqlite3_full_text_delete_hook;
+use rusqlite::{OptionalExtension, ffi};
+
+use super::{CONNECTION_CACHE_PAGES, EntityConnection};
+use crate::error::Result;
+use crate::sqlite::{MainFile, Statement, quote_identifier};
+
+/// The most that the erasure of one term in place adds to a commit. The average is half of it.
+const MAX_TERM_COST_BYTES: u64 = PAGE_BYTES as u64;
+/// The size of an index that is merged for even one term.
+const MIN_MERGE_LIMIT_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+struct IndexDeletions {
+    term_count: u64,
+    needs_merge: bool,
+}
+
+/// The deletions of one transaction.
+#[derive(Default)]
+pub(super) struct FullTextDeletions {
+    /// The key is the root page of the shadow table with the index's leaves, which `ALTER TABLE` does not change.
+    indexes: BTreeMap<u32, IndexDeletions>,
+    /// The number of terms that the transaction may still erase in place.
+    term_budget: u64,
+}
+
+impl FullTextDeletions {
+    pub fn new(max_commit_bytes: u64) -> Self {
+        Self { indexes: BTreeMap::new(), term_budget: max_commit_bytes / 2 / MAX_TERM_COST_BYTES }
+    }
+
+    /// Returns whether the row's terms are to be erased in place.
+    fn record_row(&mut self, root_page: u32, term_count: u64, index_bytes: u64) -> bool {
+        let index = self.indexes.entry(root_page).or_default();
+        index.term_count += term_count;
+        index.needs_merge |=
+            term_count > self.term_budget || index.term_count * MAX_TERM_COST_BYTES / 2 >= index_bytes;
+        if !index.needs_merge {
+            self.term_budget -= term_count;
+        }
+        !index.needs_merge
+    }
+}
+
+unsafe extern "C" fn handle_deletion(
+    context: *mut c_void,
+    root_page: u32,
+    term_count: u64,
+    index_bytes: u64,
+) -> c_int {
+    // SAFETY: `install_deletion_hook` passed a field of the connection that runs the statement.
+    let deletions = unsafe { &*context.cast::<RefCell<FullTextDeletions>>() };
+    deletions.borrow_mut().record_row(root_page, term_count, index_bytes).into()
+}
+
+impl EntityConnection {
+    pub(super) fn install_deletion_hook(self: &Rc<Self>) {
+        let context = ptr::from_ref(&self.full_text_deletions).cast_mut().cast();
+        // SAFETY: The connection is open. `context` points into its `Rc`, which each running statement keeps alive.
+        unsafe { sqlite3_full_text_delete_hook(self.inner.sqlite.handle(), handle_deletion, context) };
+    }
+
+    /// Precedes the commit, and merges each index whose deleted terms were not all erased in place.
+    pub(super) fn merge_full_text_indexes(self: &Rc<Self>) -> Result<()> {
+        let files = self.inner.get_files();
+        let indexes = self.full_text_deletions.take().indexes;
+        indexes.into_iter().filter(|(_, index)| index.needs_merge).try_for_each(|(root_page, index)| {
+            let cache = files.cache.clone();
+            let previous_check = self.replace_interrupt_check(Some(Box::new(move || {
+                cache.yield_during_bulk_work();
+                false
+            })));
+            let result = self.merge_index(root_page, index.term_count);
+            self.replace_interrupt_check(previous_check);
+            result.map_err(|error| files.explain_error(error))
+        })
+    }
+
+    fn merge_index(self: &Rc<Self>, root_page: u32, term_count: u64) -> rusqlite::Result<()> {
+        const FIND_TABLES: &str = "SELECT leaves.name, parent.name \
+            FROM main.sqlite_schema AS leaves CROSS JOIN main.sqlite_schema AS parent \
+            WHERE leaves.rootpage = ? AND parent.type = 'table' AND parent.rootpage = 0 \
+            AND leaves.name COLLATE NOCASE IN (parent.name || '_data', parent.name || '_segments')";
+        let names: Option<(String, String)> =
+            self.prepare_internal(FIND_TABLES)?.query_row([root_page], |row| row.try_into()).optional()?;
+        let Some((leaf_table, table)) = names else { return Ok(()) };
+        let (leaf_table, table) = (quote_identifier(&leaf_table), quote_identifier(&table));
+
+        let mut remaining_bytes =
+            (MIN_MERGE_LIMIT_BYTES + term_count * MAX_TERM_COST_BYTES).min(self.get_headroom_bytes() / 2);
+        let select = format!("SELECT ifnull(length(block), 0) FROM {leaf_table}");
+        let Some(mut select) = self.prepare_if_valid(&select)? else { return Ok(()) };
+        for leaf_bytes in select.query_map([], |row| row.get::<_, u32>(0))? {
+            let Some(byte_count) = remaining_bytes.checked_sub(leaf_bytes?.into()) else { return Ok(()) };
+            remaining_bytes = byte_count;
+        }
+        drop(select);
+        // See crates/sqlite/patches/11-full-text-purge.patch.
+        let merge =
+            self.prepare_if_valid(&format!("INSERT INTO {table} ({table}) VALUES ('pindb-purge')"))?;
+        merge.map_or(Ok(()), |mut merge| merge.raw_execute().map(drop))
+    }
+
+    /// Prepares `sql` as an application statement, so that it calls the interrupt check. Returns `None` if a schema
+    /// change since the deletion has made it invalid, as dropping the content table of an FTS4 table does.
+    fn prepare_if_valid<'session>(
+        self: &Rc<Self>,
+        sql: &str,
+    ) -> rusqlite::Result<Option<Statement<'session>>> {
+        match self.get_or_compile(sql, false) {
+            Err(rusqlite::Error::SqlInputError { .. }) => Ok(None),
+            Err(error)
+                if error
+                    .sqlite_error()
+                    .is_some_and(|error| error.extended_code.get() == ffi::SQLITE_ERROR) =>
+            {
+                Ok(None)
+            }
+            compiled => Ok(Some(Statement::new(self, compiled?, false))),
+        }
+    }
+
+    /// The bytes that the transaction can still write within the limits on a commit and on a database.
+    fn get_headroom_bytes(&self) -> u64 {
+        let MainFile::Entity(transaction) = &*self.inner.get_files().main.borrow() else { return 0 };
+        transaction.get_headroom_bytes().saturating_sub((CONNECTION_CACHE_PAGES * PAGE_BYTES) as u64)
+    }
+}

@@ -1,0 +1,176 @@
+//! The commit that deletes a row of a full-text table also erases its terms, and changes no query's result.
+
+use pindb_storage::{Storage, StorageConfig};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::erasure::{MARKER, count_matches, query_text, read_export};
+use crate::support::*;
+
+const FTS5_DEFINITIONS: &[&str] = &[
+    "fts5(body)",
+    "fts5(body, prefix='2 3')",
+    "fts5(body, detail=none)",
+    "fts5(body, detail=column, columnsize=0)",
+    "fts5(body, content='', contentless_delete=1)",
+];
+const SELECT_VERSION: &str = "SELECT v || '' FROM notes_config WHERE k = 'version'";
+
+/// Each row has a common term and one of 100 random characters. Row 0 has `MARKER`.
+fn create_entity(storage: &Storage, definition: &str, row_count: usize) -> TestEntity {
+    let sql = format!(
+        "CREATE VIRTUAL TABLE notes USING {definition};
+         INSERT INTO notes (rowid, body) VALUES (0, 'common {MARKER}')"
+    );
+    let entity = TestEntity::with_sql(storage, &sql);
+    for first_row_id in (1..=row_count).step_by(1000) {
+        let insert = format!(
+            "WITH RECURSIVE series(n) AS (SELECT {first_row_id} UNION ALL SELECT n + 1 FROM series LIMIT 1000)
+             INSERT INTO notes (rowid, body) SELECT n, 'common ' || hex(randomblob(50)) FROM series"
+        );
+        entity.execute(&insert).unwrap();
+    }
+    entity
+}
+
+/// Reads the records, since a page's unused space can have copies of cells that SQLite has moved.
+fn has_marker(entity: &TestEntity, table: &str) -> bool {
+    let sources = [("data", "block"), ("segments", "block"), ("segdir", "root")];
+    sources.iter().any(|(suffix, column)| {
+        let select =
+            format!("SELECT 1 FROM {table}_{suffix} WHERE instr({column}, CAST('{}' AS BLOB))", &MARKER[3..]);
+        query_session(&entity.begin(), &select).is_ok_and(|rows| !rows.is_empty())
+    })
+}
+
+#[test]
+fn a_deletion_or_an_update_erases_the_terms() {
+    let storage = create_storage(64 << 20);
+    for definition in [FTS5_DEFINITIONS, &["fts3(body)", "fts4(body, prefix='2')"]].concat() {
+        for (sql, table, expected_count) in [
+            ("DELETE FROM notes WHERE rowid = 0", "notes", 1000),
+            ("DELETE FROM notes WHERE rowid % 2 = 0", "notes", 500),
+            ("UPDATE notes SET body = 'common' WHERE rowid = 0", "notes", 1001),
+            ("REPLACE INTO notes (rowid, body) VALUES (0, 'other')", "notes", 1000),
+            ("DELETE FROM notes WHERE rowid <= 500; ALTER TABLE notes RENAME TO renamed", "renamed", 500),
+        ] {
+            let entity = create_entity(&storage, definition, 1000);
+            assert!(has_marker(&entity, "notes"), "{definition}");
+            entity.execute(sql).unwrap();
+            assert!(!has_marker(&entity, table), "{definition}: {sql}");
+            let select = format!("SELECT count(*) FROM {table} WHERE {table} MATCH 'common'");
+            assert_eq!(entity.query_integer(&select), expected_count, "{definition}: {sql}");
+            entity.assert_integrity();
+        }
+    }
+}
+
+#[test]
+fn a_small_deletion_has_a_small_commit_and_an_export_in_the_earlier_format() {
+    let entity = create_entity(&create_storage(64 << 20), "fts5(body)", 20_000);
+    let session = entity.begin();
+    session.execute_batch("DELETE FROM notes WHERE rowid = 0").unwrap();
+    let commit = session.prepare_commit().unwrap().unwrap();
+    assert!(commit.deltas.len() < 32 << 10, "{} bytes", commit.deltas.len());
+    entity.publish(&session, &commit);
+    drop(session);
+    assert!(!has_marker(&entity, "notes"));
+    assert_eq!(query_text(&entity.export(), SELECT_VERSION), "5");
+    assert_eq!(query_text(&read_export(&entity, ""), SELECT_VERSION), "4");
+}
+
+#[test]
+fn a_deletion_commits_if_a_merge_would_exceed_a_limit() {
+    for config in [
+        StorageConfig { max_commit_bytes: 2 << 20, ..StorageConfig::default() },
+        StorageConfig { max_database_bytes: 10 << 20, ..StorageConfig::default() },
+    ] {
+        let entity = create_entity(&Storage::new(config, None).unwrap(), "fts5(body)", 30_000);
+        entity.execute("DELETE FROM notes WHERE rowid <= 3000").unwrap();
+        assert_eq!(entity.query_integer("SELECT count(*) FROM notes ('common')"), 27_000);
+        assert_eq!(count_matches(&read_export(&entity, ""), MARKER), 0);
+    }
+}
+
+#[test]
+fn a_deletion_commits_if_its_table_is_gone_or_unreadable() {
+    let setup = "CREATE TABLE source AS VALUES ('first'), ('second');
+        CREATE VIRTUAL TABLE notes USING fts4(content=source); INSERT INTO notes (notes) VALUES ('rebuild')";
+    for sql in ["DROP TABLE source", "DROP TABLE notes; CREATE TABLE notes_segments (block)"] {
+        let entity = TestEntity::with_sql(&create_storage(8 << 20), setup);
+        entity
+            .execute(&format!(
+                "DELETE FROM notes WHERE rowid = 1; {sql}; CREATE TABLE a (b); ALTER TABLE a RENAME TO c"
+            ))
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_row_that_was_indexed_twice_matches_no_query_after_its_deletion() {
+    let entity = create_entity(&create_storage(8 << 20), "fts5(body, content='')", 1000);
+    entity.execute(&format!("INSERT INTO notes (rowid, body) VALUES (0, 'common {MARKER}')")).unwrap();
+    entity
+        .execute(&format!("INSERT INTO notes (notes, rowid, body) VALUES ('delete', 0, 'common {MARKER}')"))
+        .unwrap();
+    assert_eq!(entity.query_integer(&format!("SELECT count(*) FROM notes ('{MARKER}')")), 0);
+    assert!(!has_marker(&entity, "notes"));
+}
+
+#[test]
+fn random_transactions_give_the_index_of_plain_sqlite() {
+    // `$N` is a rowid, and `$T` a text.
+    const STATEMENTS: &[&str] = &[
+        "REPLACE INTO notes (rowid, body) VALUES ($N, '$T')",
+        "WITH RECURSIVE series(n) AS (SELECT $N UNION ALL SELECT n + 1 FROM series LIMIT 60)
+         INSERT INTO notes (rowid, body) SELECT n, '$T row' || n FROM series WHERE n NOT IN (SELECT rowid FROM notes)",
+        "UPDATE notes SET body = '$T' WHERE rowid = $N",
+        "UPDATE notes SET body = '$T' WHERE rowid % 100 = $N % 100",
+        "DELETE FROM notes WHERE rowid = $N",
+        "DELETE FROM notes WHERE notes MATCH 'row$N*'",
+        "INSERT INTO notes (notes, rank) VALUES ('merge', $N % 7 - 3)",
+        "SELECT rowid FROM notes ('word1* OR row$N') ORDER BY rowid DESC",
+    ];
+    let storage = create_storage(8 << 20);
+    for (seed, definition) in (0..).zip(FTS5_DEFINITIONS) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let schema = format!(
+            "CREATE VIRTUAL TABLE notes USING {definition}; INSERT INTO notes (notes, rank) VALUES ('pgsz', 1000);
+             CREATE VIRTUAL TABLE terms USING fts5vocab (notes, instance);
+             WITH RECURSIVE series(n) AS (SELECT 1000 UNION ALL SELECT n + 1 FROM series LIMIT 300)
+             INSERT INTO notes (rowid, body) SELECT n, 'word1 row' || n || hex(zeroblob(100)) FROM series"
+        );
+        let entities = [(); 2].map(|()| {
+            let entity = TestEntity::with_sql(&storage, &schema);
+            (open_image(&entity.export()), entity)
+        });
+        for _ in 0..150 {
+            let (reference, entity) = entities.choose(&mut random).unwrap();
+            let session = entity.begin();
+            reference.execute_batch("BEGIN").unwrap();
+            for _ in 0..random.random_range(1..4) {
+                let text = [(); 3].map(|()| format!("word{}", random.random_range(0..20))).join(" ");
+                let row_id = random.random_range(1..300).to_string();
+                let sql = STATEMENTS.choose(&mut random).unwrap().replace("$N", &row_id).replace("$T", &text);
+                if random.random_bool(0.1) {
+                    session.begin_savepoint().unwrap();
+                    query_session(&session, &sql).unwrap();
+                    session.rollback_savepoint().unwrap();
+                    continue;
+                }
+                let expected = query_connection(reference, &sql).unwrap();
+                assert_eq!(query_session(&session, &sql).unwrap(), expected, "seed {seed}: {sql}");
+            }
+            let is_committed = random.random_bool(0.8);
+            if is_committed {
+                entity.commit(&session).unwrap();
+            }
+            drop(session);
+            reference.execute_batch(if is_committed { "COMMIT" } else { "ROLLBACK" }).unwrap();
+            entity.assert_integrity();
+            let select = "SELECT * FROM terms";
+            assert!(entity.query(select) == query_connection(reference, select).unwrap(), "seed {seed}");
+        }
+    }
+}
