@@ -250,3 +250,33 @@ fn short_statements_and_long_function_calls_can_be_interrupted() {
         assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::OperationInterrupted), "{sql}");
     }
 }
+
+#[test]
+fn the_compiler_and_full_text_queries_can_be_interrupted() {
+    let schema = "CREATE TABLE items (a); CREATE INDEX by_a ON items (a);
+        CREATE VIRTUAL TABLE notes USING fts5(body); CREATE VIRTUAL TABLE old_notes USING fts4(body);
+        INSERT INTO notes VALUES (replace(hex(zeroblob(500)), '00', 'a ')); INSERT INTO old_notes SELECT * FROM notes";
+    let entity = TestEntity::with_sql(&create_storage(8 << 20), schema);
+    let repeat_text = |text: &str, count: usize| -> String {
+        (0..count).map(|index| text.replace('#', &index.to_string())).collect()
+    };
+    // Each statement executes too few instructions to be interrupted between them.
+    for sql in [
+        format!("SELECT * FROM notes ('{} (')", repeat_text("a ", 20_000)),
+        format!("SELECT * FROM notes ('NEAR({})')", repeat_text("a ", 100)),
+        format!("SELECT rank FROM notes ('{}')", repeat_text("a ", 100)),
+        format!("SELECT snippet(notes, 0, '', '', '', 60) FROM notes ('{}')", repeat_text("a ", 10)),
+        format!("SELECT offsets(old_notes) FROM old_notes WHERE body MATCH '{}'", repeat_text("a ", 100)),
+        format!("WITH {}", repeat_text("c# AS (SELECT 1), ", 3000)),
+        format!("SELECT CASE a {} END FROM items", repeat_text("WHEN # THEN 1 ", 1000)),
+        format!("SELECT 1 IN ({} 0) FROM items GROUP BY a", repeat_text("sum(#), ", 1000)),
+    ] {
+        let (session, mut check_count) = (entity.begin(), 0);
+        session.set_interrupt_check(Some(Box::new(move || {
+            check_count += 1;
+            check_count > 20
+        })));
+        let error_code = session.execute_batch(&sql).err().and_then(|error| error.sqlite_error_code());
+        assert_eq!(error_code, Some(rusqlite::ErrorCode::OperationInterrupted), "{sql:.60}");
+    }
+}
