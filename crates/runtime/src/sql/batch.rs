@@ -1,82 +1,17 @@
 //! A JSON batch of statements that runs as one transaction.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use pindb_storage::{Session, SqlPermissions, split_first_statement};
-use serde::Deserialize;
-use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::json::{count_large_value_bytes, parse_value, write_json, write_value};
+use super::batch_body::JsonBatch;
+use super::json::{count_large_value_bytes, write_json, write_value};
 use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
-use crate::idempotency::{Fingerprint, Progress, combine_hashes, hash_json_value};
+use crate::idempotency::{Fingerprint, Progress};
 use crate::memory::ResponseMemory;
 use crate::responder::{CallResult, Responder};
 use crate::store::Store;
 use crate::{CallError, Response};
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct JsonBatch<'a> {
-    #[serde(borrow)]
-    statements: Vec<JsonStatement<'a>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct JsonStatement<'a> {
-    sql: String,
-    /// An array of positional parameters or an object of named ones.
-    #[serde(borrow)]
-    params: Option<&'a RawValue>,
-}
-
-fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
-    let mut statement = SqlStatement { sql: json.sql, ..Default::default() };
-    let parameters = json.params.map_or("[]", RawValue::get);
-    if let Ok(values) = serde_json::from_str::<Vec<&RawValue>>(parameters) {
-        statement.positional_parameters =
-            values.iter().map(|value| parse_value(value.get())).collect::<Result<_, _>>()?;
-    } else {
-        let values: BTreeMap<String, &RawValue> =
-            serde_json::from_str(parameters).map_err(|_| "params must be an array or an object")?;
-        for (name, value) in values {
-            statement.named_parameters.push((name, parse_value(value.get())?));
-        }
-    }
-    Ok(statement)
-}
-
-impl<'a> JsonBatch<'a> {
-    fn parse(body: &'a [u8]) -> Result<Self, CallError> {
-        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-        serde_json::from_slice(body).map_err(|error| {
-            CallError::bad_request(format!(
-                r#"the body must be {{"statements": [{{"sql": …, "params": […]}}]}}: {error}"#
-            ))
-        })
-    }
-
-    /// Returns a hash that is the same for every encoding of the batch. It is stored, so it must not change.
-    fn compute_hash(&self) -> u64 {
-        self.statements.iter().fold(0, |hash, JsonStatement { sql, params }| {
-            combine_hashes(
-                xxh3_64_with_seed(sql.as_bytes(), hash),
-                hash_json_value(params.map_or("[]", RawValue::get)),
-            )
-        })
-    }
-
-    fn into_statements(self) -> Result<Vec<SqlStatement>, CallError> {
-        let statements = self.statements.into_iter().enumerate().map(|(index, json)| {
-            convert_statement(json)
-                .map_err(|message| CallError::bad_request(format!("statements[{index}]: {message}")))
-        });
-        statements.collect()
-    }
-}
 
 /// Ends a JSON array whose elements were each written with a trailing comma.
 fn close_array(output: &mut Vec<u8>) {
@@ -145,11 +80,10 @@ pub(crate) fn run_batch(
     read_only: bool,
     idempotency_key: Option<&str>,
 ) -> CallResult {
-    let batch = JsonBatch::parse(body)?;
-    let fingerprint = idempotency_key
-        .filter(|_| !read_only)
-        .map(|key| Fingerprint::new(store.slot.get_host(), key, "\0sql", body, batch.compute_hash()));
-    let statements = batch.into_statements()?;
+    let idempotency_key = idempotency_key.filter(|_| !read_only);
+    let batch = JsonBatch::parse(body, idempotency_key.is_some())?;
+    let fingerprint =
+        idempotency_key.map(|key| Fingerprint::new(store.slot.get_host(), key, "\0sql", body, batch.hash));
     if let Some(fingerprint) = fingerprint
         && let Some(result) = fingerprint.find_result(store)?
     {
@@ -163,16 +97,13 @@ pub(crate) fn run_batch(
     let session = store.begin()?;
     let mut output = vec![b'['];
     let mut transaction = DeclaredTransaction::default();
-    let result = statements.iter().enumerate().try_for_each(|(index, statement)| {
+    let mut has_only_pragmas = true;
+    let result = batch.visit_statements(|statement| {
         if interrupt.should_stop() {
             return Err(CallError::deadline_exceeded());
         }
-        run_statement(&mut memory, session, statement, read_only, &mut transaction, &mut output).map_err(
-            |error| match statements.len() {
-                1 => error,
-                _ => CallError { message: format!("statements[{index}]: {error}"), ..error },
-            },
-        )?;
+        run_statement(&mut memory, session, statement, read_only, &mut transaction, &mut output)?;
+        has_only_pragmas = has_only_pragmas && has_only_pragma_assignments(&statement.sql);
         output.push(b',');
         Ok(())
     });
@@ -183,9 +114,7 @@ pub(crate) fn run_batch(
         transaction.check_ended()?;
     }
     // The caller means the setting for its next batches, in which a table rebuild would then delete child rows.
-    if !session.enforces_foreign_keys()
-        && statements.iter().all(|statement| has_only_pragma_assignments(&statement.sql))
-    {
+    if !session.enforces_foreign_keys() && has_only_pragmas {
         return Err(create_sql_error(
             "PRAGMA foreign_keys = OFF lasts only for its batch; send it together with the statements that need it",
         ));

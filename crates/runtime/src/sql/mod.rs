@@ -1,6 +1,7 @@
 //! SQL from clients.
 
 mod batch;
+mod batch_body;
 mod checkpoint;
 mod encoded_rows;
 mod json;

@@ -59,13 +59,16 @@ pub(super) fn create_sql_error(message: impl Into<String>) -> CallError {
 }
 
 pub(super) fn has_only_pragma_assignments(sql: &str) -> bool {
-    let tokens: Vec<_> = tokenize_sql(sql).collect();
-    tokens.split(|token| *token == ";").all(|tokens| match tokens {
-        [] => true,
-        [keyword, tail @ ..] => {
-            keyword.eq_ignore_ascii_case("PRAGMA") && (tail.contains(&"=") || tail.contains(&"("))
+    let mut tokens = tokenize_sql(sql);
+    while let Some(keyword) = tokens.find(|token| *token != ";") {
+        let tail = tokens.by_ref().take_while(|token| *token != ";");
+        if !keyword.eq_ignore_ascii_case("PRAGMA")
+            || tail.filter(|token| matches!(*token, "=" | "(")).count() == 0
+        {
+            return false;
         }
-    })
+    }
+    true
 }
 
 impl SqlStatement {

@@ -129,7 +129,11 @@ impl SqlStreamRequest {
             SqlCommand::Execute { statement, .. } => {
                 let named_values = statement.named_parameters.iter().map(|(_, value)| value);
                 let values = statement.positional_parameters.iter().chain(named_values);
-                statement.sql.len() + values.map(SqlValue::get_memory_bytes).sum::<usize>()
+                let name_bytes =
+                    statement.named_parameters.iter().map(|(name, _)| size_of::<String>() + name.len());
+                statement.sql.len()
+                    + name_bytes.sum::<usize>()
+                    + values.map(SqlValue::get_memory_bytes).sum::<usize>()
             }
             SqlCommand::ExecuteScript(sql) | SqlCommand::Describe(sql) => sql.len(),
             SqlCommand::GetAutocommit | SqlCommand::Close => 0,

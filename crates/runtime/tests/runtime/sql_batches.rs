@@ -47,6 +47,20 @@ async fn a_bad_statement_fails_the_whole_batch() {
 }
 
 #[tokio::test]
+async fn a_statement_with_more_parameters_than_sqlite_allows_is_refused_before_their_conversion() {
+    let host = start_host();
+    let execute_statement = async |parameters: serde_json::Value| {
+        let statements = json!([{"sql": "SELECT ?32766", "params": parameters}]);
+        host.execute_json(create_sql_request("Counter", "a", &statements)).await
+    };
+    assert_eq!(execute_statement((1..=32_766).collect()).await.unwrap()[0]["rows"], json!([[32_766]]));
+    for parameters in [(0..=32_766).collect(), (0..=32_766).map(|index| (format!("?{index}"), 0)).collect()] {
+        let message = assert_refused(execute_statement(parameters).await, ErrorCode::BadRequest);
+        assert!(message.contains("at most 32766 parameters"), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn a_batch_that_only_turns_foreign_keys_off_is_refused() {
     let host = start_host();
     for sql in

@@ -84,7 +84,7 @@ impl Pipeline {
         let (kind, command) = match request {
             StreamRequest::Close => (ResponseKind::Close, SqlCommand::Close),
             StreamRequest::GetAutocommit => (ResponseKind::GetAutocommit, SqlCommand::GetAutocommit),
-            StreamRequest::Execute { stmt } => (ResponseKind::Execute, self.convert_statement(stmt)?),
+            StreamRequest::Execute { stmt } => (ResponseKind::Execute, self.convert_statement(*stmt)?),
             StreamRequest::Sequence(source) => {
                 (ResponseKind::Sequence, SqlCommand::ExecuteScript(self.resolve_sql(source)?))
             }
@@ -93,9 +93,11 @@ impl Pipeline {
             }
             StreamRequest::Batch { batch } => {
                 let (first_index, step_count) = (self.steps.len(), batch.steps.len());
+                self.steps.reserve(step_count);
                 for step in batch.steps {
-                    let condition = step.condition.map(|condition| convert_condition(condition, first_index));
-                    let command = self.convert_statement(step.stmt)?;
+                    let condition =
+                        step.condition.map(|condition| convert_condition(*condition, first_index));
+                    let command = self.convert_statement(*step.stmt)?;
                     self.steps.push(SqlStep { condition, command });
                 }
                 return Ok(ResponseKind::Batch { step_count });
@@ -125,7 +127,7 @@ impl Pipeline {
         let named_parameters = statement.named_args.into_iter().flatten();
         Ok(SqlCommand::Execute {
             statement: SqlStatement {
-                sql: self.resolve_sql(statement.source)?,
+                sql: self.resolve_sql(SqlSource { sql: statement.sql, sql_id: statement.sql_id })?,
                 positional_parameters: statement
                     .args
                     .into_iter()
