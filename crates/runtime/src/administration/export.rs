@@ -6,10 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use pindb_executor::yield_if_long;
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 use pindb_storage::{Export, PendingExport};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::gate::ReadPolicy;
 use crate::host::Host;
@@ -78,6 +80,18 @@ fn create_export(slot: &Slot, stored: &StoredEntity) -> Result<PendingExport, Ca
     Ok(slot.get_host().storage.open(&stored.database)?.create_export()?)
 }
 
+/// The work stops at `deadline`, or when the future is dropped.
+async fn prepare_file(host: &Host, export: PendingExport, deadline: Instant) -> Result<Export, CallError> {
+    let cancellation = CancellationToken::new();
+    let _cancellation_guard = cancellation.clone().drop_guard();
+    let should_stop = move || {
+        yield_if_long();
+        cancellation.is_cancelled()
+    };
+    let preparation = host.scheduler.run_closure(move || export.prepare_file_until(should_stop));
+    Ok(tokio::time::timeout_at(deadline, preparation).await.map_err(|_| CallError::deadline_exceeded())??)
+}
+
 /// Only the owner fails snapshots, so an export whose entity has moved must ask the new owner.
 struct MoveCheck {
     host: Arc<Host>,
@@ -115,6 +129,9 @@ impl Runtime {
         let mut memory = slot.reserve_transfer_memory(EXPORT_OVERHEAD_BYTES)?;
         let partition = Arc::downgrade(&slot.partition);
         let &Request { timeout_ms, is_quorum_read, sender_time_ms, .. } = request;
+        // The default timeout is too short to purge a large database.
+        let max_duration_ms = timeout_ms.unwrap_or(u64::MAX).min(self.host.config.max_timeout_ms);
+        let deadline = Instant::now() + Duration::from_millis(max_duration_ms);
         let read_policy = ReadPolicy { is_quorum_read, sender_time_ms };
         let confirmation = slot.submit_action(timeout_ms, read_policy, move |state, slot, responder| {
             let metadata = state.get_stored().metadata;
@@ -130,7 +147,7 @@ impl Runtime {
         memory.reserve_bytes(page_count * PAGE_OVERHEAD_BYTES)?;
         let chunk_bytes = (page_count * PAGE_BYTES).min(Export::MAX_CHUNK_BYTES);
         let chunk_memory = Some(slot.reserve_transfer_memory(chunk_bytes)?);
-        let export = self.host.scheduler.run_closure(move || export.prepare_file()).await?;
+        let export = prepare_file(&self.host, export, deadline).await?;
         let size_bytes = export.get_size_bytes();
         let check = MoveCheck {
             host: self.host.clone(),

@@ -9,14 +9,19 @@ use crate::Snapshot;
 use crate::error::Result;
 use crate::import::extract_database;
 use crate::sqlite::{
-    HeapLimit, TemporaryFile, VfsConnection, VirtualTableDefinition, install_math_functions, quote_identifier,
+    HeapLimit, INSTRUCTIONS_PER_INTERRUPT_CHECK, TemporaryFile, VfsConnection, VirtualTableDefinition,
+    install_math_functions, quote_identifier,
 };
 
 /// Purges a private copy of `snapshot`, whose changed pages are in the page cache. The entity's own database does not change.
-pub(super) fn create_purged_copy(snapshot: Arc<Snapshot>) -> Result<Snapshot> {
+pub(super) fn create_purged_copy(
+    snapshot: Arc<Snapshot>,
+    should_stop: impl FnMut() -> bool + Send + 'static,
+) -> Result<Snapshot> {
     let cache = snapshot.get_cache().clone();
     let _heap_limit = HeapLimit::new(cache.config.max_statement_memory_bytes);
-    let connection = VfsConnection::open(&cache, TemporaryFile::copy_on_write(snapshot))?;
+    let mut connection = VfsConnection::open(&cache, TemporaryFile::copy_on_write(snapshot))?;
+    connection.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_stop))?;
     install_math_functions(&connection.sqlite)?;
     purge_tables(&connection.sqlite).map_err(|error| connection.get_files().explain_error(error))?;
     Snapshot::create(&extract_database(&connection)?).map(Snapshot::into_consuming)

@@ -51,9 +51,14 @@ impl Session {
 impl PendingExport {
     /// Blocks on page faults. A database with virtual tables or index samples is first read whole.
     pub fn prepare_file(self) -> Result<Export> {
+        self.prepare_file_until(|| false)
+    }
+
+    /// Like [`Self::prepare_file`], but fails soon after `should_stop` returns true.
+    pub fn prepare_file_until(self, should_stop: impl FnMut() -> bool + Send + 'static) -> Result<Export> {
         let (snapshot, original) = if self.has_derived_data {
             let original = Arc::new(self.snapshot);
-            (derived_data::create_purged_copy(original.clone())?, Some(original))
+            (derived_data::create_purged_copy(original.clone(), should_stop)?, Some(original))
         } else {
             (self.snapshot, None)
         };
