@@ -1,6 +1,6 @@
 //! One owned partition at one epoch: its entity table and its lifecycle.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -45,6 +45,8 @@ pub(crate) struct Partition {
     pub outgoing_streams: OutgoingStreams,
     pub restore_permits: Semaphore,
     pub load: Mutex<PartitionLoad>,
+    /// The rolling checksums of databases for which `may_have_staged_pages` was found to be a false positive.
+    pub unstaged_checksums: Mutex<BTreeSet<u64>>,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
@@ -71,6 +73,7 @@ impl Partition {
             outgoing_streams: OutgoingStreams::default(),
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
+            unstaged_checksums: Mutex::default(),
             drain: Arc::default(),
             unconfirmed_commits: TaskTracker::new(),
             commit_lock: RwLock::new(()),

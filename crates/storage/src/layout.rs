@@ -43,6 +43,9 @@ pub(crate) fn write_empty_head(pages: &mut PendingPages, cache: &Arc<Cache>, fil
 }
 
 impl Marker {
+    /// Bytes of an encoded marker that readers ignore.
+    pub const NONCE_RANGE: std::ops::Range<usize> = 28..36;
+
     pub fn encode(&self) -> Page {
         let mut page = ZERO_PAGE;
         page[..16].copy_from_slice(MARKER_MAGIC);

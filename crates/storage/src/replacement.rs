@@ -4,13 +4,28 @@
 //! the old file, otherwise after it. The last commit changes page 0 and releases the old file's pages. So
 //! after any earlier commit the entity still has its old database, and a failover needs no recovery step.
 
+use pindb_protocol::EntityMetadata;
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_page_checksum};
 
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, Marker, write_empty_head};
 use crate::pending_pages::PendingPages;
+use crate::snapshot::CHUNK_PAGES;
 use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 use crate::{Database, Snapshot};
+
+/// These bits are all set in the rolling checksum of each commit that stages pages beside an existing file.
+const STAGING_CHECKSUM_BITS: u64 = 0xfff;
+
+/// Whether an unfinished replacement may have left pages beside the entity's file. This is also true by chance for one
+/// in 4,096 databases above 1 MiB.
+pub fn may_have_staged_pages(metadata: &EntityMetadata) -> bool {
+    metadata.page_count > CHUNK_PAGES && has_staging_bits(metadata.checksum)
+}
+
+fn has_staging_bits(checksum: u64) -> bool {
+    checksum & STAGING_CHECKSUM_BITS == STAGING_CHECKSUM_BITS
+}
 
 pub(crate) struct Replacement {
     source: Snapshot,
@@ -44,6 +59,17 @@ struct CommitWriter<'a> {
 impl CommitWriter<'_> {
     fn write_page(&mut self, page_index: u32, page: &Page) -> Result<u64> {
         self.pages.write_page(self.database.get_cache(), page_index, page)
+    }
+
+    /// Writes `marker` with a nonce that sets `STAGING_CHECKSUM_BITS`, and returns the commit's rolling checksum.
+    /// `other_checksum` is that of all other pages.
+    fn write_staging_marker(&mut self, page_index: u32, marker: &Marker, other_checksum: u64) -> Result<u64> {
+        let (mut page, mut nonce) = (marker.encode(), 0_u64);
+        while !has_staging_bits(other_checksum ^ compute_page_checksum(page_index, &page)) {
+            nonce += 1;
+            page[Marker::NONCE_RANGE].copy_from_slice(&nonce.to_be_bytes());
+        }
+        Ok(other_checksum ^ self.write_page(page_index, &page)?)
     }
 
     /// Writes about 65 pages from `first_index` on whose rolling checksum is `checksum`, and returns the index
@@ -159,8 +185,8 @@ impl Replacement {
         } else if self.is_staged_in_head() {
             let marker =
                 Marker { file_start: self.old_layout.file_start, region_checksum: head_region_checksum };
-            let head_checksum = head_region_checksum ^ writer.write_page(0, &marker.encode())?;
-            (self.old_layout.get_file_end(), head_checksum ^ self.old_file_checksum)
+            let other_checksum = head_region_checksum ^ self.old_file_checksum;
+            (self.old_layout.get_file_end(), writer.write_staging_marker(0, &marker, other_checksum)?)
         } else if self.old_layout.file_page_count == 0 {
             // The padding cancels the staged pages' checksums, so that `EntityMetadata::exists` is false.
             let marker_index = writer.write_padding(copied_end, new_file_checksum)?;
@@ -168,8 +194,8 @@ impl Replacement {
             (marker_index + 1, writer.write_page(marker_index, &marker.encode())?)
         } else {
             let marker = Marker { file_start: 0, region_checksum: new_file_checksum };
-            let tail_checksum = new_file_checksum ^ writer.write_page(copied_end, &marker.encode())?;
-            (copied_end + 1, self.old_layout.head_checksum ^ self.old_file_checksum ^ tail_checksum)
+            let other_checksum = self.old_layout.head_checksum ^ self.old_file_checksum ^ new_file_checksum;
+            (copied_end + 1, writer.write_staging_marker(copied_end, &marker, other_checksum)?)
         };
         writer.finish(page_count, checksum).map(Some)
     }

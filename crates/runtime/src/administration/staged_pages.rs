@@ -3,17 +3,23 @@
 
 use std::sync::Arc;
 
+use pindb_storage::may_have_staged_pages;
+
 use crate::CallError;
 use crate::gate::ReadPolicy;
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 
-/// Starts a cleanup for each name of `partition` whose last archived commit has only staged pages.
+/// Starts a cleanup for each name of `partition` whose last archived commit may have staged pages.
 pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
     let mut keys = Vec::new();
+    let unstaged_checksums = std::mem::take(&mut *partition.unstaged_checksums.lock());
     partition.owned.source.visit_entities(&mut |key, metadata| {
-        if metadata.has_only_staged_pages() {
+        let is_candidate = may_have_staged_pages(metadata);
+        if is_candidate && unstaged_checksums.contains(&metadata.checksum) {
+            partition.unstaged_checksums.lock().insert(metadata.checksum);
+        } else if is_candidate || metadata.has_only_staged_pages() {
             keys.push(key.clone());
         }
     });
@@ -25,6 +31,8 @@ fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Resu
     if let Some(commit) = session.prepare_staged_page_removal()? {
         stored.append_commit(slot, commit, stored.metadata.alarm_time_ms, Default::default())?;
         session.publish();
+    } else if may_have_staged_pages(&stored.metadata) {
+        slot.partition.unstaged_checksums.lock().insert(stored.metadata.checksum);
     }
     Ok(())
 }

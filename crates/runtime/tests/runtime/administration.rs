@@ -472,6 +472,38 @@ async fn the_pages_of_a_failed_import_leave_an_entity_that_gets_no_call() {
 }
 
 #[tokio::test]
+async fn a_successor_erases_the_pages_of_an_interrupted_import() {
+    let mut host = start_host();
+    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let (chunks, image) = (export_file(&host, "source").await, read_archived_image(&host).await);
+    host.log.set_paused(true);
+    let import = tokio::spawn(import_file(&host, "a", chunks, ImportOptions::default()));
+    wait_for_unconfirmed(&host, 4).await;
+    // The refusal also keeps the first owner from erasing the pages.
+    host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+    host.log.set_paused(false);
+    assert_refused(import.await.unwrap(), ErrorCode::NoQuorum);
+    assert!(read_archived_image(&host).await.len() > image.len());
+    host.fail_over();
+    wait_until(async || read_archived_image(&host).await == image).await;
+}
+
+#[tokio::test]
+async fn an_export_fails_if_its_preparation_passes_the_deadline() {
+    let host = start_host_with(HostConfig { max_turn_cpu_ms: 60_000, ..Default::default() });
+    let sql = "CREATE VIRTUAL TABLE search USING fts5(body);
+        WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 5000)
+        INSERT INTO search SELECT replace(hex(randomblob(1000)), 'A', ' ') FROM series";
+    host.run_sql("Counter", "a", sql).await.unwrap();
+    let mut request = create_export_request("a");
+    request.timeout_ms = Some(10);
+    let export = host.runtime.export_database(&request).await;
+    assert_refused(export.map(|export| export.size_bytes), ErrorCode::DeadlineExceeded);
+    assert!(!export_file(&host, "a").await.is_empty());
+}
+
+#[tokio::test]
 async fn an_export_survives_a_move_unless_the_entity_changes_afterwards() {
     for is_deleted in [false, true] {
         let mut host = start_host();

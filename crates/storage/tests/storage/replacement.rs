@@ -87,6 +87,7 @@ fn the_next_commit_or_a_cleanup_erases_the_pages_of_an_interrupted_replacement()
         let has_staged_rows =
             |entity: &TestEntity| entity.replica.image.lock().windows(10).any(|bytes| bytes == b"qzerasedqz");
         assert!(has_staged_rows(&entity));
+        assert!(pindb_storage::may_have_staged_pages(&entity.replica.metadata.lock()));
         entity.restore(true);
         if has_write {
             entity.execute("DELETE FROM items WHERE id = 1").unwrap();
