@@ -81,7 +81,12 @@ impl<T: DeserializeOwned> FromRequest<Arc<Node>> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> ApiResult<Self> {
-        let body = RequestBody::from_request(request, node).await?;
+        Self::parse(RequestBody::from_request(request, node).await?)
+    }
+}
+
+impl<T: DeserializeOwned> JsonBody<T> {
+    pub fn parse(body: RequestBody) -> ApiResult<Self> {
         let parsed = serde_json::from_slice(if body.bytes.is_empty() { b"{}" } else { &body.bytes });
         parsed
             .map(Self)

@@ -16,7 +16,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
-use pindb_runtime::{Operation, SqlStreamRequest, SqlStreamResponse};
+use pindb_runtime::{CallError, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use self::pipeline::Pipeline;
@@ -25,7 +26,7 @@ use self::responses::StepResult;
 use super::entities::execute_operation;
 use super::error::ApiResult;
 use super::extractors::EntityTarget;
-use super::request_body::JsonBody;
+use super::request_body::{JsonBody, RequestBody};
 use crate::Scope;
 use crate::node::Node;
 use crate::request_log::LoggedError;
@@ -52,11 +53,24 @@ async fn convert_error_response(response: Response) -> Response {
     (parts, Json(body)).into_response()
 }
 
+/// A parsed statement takes many times its text, so a large body whose steps would not fit is refused unparsed.
+fn parse_body<T: DeserializeOwned>(node: &Node, body: RequestBody) -> ApiResult<T> {
+    const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+    let charge_steps = || {
+        let statement_count = String::from_utf8_lossy(&body.bytes).matches(r#""stmt""#).count();
+        let byte_count = statement_count * size_of::<SqlStep>();
+        node.memory.try_charge_waiting_request(byte_count).ok_or_else(CallError::out_of_memory)
+    };
+    let _charge = (body.bytes.len() > MAX_UNCHECKED_BYTES).then(charge_steps).transpose()?;
+    Ok(JsonBody::parse(body)?.0)
+}
+
 async fn execute_pipeline(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
-    JsonBody(body): JsonBody<PipelineBody>,
+    body: RequestBody,
 ) -> ApiResult<Response> {
+    let body: PipelineBody = parse_body(&node, body)?;
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
@@ -70,8 +84,9 @@ async fn execute_pipeline(
 async fn execute_cursor(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
-    JsonBody(body): JsonBody<CursorBody>,
+    body: RequestBody,
 ) -> ApiResult<Response> {
+    let body: CursorBody = parse_body(&node, body)?;
     let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
     let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
