@@ -5,8 +5,8 @@
 //! one collector, with no coordination. Safety does not depend on that: what a manifest has stopped needing it
 //! never needs again, so a decision stays right however long the collector pauses before it deletes.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +25,8 @@ use crate::format::segment::decode_directory;
 use crate::restore::reader::PartitionReader;
 
 const CONCURRENT_DELETES: usize = 8;
-/// The number of further reads that confirm the damage of a segment, which is then deleted without its directory.
+const CONCURRENT_MANIFEST_READS: usize = 16;
+/// The number of further reads that confirm the damage of a segment, before every partition's manifest is read.
 const CONFIRMATION_READ_COUNT: usize = 8;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -124,6 +125,14 @@ fn is_superseded(
         || manifest.segments.iter().chain(pruned_segments).any(contains_segment)
 }
 
+/// Whether only a restore point of `manifest`, and not its current checkpoint, may replay a batch of `segment`.
+fn overlaps_history(manifest: &PartitionManifest, log_id: LogId, segment: &SegmentReference) -> bool {
+    manifest.get_ranges_from(get_oldest_start(manifest)).any(|range| {
+        let start = LogPosition { epoch: range.epoch, batch: range.first_batch.max(segment.first_batch) };
+        range.log_id == log_id && range.overlaps(segment) && start < manifest.checkpoint.replay_start
+    })
+}
+
 enum SegmentUse {
     Needed,
     /// The segment has records, and each precedes the start of its partition.
@@ -212,31 +221,61 @@ impl<'a> Collector<'a> {
         Ok(segments)
     }
 
-    /// The leading `pruned_segments` that precede the retention window. Their commits are all in checkpoints, and a
-    /// damaged one is older than any later segment of its log, so it expires with the next one that has records.
+    /// The leading `pruned_segments` that precede the retention window. Their commits are all in checkpoints. A
+    /// damaged one expires once a later one with records has, and no partition's restore points may replay it.
     async fn find_expired_prefix<'s>(
         &mut self,
         log_id: LogId,
         pruned_segments: &'s [SegmentReference],
     ) -> Result<&'s [SegmentReference]> {
-        let (mut expired_count, mut damage) = (0, None);
-        let mut unknown_indexes = Vec::new();
+        let (mut expired_count, mut errors) = (0, BTreeMap::new());
         for (index, segment) in pruned_segments.iter().enumerate() {
             match self.find_segment_use(log_id, segment, get_oldest_start).await? {
                 SegmentUse::Needed => break,
-                SegmentUse::Unknown(error) => {
-                    damage = damage.or(Some(error));
-                    unknown_indexes.push(index);
-                }
-                SegmentUse::Empty if damage.is_some() => {}
-                SegmentUse::Unused | SegmentUse::Empty => (expired_count, damage) = (index + 1, None),
+                SegmentUse::Unknown(error) => drop(errors.insert(index, error)),
+                SegmentUse::Empty if expired_count < index => {}
+                SegmentUse::Unused | SegmentUse::Empty => expired_count = index + 1,
             }
         }
-        self.damage = damage.or(self.damage.take());
-        unknown_indexes.retain(|&index| index < expired_count);
-        // Restore points differ between partitions, so an intact segment can be needed although a later one is not.
-        let intact_index = self.find_intact_segment(log_id, pruned_segments, &unknown_indexes).await?;
-        Ok(&pruned_segments[..intact_index.unwrap_or(expired_count)])
+        self.damage = errors.split_off(&expired_count).into_values().next().or(self.damage.take());
+        let unknown_indexes: Vec<_> = errors.keys().copied().collect();
+        // Restore points differ between partitions, so a segment can be needed although a later one is not.
+        if let Some(index) = self.find_intact_segment(log_id, pruned_segments, &unknown_indexes).await? {
+            return Ok(&pruned_segments[..index]);
+        }
+        if let Some(index) = self.find_history_segment(log_id, pruned_segments, &unknown_indexes).await? {
+            (expired_count, self.damage) = (index, errors.remove(&index));
+        }
+        Ok(&pruned_segments[..expired_count])
+    }
+
+    /// Returns the first of `indexes` whose pruned segment may hold retained history of any partition. It bypasses
+    /// `self.leaves`, since the manifests must be at least as recent as the pruning.
+    async fn find_history_segment(
+        &self,
+        log_id: LogId,
+        segments: &[SegmentReference],
+        indexes: &[usize],
+    ) -> Result<Option<usize>> {
+        if indexes.is_empty() {
+            return Ok(None);
+        }
+        let archive = self.archive;
+        let mut reads = stream::iter(archive.list_root_partitions().await?)
+            .map(|root| archive.read_unchecked_leaves(root))
+            .buffer_unordered(CONCURRENT_MANIFEST_READS);
+        let mut retained_indexes = BTreeSet::new();
+        while let Some(leaves) = reads.try_next().await? {
+            retained_indexes.extend(
+                indexes.iter().copied().find(|&index| {
+                    leaves.iter().any(|leaf| overlaps_history(leaf, log_id, &segments[index]))
+                }),
+            );
+            if retained_indexes.first() == indexes.first() {
+                break;
+            }
+        }
+        Ok(retained_indexes.pop_first())
     }
 
     /// Reads the `segments` at `indexes` again, past every cache. Returns the first of `indexes` if any was intact.

@@ -11,6 +11,16 @@ use crate::model::{Model, create_key};
 
 #[tokio::test(start_paused = true)]
 async fn a_retained_segment_survives_reads_that_look_like_damage() {
+    check_segment_retention(Duration::from_millis(1700), 50).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retained_segment_survives_wrong_bytes_for_several_retention_windows() {
+    check_segment_retention(Duration::from_secs(300), 1).await;
+}
+
+/// Reads of a retained segment return wrong bytes for `interval`, then correct ones for `interval`, `cycle_count` times.
+async fn check_segment_retention(interval: Duration, cycle_count: usize) {
     let store = FaultyStore::new(1);
     let config = ArchiveConfig { merge_segment_count: 0, ..create_eager_config(60) };
     let cluster = TestCluster::new(store.clone(), config, 1);
@@ -35,11 +45,11 @@ async fn a_retained_segment_survives_reads_that_look_like_damage() {
     let mut damaged = intact.to_vec();
     *damaged.iter_mut().nth_back(8).unwrap() ^= 1;
     sleep_seconds(100).await;
-    for _ in 0..50 {
+    for _ in 0..cycle_count {
         for content in [damaged.clone().into(), intact.clone()] {
             store.objects.head(&path).await.expect("the segment was deleted");
             store.objects.put(&path, content.into()).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(1700)).await;
+            tokio::time::sleep(interval).await;
         }
     }
 }
