@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use pindb_executor::Environment;
 use pindb_protocol::BootId;
@@ -41,12 +40,7 @@ impl Allocator {
     }
 
     pub async fn run(&self, log: &DiskLog) -> io::Result<()> {
-        let mut synced_tick = 0;
         loop {
-            let tick = log.tick_count.load(Ordering::Relaxed);
-            if std::mem::replace(&mut synced_tick, tick) != tick {
-                log.watermarks.sync_records().await?;
-            }
             self.recycle_files(log).await?;
             self.measure_free_space(log)?;
             if !self.add_file(log).await? {

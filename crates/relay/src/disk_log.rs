@@ -18,7 +18,7 @@ use crate::flusher::run_flusher;
 use crate::frame::{ENTRY_HEADER_BYTES, FRAME_HEADER_BYTES, decode_entry};
 use crate::replay::replay_files;
 use crate::state::{MIN_FILE_BYTES, State};
-use crate::watermarks::Watermarks;
+use crate::watermarks::{RunProgress, Watermarks, is_rolled_back};
 use crate::{Disk, DiskContents, DiskLimits};
 
 /// The largest payload of one batch: what fits in the smallest file.
@@ -62,16 +62,19 @@ pub struct DiskLog {
     pub(crate) allocator_signal: Notify,
     pub(crate) tick_count: AtomicU64,
     pub(crate) watermarks: Watermarks,
+    pub(crate) progress: Mutex<RunProgress>,
     allocator: Allocator,
     tasks: TaskScope,
 }
 
 impl DiskLog {
-    /// Replays what `disk` holds and durably records `boot_id` on it.
+    /// Replays what `disk` holds and durably records `boot_id` on it. `published_runs` holds results of
+    /// [`Self::get_progress`] from earlier runs. A disk that lacks their frames counts as a copy.
     pub async fn open(
         disk: Arc<dyn Disk>,
         limits: DiskLimits,
         boot_id: BootId,
+        published_runs: Vec<RunProgress>,
         environment: Arc<dyn Environment>,
         tasks: TaskScope,
     ) -> io::Result<(Arc<Self>, DiskContents)> {
@@ -79,9 +82,14 @@ impl DiskLog {
         let open_log = async move {
             let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
-            let (state, mut contents) =
-                replay_files(&*disk, catalog.unwrap_or_default(), watermarks.read_synced_end()?)?;
-            contents.copied_boot_ids = watermarks.detect_copied_boots(&contents.boot_ids).await?;
+            let synced_ends = watermarks.read_synced_ends()?;
+            let (state, mut contents) = replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends)?;
+            let is_rolled_back = contents
+                .boot_ids
+                .last()
+                .is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &published_runs));
+            contents.copied_boot_ids =
+                watermarks.detect_copied_boots(&contents.boot_ids, is_rolled_back).await?;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
             let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
             let log = Arc::new(Self {
@@ -90,10 +98,12 @@ impl DiskLog {
                 allocator_signal: Notify::new(),
                 tick_count: AtomicU64::new(0),
                 watermarks,
+                progress: Mutex::new(RunProgress { boot_id, frame_count: 0 }),
                 allocator: Allocator { disk, environment, limits, catalog_store, boot_ids },
                 tasks,
             });
             log.allocator.record_boot(&log).await?;
+            log.watermarks.reset_synced_ends(boot_id).await?;
             Ok((log, contents))
         };
         let (sender, receiver) = oneshot::channel();
@@ -200,6 +210,11 @@ impl DiskLog {
         state.allocated_bytes + state.growth_bytes
     }
 
+    /// What the disk's records of this run durably show.
+    pub fn get_progress(&self) -> RunProgress {
+        *self.progress.lock()
+    }
+
     pub fn get_usage(&self) -> DiskUsage {
         let state = self.state.lock();
         DiskUsage {
@@ -209,7 +224,7 @@ impl DiskLog {
         }
     }
 
-    /// Measures the free space, syncs the watermarks and finishes an idle file's last frame. Call it a few times a second.
+    /// Measures the free space and finishes an idle file's last frame. Call it a few times a second.
     pub fn handle_tick(&self) {
         self.tick_count.fetch_add(1, Ordering::Relaxed);
         self.flusher_signal.notify_one();

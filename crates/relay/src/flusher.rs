@@ -1,10 +1,10 @@
-//! Writes queued batches, one frame and one fdatasync at a time.
+//! Writes queued batches, one frame at a time.
 
 use std::io;
 use std::sync::atomic::Ordering;
 
 use crate::frame::encode_frame;
-use crate::watermarks::SyncedEnd;
+use crate::watermarks::{RunProgress, SyncedEnd};
 use crate::{DiskLog, DiskLogListener};
 
 const CACHE_PAGE_BYTES: usize = 4096;
@@ -35,15 +35,21 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             continue;
         };
         let entries = encode_frame(frame.position, &frame.batches, &mut buffer);
-        let synced_end =
-            SyncedEnd { salt: frame.position.salt, end_offset: frame.position.offset + buffer.len() };
+        let end_offset = frame.position.offset + buffer.len();
         // A write that ends inside a page which is not cached would first have to read that page.
-        let end_offset = synced_end.end_offset.next_multiple_of(CACHE_PAGE_BYTES);
-        buffer.resize(end_offset - frame.position.offset, 0);
+        buffer.resize(end_offset.next_multiple_of(CACHE_PAGE_BYTES) - frame.position.offset, 0);
         frame.file.handle.write_at(frame.position.offset as u64, &buffer)?;
         frame.file.handle.sync_data().await?;
-        // After the sync, so that the record is a lower bound, and before the acknowledgement.
-        log.watermarks.write_synced_end(synced_end)?;
+        if !frame.batches.is_empty() {
+            // The record follows the frame's sync, or a torn frame would look like damage. It precedes the
+            // acknowledgement, or damage would look like a torn frame.
+            let previous = log.get_progress();
+            let progress = RunProgress { frame_count: previous.frame_count + 1, ..previous };
+            log.watermarks
+                .record_synced_end(SyncedEnd { salt: frame.position.salt, end_offset, progress })
+                .await?;
+            *log.progress.lock() = progress;
+        }
         log.state.lock().finish_frame(frame.file.description.number, entries);
         listener.handle_synced(&frame.batches);
         empty_frame_tick = (!frame.batches.is_empty()).then_some(tick + 2);

@@ -1,7 +1,7 @@
 //! The relay's disk log: the batches of all logs in shared, pre-written, recycled files.
 //!
-//! The flusher writes everything that is queued as one frame and calls fdatasync once. The allocator prepares
-//! and recycles data files, off the write path, and lists them in the catalog.
+//! The flusher writes everything that is queued as one frame, syncs it, and then syncs the record of its end. The
+//! allocator prepares and recycles data files, off the write path, and lists them in the catalog.
 
 mod allocator;
 mod batch_locations;
@@ -23,4 +23,4 @@ pub use local_disk::LocalDisk;
 pub use memory_disk::MemoryDisk;
 pub use replay::DiskContents;
 pub use state::DiskLimits;
-pub use watermarks::ExitRecord;
+pub use watermarks::{ExitRecord, RunProgress};

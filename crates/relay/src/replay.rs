@@ -28,7 +28,7 @@ pub struct DiskContents {
 pub(crate) fn replay_files(
     disk: &dyn Disk,
     catalog: Catalog,
-    synced_end: Option<SyncedEnd>,
+    synced_ends: &[SyncedEnd],
 ) -> io::Result<(State, DiskContents)> {
     let mut state = State::default();
     let mut corruption = None;
@@ -54,9 +54,9 @@ pub(crate) fn replay_files(
             Some(expected) => scanned.end_offset == expected,
             None => {
                 !scanned.has_later_frame
-                    && synced_end.is_none_or(|end| {
-                        end.salt != description.salt || end.end_offset <= scanned.end_offset
-                    })
+                    && synced_ends
+                        .iter()
+                        .all(|end| end.salt != description.salt || end.end_offset <= scanned.end_offset)
             }
         };
         if !is_intact {

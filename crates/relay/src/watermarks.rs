@@ -1,7 +1,7 @@
-//! Three records that reveal the loss of synced frames: the end of the last one, whether the files are a copy, and
-//! whether their last run had ended when they were copied.
+//! Three records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
+//! a copy, and whether their last run had ended when they were copied.
 //!
-//! Each is `checksum: u64, value: u64, value: u64` in a sector of its own, behind the catalog in `catalog-a`, so it
+//! Each is `checksum: u64, value: u64*` in a sector of its own, behind the catalog in `catalog-a`, so it
 //! needs no free space. A record with a wrong checksum, as on the disk of an earlier release, means no information.
 
 use std::fs::File;
@@ -10,20 +10,21 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use pindb_protocol::BootId;
+use serde::{Deserialize, Serialize};
 
 use crate::catalog::{COPY_NAMES, MAX_ENCODED_CATALOG_BYTES};
 use crate::frame::{has_valid_checksum, write_checksum};
 use crate::{DiskFile, SECTOR_BYTES};
 
-const RECORD_BYTES: usize = 24;
+const FIELD_BYTES: usize = 8;
 const ORIGIN_OFFSET: usize = MAX_ENCODED_CATALOG_BYTES;
 /// In another page than the origin, which is rarely written.
-const SYNCED_END_OFFSET: usize = ORIGIN_OFFSET + 4096;
-const EXIT_OFFSET: usize = SYNCED_END_OFFSET + SECTOR_BYTES;
+const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
+/// Written alternately, so that a torn write leaves the record of the last acknowledged frame.
+const SYNCED_END_OFFSETS: [usize; 2] = [EXIT_OFFSET - SECTOR_BYTES, EXIT_OFFSET + SECTOR_BYTES];
 
 /// The record that a run has ended. A copy that has it holds every batch that the run acknowledged.
 pub struct ExitRecord {
@@ -49,12 +50,19 @@ impl ExitRecord {
     }
 }
 
-fn encode_record(offset: usize, values: [u64; 2]) -> [u8; SECTOR_BYTES] {
+fn encode_record<const N: usize>(offset: usize, values: [u64; N]) -> [u8; SECTOR_BYTES] {
     let mut sector = [0; SECTOR_BYTES];
-    let mut body = &mut sector[8..];
+    let mut body = &mut sector[FIELD_BYTES..];
     values.into_iter().for_each(|value| body.put_u64_le(value));
-    write_checksum(0, offset, &mut sector[..RECORD_BYTES]);
+    write_checksum(0, offset, &mut sector[..FIELD_BYTES * (N + 1)]);
     sector
+}
+
+/// The run `boot_id` has synced and recorded at least `frame_count` frames with batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunProgress {
+    pub boot_id: BootId,
+    pub frame_count: u64,
 }
 
 /// The data file with `salt` was synced at least up to `end_offset`.
@@ -62,64 +70,92 @@ fn encode_record(offset: usize, values: [u64; 2]) -> [u8; SECTOR_BYTES] {
 pub(crate) struct SyncedEnd {
     pub salt: u64,
     pub end_offset: usize,
+    pub progress: RunProgress,
+}
+
+/// Whether the records of the run `boot_id` show fewer frames than `published_runs`, which is stored elsewhere.
+pub(crate) fn is_rolled_back(
+    boot_id: BootId,
+    synced_ends: &[SyncedEnd],
+    published_runs: &[RunProgress],
+) -> bool {
+    let get_frame_count = |run: &RunProgress| (run.boot_id == boot_id).then_some(run.frame_count);
+    // An invalid record may have been the later one.
+    let invalid_count = (SYNCED_END_OFFSETS.len() - synced_ends.len()) as u64;
+    let stored_count = synced_ends.iter().filter_map(|end| get_frame_count(&end.progress)).max();
+    stored_count
+        .zip(published_runs.iter().find_map(get_frame_count))
+        .is_some_and(|(stored_count, published_count)| stored_count + invalid_count < published_count)
 }
 
 pub(crate) struct Watermarks {
     file: Arc<dyn DiskFile>,
-    has_unsynced_write: AtomicBool,
 }
 
 impl Watermarks {
     pub fn new(file: Arc<dyn DiskFile>) -> Self {
-        Self { file, has_unsynced_write: AtomicBool::new(false) }
+        Self { file }
     }
 
-    pub fn read_synced_end(&self) -> io::Result<Option<SyncedEnd>> {
-        let record = self.read_record(SYNCED_END_OFFSET)?;
-        Ok(record.map(|[salt, end_offset]| SyncedEnd { salt, end_offset: end_offset as usize }))
+    /// Returns the valid records. Each is a lower bound.
+    pub fn read_synced_ends(&self) -> io::Result<Vec<SyncedEnd>> {
+        let mut ends = Vec::new();
+        for offset in SYNCED_END_OFFSETS {
+            ends.extend(self.read_record(offset)?.map(|[salt, end_offset, boot_id, frame_count]| {
+                let progress = RunProgress { boot_id: BootId(boot_id), frame_count };
+                SyncedEnd { salt, end_offset: end_offset as usize, progress }
+            }));
+        }
+        Ok(ends)
     }
 
-    /// The record survives a crash of the process at once, and a power loss after [`Self::sync_records`].
-    pub fn write_synced_end(&self, end: SyncedEnd) -> io::Result<()> {
-        self.write_record(SYNCED_END_OFFSET, [end.salt, end.end_offset as u64])
+    /// Replaces the records of the previous run. The catalog must already have the end offsets of its files.
+    pub async fn reset_synced_ends(&self, boot_id: BootId) -> io::Result<()> {
+        for offset in SYNCED_END_OFFSETS {
+            self.write_record(offset, [0, 0, boot_id.0, 0])?;
+        }
+        self.file.sync_data().await
+    }
+
+    /// Durably records `end`, whose frame must already be synced.
+    pub async fn record_synced_end(&self, end: SyncedEnd) -> io::Result<()> {
+        let RunProgress { boot_id, frame_count } = end.progress;
+        let offset = SYNCED_END_OFFSETS[frame_count as usize % SYNCED_END_OFFSETS.len()];
+        self.write_record(offset, [end.salt, end.end_offset as u64, boot_id.0, frame_count])?;
+        self.file.sync_data().await
     }
 
     /// Returns `boot_ids` up to the last run that may have outlived a copy of the files, and records it for later runs.
-    /// A copy of a file has a new creation time. A snapshot of a volume has not, so it is not detected.
-    pub async fn detect_copied_boots(&self, boot_ids: &[BootId]) -> io::Result<Vec<BootId>> {
+    /// A copy of a file has a new creation time. A snapshot of a volume has not, so only `is_rolled_back` reveals it.
+    pub async fn detect_copied_boots(
+        &self,
+        boot_ids: &[BootId],
+        is_rolled_back: bool,
+    ) -> io::Result<Vec<BootId>> {
         let origin = self.read_record(ORIGIN_OFFSET)?;
         let mut last_copied_boot_id = origin.map(|[_, boot_id]| BootId(boot_id));
-        if let Some(creation_time_ns) = self.file.get_creation_time_ns()
-            && origin.is_none_or(|[recorded_time_ns, _]| recorded_time_ns != creation_time_ns)
-        {
+        let recorded_time_ns = origin.map(|[time_ns, _]| time_ns);
+        let creation_time_ns = self.file.get_creation_time_ns().or(recorded_time_ns);
+        if is_rolled_back || creation_time_ns != recorded_time_ns {
             let exited_boot_id = self.read_record(EXIT_OFFSET)?.map(|[boot_id, _]| BootId(boot_id));
-            if exited_boot_id != boot_ids.last().copied() {
-                last_copied_boot_id = origin.and(boot_ids.last().copied());
+            if is_rolled_back || origin.is_some() && exited_boot_id != boot_ids.last().copied() {
+                last_copied_boot_id = boot_ids.last().copied();
             }
             let stored_id = last_copied_boot_id.map_or(0, |boot_id| boot_id.0);
-            self.write_record(ORIGIN_OFFSET, [creation_time_ns, stored_id])?;
-            self.sync_records().await?;
+            self.write_record(ORIGIN_OFFSET, [creation_time_ns.unwrap_or(0), stored_id])?;
+            self.file.sync_data().await?;
         }
         let last_index = boot_ids.iter().position(|&boot_id| Some(boot_id) == last_copied_boot_id);
         Ok(last_index.map_or_else(Vec::new, |index| boot_ids[..=index].to_vec()))
     }
 
-    pub async fn sync_records(&self) -> io::Result<()> {
-        if self.has_unsynced_write.swap(false, Ordering::AcqRel) {
-            self.file.sync_data().await?;
-        }
-        Ok(())
+    fn read_record<const N: usize>(&self, offset: usize) -> io::Result<Option<[u64; N]>> {
+        let record = self.file.read_at(offset as u64, FIELD_BYTES * (N + 1))?;
+        let mut values = &record[FIELD_BYTES..];
+        Ok(has_valid_checksum(0, offset, &record).then(|| std::array::from_fn(|_| values.get_u64_le())))
     }
 
-    fn read_record(&self, offset: usize) -> io::Result<Option<[u64; 2]>> {
-        let record = self.file.read_at(offset as u64, RECORD_BYTES)?;
-        let mut values = &record[8..];
-        Ok(has_valid_checksum(0, offset, &record).then(|| [values.get_u64_le(), values.get_u64_le()]))
-    }
-
-    fn write_record(&self, offset: usize, values: [u64; 2]) -> io::Result<()> {
-        self.file.write_at(offset as u64, &encode_record(offset, values))?;
-        self.has_unsynced_write.store(true, Ordering::Release);
-        Ok(())
+    fn write_record<const N: usize>(&self, offset: usize, values: [u64; N]) -> io::Result<()> {
+        self.file.write_at(offset as u64, &encode_record(offset, values))
     }
 }

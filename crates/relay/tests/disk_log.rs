@@ -48,7 +48,9 @@ impl Run {
     async fn start_with_limits(disk: Arc<dyn Disk>, boot_id: u64, limits: DiskLimits) -> Self {
         let (tasks, environment) = (TaskScope::new(), Arc::new(SystemEnvironment::default()));
         let (log, contents) =
-            DiskLog::open(disk, limits, BootId(boot_id), environment, tasks.clone()).await.unwrap();
+            DiskLog::open(disk, limits, BootId(boot_id), Vec::new(), environment, tasks.clone())
+                .await
+                .unwrap();
         let (sender, completions) = mpsc::unbounded_channel();
         log.start_workers(Arc::new(Listener(sender))).unwrap();
         Self { log, contents, completions, tasks }
@@ -300,6 +302,28 @@ async fn damage_up_to_the_last_synced_frame_is_corruption() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_last_acknowledged_frame_is_corruption_after_a_power_loss_at_any_step() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = MemoryDisk::new(64 * MIB);
+        disk.set_sync_delay(Duration::from_millis(2));
+        let mut run = Run::start(disk.clone(), 1).await;
+        let acknowledged_count = random.random_range(1..=3);
+        for index in 1..=acknowledged_count {
+            run.store_batch(create_batch(LOG_ID, index, 10)).await;
+        }
+        run.log.append_batch(create_batch(LOG_ID, acknowledged_count + 1, 10));
+        tokio::time::sleep(Duration::from_millis(random.random_range(0..6))).await;
+        drop(run);
+        disk.lose_power(|| random.random());
+        assert_eq!(Run::start(disk.copy_disk(), 2).await.contents.boot_ids, [BootId(1)], "seed {seed}");
+        let frame_offset = (acknowledged_count - 1) * 512;
+        disk.open_file("data-0000").unwrap().write_at(frame_offset, &[0; 4096]).unwrap();
+        assert_eq!(Run::start(disk, 2).await.contents.boot_ids, [], "seed {seed}");
+    }
+}
+
 #[tokio::test]
 async fn copied_files_are_reported_unless_their_last_run_had_ended() {
     for (exited_boot_id, copied_boot_ids) in [(None, &[1, 2][..]), (Some(1), &[1, 2]), (Some(2), &[])] {
@@ -307,7 +331,7 @@ async fn copied_files_are_reported_unless_their_last_run_had_ended() {
         let disk = LocalDisk::open(original.path()).unwrap();
         let open_log = async |disk: &Arc<LocalDisk>, boot_id| {
             let environment = Arc::new(SystemEnvironment::default());
-            DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), environment, TaskScope::new())
+            DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), Vec::new(), environment, TaskScope::new())
                 .await
                 .unwrap()
                 .1
@@ -330,6 +354,40 @@ async fn copied_files_are_reported_unless_their_last_run_had_ended() {
         for boot_id in [3, 4] {
             assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, expected);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_disk_that_lacks_published_frames_counts_as_a_copy() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    let mut disks = Vec::new();
+    for index in 1..=3 {
+        disks.push((disk.copy_disk(), vec![BootId(1)]));
+        run.store_batch(create_batch(LOG_ID, index, 10)).await;
+    }
+    let published_runs = vec![run.log.get_progress()];
+    for sector_index in 0..128 {
+        let damaged_disk = disk.copy_disk();
+        damaged_disk.open_file("catalog-a").unwrap().write_at(sector_index * 512, &[0xA5; 512]).unwrap();
+        disks.push((damaged_disk, Vec::new()));
+    }
+    run.store_batch(create_batch(LOG_ID, 4, 10)).await;
+    drop(run);
+    disks.push((disk, Vec::new()));
+    for (disk, expected) in disks {
+        let environment = Arc::new(SystemEnvironment::default());
+        let open = DiskLog::open(
+            disk.clone(),
+            LIMITS,
+            BootId(2),
+            published_runs.clone(),
+            environment,
+            TaskScope::new(),
+        );
+        assert_eq!(open.await.unwrap().1.copied_boot_ids, expected);
+        disk.lose_power(|| 0);
+        assert_eq!(Run::start(disk, 3).await.contents.copied_boot_ids, expected);
     }
 }
 

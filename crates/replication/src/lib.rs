@@ -11,6 +11,7 @@ mod messaging;
 mod operator_decisions;
 mod prepared_tail;
 mod probe_messages;
+mod published_progress;
 mod read_lease;
 mod recovery;
 mod relay_config;

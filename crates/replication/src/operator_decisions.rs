@@ -8,6 +8,7 @@ use pindb_protocol::{LogId, NodeId, RecoveryOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::blocked_recoveries::REPORT_DIRECTORY;
+use crate::published_progress::PROGRESS_DIRECTORY;
 
 pub const DECISIONS_PATH: &str = "recovery/decisions.json";
 
@@ -50,9 +51,10 @@ pub async fn accept_loss(archive: &Archive, log_id: LogId) -> Result<(), Archive
     record_decision(archive, |decisions| decisions.accepted_loss_logs.extend([log_id])).await
 }
 
-/// Deletes the decisions and the reports of blocked recoveries from a bucket whose logs are all closed.
+/// Deletes the decisions, the relays' progress and the reports of blocked recoveries from a bucket whose logs are all closed.
 pub async fn delete_recovery_state(archive: &Archive) -> Result<(), ArchiveError> {
     archive.delete_object(DECISIONS_PATH).await?;
+    archive.delete_directory(PROGRESS_DIRECTORY).await?;
     archive.delete_directory(REPORT_DIRECTORY).await
 }
 

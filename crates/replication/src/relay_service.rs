@@ -26,6 +26,7 @@ use crate::floor_probe::ProbeServer;
 use crate::messaging::{register_service, send_to_relays, send_to_writer};
 use crate::prepared_tail::{PreparedTail, SEGMENT_BYTES};
 use crate::probe_messages::{ProbeReply, ProbeRequest};
+use crate::published_progress::{read_published_runs, run_publisher};
 use crate::recovery::run_recovery;
 use crate::wakeup::Wakeup;
 use crate::{RelayConfig, read_operator_decisions, recover_log};
@@ -90,8 +91,21 @@ impl RelayService {
                 instance.node_id
             )));
         }
-        let (disk_log, contents) =
-            DiskLog::open(disk.clone(), limits, instance.boot_id, environment.clone(), tasks.clone()).await?;
+        let published_runs = if disk.list_files()?.is_empty() {
+            Vec::new()
+        } else {
+            read_published_runs(&archive, &instance.node_id).await.map_err(io::Error::other)?
+        };
+        let (disk_log, contents) = DiskLog::open(
+            disk.clone(),
+            limits,
+            instance.boot_id,
+            published_runs,
+            environment.clone(),
+            tasks.clone(),
+        )
+        .await?;
+        tasks.spawn(run_publisher(archive.clone(), instance.node_id.clone(), disk_log.clone()));
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
         let copied_boot_ids = contents.copied_boot_ids;
         let contents = DiskContents { boot_ids: contents.boot_ids, logs };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{CommitLog, LogManifest, RecoveryBlocked};
+use pindb_protocol::{CommitLog, LogManifest, ProtocolVersion, RecoveryBlocked};
 use pindb_relay::Disk;
 use pindb_replication::{
     HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, RelayService, accept_loss,
@@ -156,6 +156,33 @@ async fn a_blocked_recovery_waits_for_the_operator() {
     accept_loss(&archive, log_id).await.unwrap();
     entity.assert_restored(&cluster, &cluster.wait_until_closed(log_id, 10 * SECOND).await).await;
     assert_eq!(list_blocked_recoveries(&context, &archive).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_precedes_the_published_progress_counts_as_the_third_loss() {
+    for restores_snapshot in [false, true] {
+        let (cluster, log, entity) = start_writing().await;
+        let snapshot = cluster.get_node(3).disk.copy_disk();
+        sleep(60 * SECOND).await;
+        [4, 5].into_iter().for_each(|index| cluster.get_node(index).disk.set_sync_delay(ONE_DAY));
+        sleep(SECOND / 2).await;
+        (0..=3).for_each(|index| cluster.get_node(index).crash());
+        let third_disk = if restores_snapshot { snapshot } else { cluster.get_node(3).disk };
+        for (index, disk) in (1..).zip([create_disk(), create_disk(), third_disk]) {
+            cluster.restart_node(index, disk).await.unwrap();
+        }
+        cluster.get_node(3).context.network.accepted_peers().raise_cluster_version(ProtocolVersion::V3);
+        let TestNode { context, archive, .. } = cluster.get_observer();
+        let result = recover_log(&context, &archive, log.log_id()).await;
+        if restores_snapshot {
+            assert!(
+                matches!(result, Err(RecoveryError::Blocked(RecoveryBlocked::PossibleLoss { .. }))),
+                "{result:?}"
+            );
+        } else {
+            entity.assert_restored(&cluster, &result.unwrap()).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
