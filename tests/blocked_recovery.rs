@@ -1,6 +1,11 @@
 //! After the loss of an owner and three of its relays, recovery stops until an operator decides (R7).
 
+use std::sync::Arc;
+
+use pindb_archive::{Archive, connect_object_store};
 use pindb_client::{Method, Statement};
+use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_node::NodeConfig;
 use pindb_test_support::{TestCluster, wait_until};
 use serde_json::Value;
 
@@ -73,4 +78,35 @@ async fn a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host() {
     })
     .await;
     assert!(body["error"]["message"].as_str().unwrap().contains("reaches no other node"), "{body}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_registration_of_a_stopped_node_fails_an_empty_list() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    let config =
+        NodeConfig::load_unvalidated(Some(&cluster.get_data_directory().join("node-1/node.toml")), &[])
+            .unwrap();
+    let store = connect_object_store(&config.object_store).unwrap();
+    let archive =
+        Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
+    let path = "cluster/nodes/node-5";
+    let list_recoveries = async || {
+        pindb_test_support::send_request(cluster.build_request("node-1", Method::GET, "/v1/recoveries")).await
+    };
+    let is_list_empty =
+        async || (list_recoveries().await.1["recoveries"] == serde_json::json!([])).then_some(());
+    cluster.destroy_nodes(&["node-5"]).await;
+    wait_until("no recovery is listed", &is_list_empty).await;
+    let registration = archive.get_object(path).await.unwrap();
+    archive.put_object(path, "damaged").await.unwrap();
+    let status = wait_until("the list names the damaged registration", async || {
+        let (status, body) = list_recoveries().await;
+        body["error"]["message"].as_str()?.contains(path).then_some(status)
+    })
+    .await;
+    assert_eq!(status, 503);
+    archive.put_object(path, registration).await.unwrap();
+    // The logs of a running node are known from its heartbeats.
+    archive.put_object("cluster/nodes/node-2", "damaged").await.unwrap();
+    wait_until("no recovery is listed again", &is_list_empty).await;
 }

@@ -93,3 +93,30 @@ async fn a_log_manifest_that_was_rolled_back_is_neither_extended_nor_closed() {
         cluster.fail_over(host).await.assert_contents(&model).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn relaxed_records_accept_an_earlier_manifest_only_until_its_log_is_pruned() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let partition_path = format!("partitions/{ROOT_PARTITION}").into();
+    let log_path = format!("logs/{}", host.log_id).into();
+    let earlier_manifest = store.read_object(&partition_path).await;
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    let unpruned_log = store.read_object(&log_path).await;
+    sleep_seconds(30).await;
+    let log = host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap();
+    assert_eq!(log.get_pruned_index(), log.archived_index);
+    drop(host);
+    store.objects.put(&partition_path, earlier_manifest.into()).await.unwrap();
+    let read_manifest = async || {
+        let archive = cluster.create_archive();
+        archive.relax_records();
+        archive.read_checked_partition_manifest(ROOT_PARTITION).await
+    };
+    let error = read_manifest().await.unwrap_err();
+    assert!(error.to_string().contains("the manifest is an earlier version"), "{error}");
+    store.objects.put(&log_path, unpruned_log.into()).await.unwrap();
+    assert_eq!(read_manifest().await.unwrap().unwrap().checkpoint_count, 0);
+}
