@@ -84,7 +84,7 @@ async fn a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host() {
 async fn a_damaged_registration_of_a_stopped_node_fails_an_empty_list() {
     let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
     let config =
-        NodeConfig::load_unvalidated(Some(&cluster.get_data_directory().join("node-1/node.toml")), &[])
+        NodeConfig::load_unvalidated(Some(&cluster.get_data_directory().join("config/node-1.toml")), &[])
             .unwrap();
     let store = connect_object_store(&config.object_store).unwrap();
     let archive =

@@ -270,3 +270,19 @@ async fn reject_copy_of_running_cluster(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identity_of_version_0_4_0_keeps_every_field() {
+        let stored = serde_json::json!({
+            "format_version": 3, "cluster_id": "d38b44dc21629f85", "secret_fingerprint": "4794f5d3",
+            "retired_fingerprints": ["640190e5"], "protocol_version": 3, "copy_state": "backup", "copy_nonce": 7,
+            "location": "pindb/", "origin_time_seconds": 1_799_481_381,
+        });
+        let identity: BucketIdentity = serde_json::from_value(stored.clone()).unwrap();
+        assert_eq!(serde_json::to_value(identity).unwrap(), stored);
+    }
+}

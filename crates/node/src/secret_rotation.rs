@@ -184,3 +184,18 @@ async fn record_rotation(
     tracing::info!("the bucket uses the new cluster secret");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_file_of_version_0_4_0_is_read() {
+        let fingerprint = "4794f5d3640190e5c5956b53464b0ab9a30054f4bc116e0e5ace8085feb9bc84";
+        let content =
+            format!(r#"{{"format_version":1,"fingerprint":"{fingerprint}","checksum":3319374420}}"#);
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("secret-fingerprint.json"), content).unwrap();
+        assert_eq!(read_record::<UsedSecret>(directory.path()).unwrap().unwrap().fingerprint, fingerprint);
+    }
+}

@@ -10,7 +10,7 @@ use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::{BatchIndex, BootId, LogId};
 use pindb_relay::{
     Disk, DiskContents, DiskLimits, DiskLog, DiskLogListener, LocalDisk, MAX_PAYLOAD_BYTES, MemoryDisk,
-    StoredBatch,
+    RunProgress, StoredBatch,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -423,4 +423,37 @@ async fn files_beyond_a_lowered_limit_are_removed_once_trimmed() {
     run.wait_until_idle().await;
     assert!(disk.get_used_bytes() <= LIMITS.max_disk_bytes);
     run.store_batch(create_batch(LOG_ID, 21, 900_000)).await;
+}
+
+/// The files of a relay, without their trailing zeros. Run 1 stored batch 1, and its files were copied. On that copy,
+/// run 2 stored the batches 2 and 3 in `data-0001`, and exited. A fixture is never changed.
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-0.4.0");
+
+#[tokio::test]
+async fn the_records_of_version_0_4_0_are_read() {
+    for (published_count, damages_last_frame, intact_count, copied_count) in
+        [(2, false, 2, 1), (3, false, 2, 2), (2, true, 0, 0)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        for entry in std::fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(Result::unwrap) {
+            let mut content = std::fs::read(entry.path()).unwrap();
+            if damages_last_frame && entry.file_name() == "data-0001" {
+                content.truncate(512);
+            }
+            content.resize(MIB as usize, 0);
+            std::fs::write(directory.path().join(entry.file_name()), content).unwrap();
+        }
+        let (disk, environment) =
+            (LocalDisk::open(directory.path()).unwrap(), Arc::new(SystemEnvironment::default()));
+        let published_runs = vec![RunProgress { boot_id: BootId(2), frame_count: published_count }];
+        let (log, contents) =
+            DiskLog::open(disk, LIMITS, BootId(3), published_runs, environment, TaskScope::new())
+                .await
+                .unwrap();
+        assert_eq!(contents.boot_ids, [BootId(1), BootId(2)][..intact_count]);
+        assert_eq!(contents.copied_boot_ids, [BootId(1), BootId(2)][..copied_count]);
+        let last_index = if damages_last_frame { 2 } else { 3 };
+        let expected: Vec<_> = (1..=last_index).map(|index| create_batch(LOG_ID, index, 40)).collect();
+        assert_eq!(log.read_batches(LOG_ID, BatchIndex(1)..=BatchIndex(3), usize::MAX).unwrap(), expected);
+    }
 }

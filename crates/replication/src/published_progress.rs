@@ -68,3 +68,29 @@ async fn publish_progress(archive: &Archive, path: &str, progress: RunProgress) 
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pindb_executor::{SystemEnvironment, TaskScope};
+    use pindb_protocol::BootId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_publication_keeps_the_runs_that_version_0_4_0_stored() {
+        let store = Arc::new(object_store::memory::InMemory::new());
+        let archive =
+            Archive::new(store, Default::default(), Arc::new(SystemEnvironment::default()), TaskScope::new());
+        let (node_id, path) = (NodeId::from("node-3"), "recovery/relays/node-3");
+        let content = r#"{"format_version":1,"version":1,"nonces":[11371209795158923563],"checksum":2849502658,
+            "body":[{"boot_id":4317611685881211946,"frame_count":2}]}"#;
+        archive.put_object(path, content).await.unwrap();
+        let runs = [(1, 5), (4_317_611_685_881_211_946, 2)]
+            .map(|(boot_id, frame_count)| RunProgress { boot_id: BootId(boot_id), frame_count });
+        publish_progress(&archive, path, RunProgress { frame_count: 4, ..runs[0] }).await.unwrap();
+        publish_progress(&archive, path, runs[0]).await.unwrap();
+        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), runs);
+        archive.put_object(path, "damaged").await.unwrap();
+        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), []);
+    }
+}

@@ -131,4 +131,13 @@ mod tests {
         history.accept_edits();
         assert_eq!(history.get_edits("Flight").replaced_hashes, [1].into());
     }
+
+    #[test]
+    fn a_history_of_version_0_4_0_keeps_every_field() {
+        let stored = serde_json::json!({
+            "Flight": {"hashes": [3], "replaced_hashes": [1], "discarded_hashes": [2], "has_unconfirmed_edit": true},
+        });
+        let history: MigrationHistory = serde_json::from_value(stored.clone()).unwrap();
+        assert_eq!(serde_json::to_value(history).unwrap(), stored);
+    }
 }

@@ -68,6 +68,29 @@ async fn every_commit_of_every_fixture_is_restored() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_version_record_and_an_upgrade_time_of_version_0_4_0_are_read() {
+    let store = load_bucket(&get_fixtures_directory().join("format-1-with-epoch-records/bucket")).await;
+    let archive = TestCluster::new(store, Default::default(), 1).create_archive();
+    for (path, checksum, body) in [
+        ("versions/tokens", 2917221635_u32, r#"{"version":2}"#),
+        ("upgrade-time", 1343848608, r#"{"time_ms":4000000000000}"#),
+        ("identity", 3123006070, r#"{"protocol_version":3}"#),
+    ] {
+        let content =
+            format!(r#"{{"format_version":1,"version":1,"nonces":[1],"checksum":{checksum},"body":{body}}}"#);
+        archive.put_object(path, content).await.unwrap();
+    }
+    let error = archive.read_checked_manifest::<()>("tokens").await.unwrap_err();
+    assert!(error.to_string().contains("the manifest does not exist"), "{error}");
+    let key = create_key(1);
+    let restore_at =
+        |time_ms| archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::TimeMs(time_ms));
+    let error = restore_at(3_999_999_999_999).await.err().unwrap();
+    assert!(error.to_string().contains("0.2.0"), "{error}");
+    restore_at(4_000_000_000_000).await.unwrap();
+}
+
 /// The bucket has fragments, deletions, merged and pruned segments, compactions, a closed log and a split.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a new fixture"]

@@ -212,4 +212,13 @@ mod tests {
         stored["format_version"] = json!(3);
         assert!(from_value::<Registration>(stored).unwrap_err().to_string().contains("format version 3"));
     }
+
+    #[test]
+    fn a_registration_of_version_0_4_0_keeps_every_field() {
+        let stored = json!({
+            "format_version": 2, "incarnation": 1, "boot_id": 7, "site": "b", "peer_address": "127.0.0.1:24793",
+            "log_ids": [], "partitions": [], "hot_keys": [], "is_drained": false, "is_removed": false,
+        });
+        assert_eq!(to_value(from_value::<Registration>(stored.clone()).unwrap()).unwrap(), stored);
+    }
 }

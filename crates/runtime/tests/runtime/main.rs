@@ -17,4 +17,5 @@ mod random_faults;
 mod sql_batches;
 mod sql_differential;
 mod sql_streams;
+mod stored_results;
 mod web_sockets;
