@@ -49,6 +49,7 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
                 .record_synced_end(SyncedEnd { salt: frame.position.salt, end_offset, progress })
                 .await?;
             *log.progress.lock() = progress;
+            sync_counter.increment(1);
         }
         log.state.lock().finish_frame(frame.file.description.number, entries);
         listener.handle_synced(&frame.batches);

@@ -5,7 +5,7 @@ the third are overwritten in place with their contents from before the write, as
 the third returns with its current disk.
 Expected: the entity has both rows, or is unavailable.
 Got: 200 with only the first row.
-Cause: a relay detects a copy only by the creation time of `catalog-a`, which a snapshot preserves.
+Cause: the snapshot is newer than the progress that the relay publishes once a minute, so nothing shows the rollback.
 """
 
 import shutil
