@@ -47,7 +47,13 @@ impl Archive {
         // until their next commit is found.
         unchecked
             .retain(|key, sequence| leaf.partition.contains(key) && sequences.get(key) < Some(&*sequence));
-        let inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
+        let mut inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
+        // An earlier listing showed the hole, so the feed would skip a segment that has been put back since.
+        inputs.retain(|(range, segment)| {
+            let create_position = |batch| LogPosition { epoch: range.epoch, batch };
+            create_position(segment.last_batch) < hole.start
+                || create_position(segment.first_batch) >= hole.end
+        });
         let mut segments = stream::iter(inputs)
             .map(|(range, segment)| async move {
                 let start = LogPosition { epoch: range.epoch, batch: segment.first_batch };

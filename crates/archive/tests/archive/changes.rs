@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use pindb_archive::{
     ArchiveConfig, ArchiveError, ChangeCursor, ChangeFeed, ChangeFeedError, PartitionDirectory,
@@ -232,6 +233,33 @@ async fn loss_of_the_oldest_pruned_segments_causes_an_error_and_no_gap() {
             let error = consumer.read_to_end(100).await.unwrap_err();
             assert!(error.to_string().contains("the segment with sequence 1 is missing"), "{error}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_of_a_segment_during_a_page_causes_no_gap() {
+    let store = FaultyStore::new(0);
+    let cluster = TestCluster::new(store.clone(), create_unmerged_config(10_000), 0);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(0));
+    for _ in 0..3 {
+        host.append_commit(&mut model, &create_key(0), 3);
+        host.archive_tail().await;
+        sleep_seconds(20).await;
+    }
+    let path = store.list_objects("segments").await.remove(0).location;
+    let content = store.read_object(&path).await;
+    store.state.lock().max_latency_ms = 20;
+    for repair_delay_ms in (0..300).step_by(5) {
+        store.objects.delete(&path).await.unwrap();
+        let mut consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+        let (result, ()) = tokio::join!(consumer.read_to_end(100), async {
+            tokio::time::sleep(Duration::from_millis(repair_delay_ms)).await;
+            store.objects.put(&path, content.clone().into()).await.unwrap();
+        });
+        if result.is_err() {
+            consumer.read_to_end(100).await.unwrap();
+        }
+        assert!(consumer.histories == collect_histories(&model), "repair_delay_ms={repair_delay_ms}");
     }
 }
 
