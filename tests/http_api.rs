@@ -236,6 +236,25 @@ async fn a_keyed_call_that_an_owner_without_a_quorum_refuses_is_unknown() {
 }
 
 #[tokio::test]
+async fn a_keyed_replacement_without_an_owner_is_unknown() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    for node in cluster.file.nodes.iter().filter(|node| node.id != "node-2") {
+        cluster.stop_process(&node.id, pindb_test_support::Signal::KILL).await;
+    }
+    for (method, suffix) in [(Method::PUT, "database"), (Method::POST, "restore"), (Method::POST, "fork")] {
+        for (scope, expected_outcome) in [("key", "unknown"), ("request", "not_applied")] {
+            let path = format!("/v1/entities/Notebook/site:site-1:a/{suffix}");
+            let request = (cluster.build_request("node-2", method.clone(), &path))
+                .header("idempotency-key", "key")
+                .header("pindb-outcome", scope)
+                .header("pindb-timeout-ms", "50");
+            let (status, body) = send_request(request).await;
+            assert!(status >= 503 && body["error"]["outcome"] == expected_outcome, "{suffix}: {body}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_isolated_node_without_partitions_is_not_ready_and_closes_its_connections() {
     let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
     let (status, body) =

@@ -115,10 +115,8 @@ async fn import_database(
         fingerprint: compute_fingerprint(&target, description.into())?,
         ..ImportOptions::default()
     };
-    Ok(encode_response(
-        "result",
-        get_runtime(&node, &target)?.import_database(&target.key, chunks, options).await?,
-    ))
+    let result = get_runtime(&node, &target)?.import_database(&target.key, chunks, options).await;
+    Ok(encode_response("result", result.map_err(|error| target.include_earlier_requests(error))?))
 }
 
 #[derive(Deserialize)]
@@ -189,11 +187,11 @@ async fn replace_database(
     options: ImportOptions,
 ) -> ApiResult<Response> {
     let runtime = get_runtime(node, target)?;
-    let response = match source {
-        Ok(restored) => runtime.restore_database(&target.key, restored, options).await?,
-        Err(error) => runtime.fail_replacement(&target.key, error.error, options).await?,
+    let result = match source {
+        Ok(restored) => runtime.restore_database(&target.key, restored, options).await,
+        Err(error) => runtime.fail_replacement(&target.key, error.error, options).await,
     };
-    Ok(encode_response("result", response))
+    Ok(encode_response("result", result.map_err(|error| target.include_earlier_requests(error))?))
 }
 
 /// Has the owner of `key` archive its commits, across moves. Returns the entity's partition.

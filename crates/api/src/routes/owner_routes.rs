@@ -30,10 +30,23 @@ fn create_moving_error(target: &EntityTarget) -> ApiError {
     ApiError::new(ErrorCode::NoOwner, format!("{} is moving to another host", target.key))
 }
 
-/// Repeats a request that has not reached the entity, until its timeout passes.
 pub(super) async fn forward_to_owner(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let is_replacement = !has_deadline(&request);
+    route_request(node, &target, request, next).await.map_err(|ApiError { error, owner }| ApiError {
+        error: if is_replacement { target.include_earlier_requests(error) } else { error },
+        owner,
+    })
+}
+
+/// Repeats a request that has not reached the entity, until its timeout passes.
+async fn route_request(
+    node: Arc<Node>,
+    target: &EntityTarget,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
@@ -42,7 +55,7 @@ pub(super) async fn forward_to_owner(
     let own_boot_id = HeaderValue::from(node.context.instance.boot_id.0);
     let is_proxied = expected_boot_id.is_some();
     if expected_boot_id.is_some_and(|expected| expected != own_boot_id) {
-        return Err(create_moving_error(&target));
+        return Err(create_moving_error(target));
     }
     let body = ReplayableBody::new(body, node.http_config.max_body_mib << 20, node.memory.clone());
     let (arrival_time, mut deadline) = (Instant::now(), node.router.compute_deadline(target.timeout_ms));
@@ -52,11 +65,10 @@ pub(super) async fn forward_to_owner(
             return Err(attach_owner(&node, &target.key, create_not_owner_error(&target.key)));
         }
         if route != Route::Unknown {
-            let attempt_body = body.begin_attempt().ok_or_else(|| create_moving_error(&target))?;
+            let attempt_body = body.begin_attempt().ok_or_else(|| create_moving_error(target))?;
             let request = Request::from_parts(parts.clone(), attempt_body);
             let (start_time, is_limited) = (Instant::now(), has_deadline(&request));
-            if let Some(mut response) = send_request(&node, &target, &route, request, &next, deadline).await?
-            {
+            if let Some(mut response) = send_request(&node, target, &route, request, &next, deadline).await? {
                 if !is_proxied {
                     response.headers_mut().remove(APPLICATION_RESPONSE_HEADER);
                 }
