@@ -221,6 +221,7 @@ paths:
       security: [{ token: [sql] }]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OutcomeScope"
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
         - { name: checkpointed, in: query, schema: { type: boolean }, description: "States that a file in WAL mode has all its commits. Otherwise it is refused." }
         - { name: alarm_time_ms, in: query, schema: { type: integer, minimum: 1 }, description: "Sets the alarm. By default the entity keeps its own." }
@@ -244,6 +245,7 @@ paths:
       security: [{ token: [sql] }]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OutcomeScope"
       requestBody:
         required: true
         content:
@@ -267,6 +269,7 @@ paths:
       security: [{ token: [sql] }]
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OutcomeScope"
       requestBody:
         required: true
         content:
@@ -558,6 +561,8 @@ paths:
       operationId: deleteSecret
       summary: Delete a secret
       security: [{ token: [deploy] }]
+      parameters:
+        - { name: force, in: query, schema: { type: boolean }, description: "Delete a secret without which the current code does not load." }
       responses:
         "200": { $ref: "#/components/responses/SharedChange" }
         default: { $ref: "#/components/responses/Error" }

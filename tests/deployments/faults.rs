@@ -176,6 +176,19 @@ async fn no_secret_change_keeps_hosts_from_starting() {
 }
 
 #[tokio::test]
+async fn force_deletes_a_secret_that_the_application_needs() {
+    let cluster = start_cluster().await;
+    let mut command = cluster.create_command(&["secret", "put", "URL"]);
+    run_command(&mut command, "https://payments.invalid/").await.expect_success();
+    let source = create_source(2, "") + "import { env } from 'cloudflare:workers'; new URL(env.URL);";
+    deploy_source(&cluster, &source).await.expect_success();
+    for (path, expected_status) in [("/v1/secrets/URL", 422), ("/v1/secrets/URL?force=true", 200)] {
+        let (status, body) = send_request(cluster.build_request("node-1", Method::DELETE, path)).await;
+        assert_eq!(status, expected_status, "{body}");
+    }
+}
+
+#[tokio::test]
 async fn a_host_that_cannot_load_a_deployment_stops_running_the_previous_one() {
     let mut cluster = start_cluster().await;
     cluster.stop_process("node-1", Signal::KILL).await;

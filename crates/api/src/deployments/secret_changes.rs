@@ -31,10 +31,11 @@ impl Deployments {
         .await
     }
 
-    pub async fn delete_secret(&self, name: &str) -> Result<(), CallError> {
+    /// With `force`, the current deployment need not load without the secret.
+    pub async fn delete_secret(&self, name: &str, force: bool) -> Result<(), CallError> {
         let create_error =
             || CallError::not_applied(ErrorCode::NotFound, format!("no secret is named {name:?}"));
-        self.change_secrets(false, |secrets| secrets.remove(name).map(drop).ok_or_else(create_error)).await
+        self.change_secrets(force, |secrets| secrets.remove(name).map(drop).ok_or_else(create_error)).await
     }
 
     async fn change_secrets(

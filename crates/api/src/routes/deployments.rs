@@ -104,9 +104,10 @@ async fn delete_secret(
     State(node): State<Arc<Node>>,
     _: Deployer,
     PathParameters(name): PathParameters<String>,
+    QueryParameters(query): QueryParameters<DeploymentQuery>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        node.deployments.delete_secret(&name).await.map(|()| json!({}))
+        node.deployments.delete_secret(&name, query.force).await.map(|()| json!({}))
     })
     .await
 }
