@@ -62,7 +62,7 @@ interface Connection {
   isAccepted: boolean;
   /** Set from the acceptance until `socketId` is known. */
   acceptingHandler?: Handler;
-  /** The call id of the last handshake that began before the acceptance. */
+  /** The call id of the last handshake that began before the acceptance, unless that was rolled back. */
   lastHandshakeCallId?: number;
   hasSentClose: boolean;
   hasReceivedClose: boolean;
@@ -296,7 +296,7 @@ export class WebSocketRegistry {
     }
     connection.isAccepted = true;
     connection.acceptingHandler = getContext().handler;
-    connection.lastHandshakeCallId = this.#lastHandshakeCallId;
+    setField(connection, "lastHandshakeCallId", this.#lastHandshakeCallId);
     connection.tags = [...new Set(tags)];
     this.unboundSockets.add(socket);
   }
