@@ -38,8 +38,6 @@ const PAGE_IN_READS_PER_IDLE_CORE: f64 = 32.0;
 const PREFAULTED_BYTES_PER_ENTITY: u64 = 64 << 10;
 /// First calls take a few seconds to fill this much.
 const MAX_PREFAULTED_BYTES: u64 = 384 << 20;
-/// After this time, a deleted entity serves its requests without its earlier idempotency keys.
-const DELETED_KEYS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Host-wide bounds on activation that no request waits for.
 pub(crate) struct BackgroundActivation {
@@ -160,12 +158,8 @@ async fn run_queued_restore(slot: Arc<Slot>) {
 }
 
 async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
-    let restore = async {
-        let _permit = slot.partition.restore_permits.acquire().await;
-        slot.partition.owned.source.restore_entity_at(&slot.key, sequence).await
-    };
-    let result = tokio::time::timeout(DELETED_KEYS_TIMEOUT, restore).await;
-    let result = result.unwrap_or_else(|elapsed| Err(RestoreError::Unavailable(elapsed.to_string())));
+    let _permit = slot.partition.restore_permits.acquire().await;
+    let result = slot.partition.owned.source.restore_entity_at(&slot.key, sequence).await;
     slot.enqueue(Job::Restored(Box::new(Restore::BeforeDeletion(result))));
 }
 
@@ -273,6 +267,14 @@ impl EntityState {
         }
     }
 
+    /// A commit would make the loss of the deleted entity's keys permanent. The next job reads them again.
+    fn refuse_jobs_without_keys(&mut self, error: &CallError) {
+        self.get_stored().lacks_deleted_keys = true;
+        for job in std::mem::take(&mut self.deferred_jobs) {
+            if job.needs_database() { job.refuse(error) } else { self.deferred_jobs.push_back(job) }
+        }
+    }
+
     fn end_restore(&mut self) {
         self.is_restoring = false;
         for responder in self.deferred_jobs.iter().filter_map(Job::get_responder) {
@@ -283,8 +285,12 @@ impl EntityState {
     pub fn finish_restore(&mut self, slot: &Slot, restore: Restore) {
         match restore {
             Restore::BeforeDeletion(result) if self.is_restoring => {
+                let has_expired = matches!(result, Err(RestoreError::Invalid(_)));
                 if let Err(error) = self.install_deleted_keys(slot.get_host(), result) {
                     tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys of a deleted entity");
+                    if error.code == ErrorCode::Unavailable && !has_expired {
+                        self.refuse_jobs_without_keys(&error);
+                    }
                 }
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),

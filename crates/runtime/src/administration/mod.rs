@@ -86,6 +86,7 @@ impl EntityState {
             deleted.unstored_results = previous.unstored_results;
             if exists && let Err(error) = deleted.keep_deleted_keys(slot.get_host(), &previous.database) {
                 tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
+                deleted.lacks_deleted_keys = true;
             }
         }
         self.stored = Some(deleted);

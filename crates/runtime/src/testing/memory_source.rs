@@ -127,6 +127,9 @@ impl PartitionSource for MemorySource {
         sequence: Sequence,
     ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let state = self.0.lock();
+        if let Some(error) = state.error.clone() {
+            return ready(Err(error)).boxed();
+        }
         let entity = state.deleted_entities.get(key).filter(|entity| entity.metadata.sequence == sequence);
         ready(entity.cloned().map_or_else(|| state.restore(key), Ok)).boxed()
     }

@@ -3,6 +3,7 @@
 mod administration;
 mod alarms;
 mod asynchronous_calls;
+mod deleted_keys;
 mod fixtures;
 mod handover;
 mod idempotency;
