@@ -123,6 +123,43 @@ async fn deploy_and_move_wait_for_handlers_whose_events_are_answered() {
 }
 
 #[tokio::test]
+async fn deploy_does_not_wait_for_a_loop_that_the_constructor_starts() {
+    let members = "constructor(ctx, env) { super(ctx, env); ctx.waitUntil(this.runLoop()); }
+        async runLoop() { for (;;) await scheduler.wait(100); }";
+    let (host, application) = (start_durable_object(members), load_class(members, &Default::default()));
+    call_method(&host, "a", "readLog").await.unwrap();
+    host.runtime.set_application(application);
+    let timeout_ms = pindb_runtime::HostConfig::default().deploy_drain_timeout_ms - 1000;
+    let call = call_method(&host, "a", "readLog");
+    tokio::time::timeout(std::time::Duration::from_millis(timeout_ms), call).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn socket_of_a_rolled_back_handshake_is_not_listed_during_another_handshake() {
+    let host = start_class(
+        "started = Promise.withResolvers(); handshake = Promise.withResolvers();
+         async fetch(request) {
+           const isRefused = request.url.endsWith('/refused');
+           if (!isRefused) { this.started.resolve(); await this.handshake.promise; }
+           const [client, server] = Object.values(new WebSocketPair());
+           this.ctx.acceptWebSocket(server);
+           server.serializeAttachment('member');
+           if (isRefused) throw new Error('refused');
+           return new Response(null, { status: 101, webSocket: client });
+         }
+         waitForHandshake() { return this.started.promise; }
+         finishHandshake() { this.handshake.resolve(); return this.ctx.getWebSockets().length; }",
+    );
+    let key = EntityKey::new("Test", "a").unwrap();
+    let (socket, ()) = tokio::join!(host.runtime.open_web_socket(&key, "/".into(), Vec::new()), async {
+        call_method(&host, "a", "waitForHandshake").await.unwrap();
+        assert!(host.runtime.open_web_socket(&key, "/refused".into(), Vec::new()).await.is_err());
+        assert_eq!(call_method(&host, "a", "finishHandshake").await.unwrap(), 0);
+    });
+    assert!(socket.is_ok());
+}
+
+#[tokio::test]
 async fn socket_that_another_call_accepts_is_listed_until_its_handshake_ends() {
     for (result, final_count) in [("{ status: 101, webSocket: client }", 1), ("{ status: 403 }", 0)] {
         let host = start_class(&format!(
