@@ -1,9 +1,10 @@
 //! `pindb archive`, on the bucket of a cluster whose nodes are destroyed.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use pindb_client::Method;
-use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
+use pindb_test_support::{CommandOutput, Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
 
 async fn execute_sql(cluster: &TestCluster, name: &str, sql: &str) -> u64 {
@@ -73,21 +74,65 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
     assert_eq!(notes, ["large", "new"]);
 }
 
-#[tokio::test]
-async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
-    let cluster =
-        TestCluster::start(&["--nodes", "8", "--sites", "4", "--set", "object_store.prefix=source"]).await;
-    let [config_path, export_path] =
-        ["source.toml", "export"].map(|name| cluster.get_data_directory().join(name).display().to_string());
+/// Starts a cluster under the prefix `source`. Also returns the path of its configuration file.
+async fn start_source_cluster(arguments: &[&str]) -> (TestCluster, String) {
+    let cluster = TestCluster::start(&[arguments, &["--set", "object_store.prefix=source"]].concat()).await;
+    let config_path = cluster.get_data_directory().join("source.toml").display().to_string();
     let node_config =
         std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
     let mut config: toml::Table = node_config.parse().unwrap();
     config["object_store"].as_table_mut().unwrap().insert("prefix".into(), "source".into());
     std::fs::write(&config_path, config.to_string()).unwrap();
-    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
-    let output =
-        cluster.run_command(&["archive", "export-all", &export_path, "--config", &config_path]).await;
+    (cluster, config_path)
+}
+
+async fn export_all(cluster: &TestCluster, config_path: &str) -> CommandOutput {
+    let export_path = cluster.get_data_directory().join("export").display().to_string();
+    cluster.run_command(&["archive", "export-all", &export_path, "--config", config_path]).await
+}
+
+#[tokio::test]
+async fn an_export_asks_the_hosts_after_the_first_sites_were_removed_or_stopped() {
+    let (cluster, config_path) = start_source_cluster(&["--nodes", "10", "--sites", "10"]).await;
+    let mut nodes = Vec::from_iter(&cluster.file.nodes);
+    nodes.sort_by_key(|node| &node.site);
+    for node in &nodes[..5] {
+        cluster.stop_process(&node.id, Signal::TERM).await;
+    }
+    let send_until_accepted = async |method: Method, path: &str, body: Value| {
+        wait_until(path, async || {
+            let request = cluster.build_request(&nodes[5].id, method.clone(), path).json(&body);
+            request.send().await.ok()?.status().is_success().then_some(())
+        })
+        .await
+    };
+    send_until_accepted(Method::DELETE, &format!("/v1/nodes/{}", nodes[0].id), json!({})).await;
+    let body = json!({ "statements": [{ "sql": "CREATE TABLE IF NOT EXISTS notes (note)" }] });
+    send_until_accepted(Method::POST, "/v1/entities/Flight/a/sql", body).await;
+    let output = export_all(&cluster, &config_path).await;
+    assert!(!output.stderr.contains("not every host answered"), "{}", output.stderr);
     assert!(output.expect_success().contains("Exported 1 entities"));
+}
+
+#[tokio::test]
+async fn an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval() {
+    let (cluster, config_path) = start_source_cluster(&["--nodes", "4", "--sites", "4"]).await;
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config.retain(|section, _| section == "object_store");
+    std::fs::write(&config_path, config.to_string()).unwrap();
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    let start_time = Instant::now();
+    let output = export_all(&cluster, &config_path).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(15));
+    assert!(output.stderr.contains("not every host answered"), "{}", output.stderr);
+    output.expect_success();
+}
+
+#[tokio::test]
+async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
+    let (cluster, config_path) = start_source_cluster(&["--nodes", "8", "--sites", "4"]).await;
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    assert!(export_all(&cluster, &config_path).await.expect_success().contains("Exported 1 entities"));
     let site = &cluster.get_node("node-8").site;
     for node in cluster.file.nodes.iter().filter(|node| node.site == *site) {
         cluster.send_signal(&node.id, Signal::STOP);

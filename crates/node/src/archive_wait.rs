@@ -3,63 +3,80 @@
 //! In the bucket, a log whose uploads fail looks like an idle one, so only its host can tell the two apart. The
 //! partition manifests say which logs matter, since a node that is starting or isolated knows only some of them.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pindb_api::{ArchiveLag, query_archive_lag};
-use pindb_archive::Archive;
-use pindb_cluster::{read_coordinator_addresses, read_registered_boot_id};
+use pindb_archive::{Archive, ArchiveError};
+use pindb_cluster::{read_boot_version, read_coordinator_addresses, read_registered_boot_id};
 use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::Ownership;
-use pindb_protocol::{LogId, NodeId};
+use pindb_protocol::{BootId, LogId, NodeId, NodeInstance};
 use pindb_transport::{Network, TcpNetwork};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
-use crate::bucket_probe::start_probe_network;
+use crate::bucket_probe::{PROBE_NODE_ID, start_probe_network};
 use crate::identity::read_identity;
 
+/// Each query reaches every host, so only the first coordinators that accept a connection are polled.
 const MAX_COORDINATOR_COUNT: usize = 5;
 const CONCURRENT_READS: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for an upload, beyond `log.segment_interval_ms`.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time for the first reply of any coordinator, beyond `log.segment_interval_ms`.
+const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Waits until the present commits are archived, and fails if a running host takes too long. Returns false if that is
 /// unknown for some logs, as when the cluster was killed. It writes nothing to the bucket.
 pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
-    let (start_time, tasks) = (Instant::now(), TaskScope::new());
+    let start_time = Instant::now();
     if read_identity(archive).await.ok().flatten().is_some_and(|identity| identity.copy_state.is_some()) {
         return Ok(true);
     }
-    // A damaged or incomplete bucket, or a configuration without the cluster secret, must not prevent an export.
-    let (log_ids, has_all_logs) = list_owned_logs(archive).await;
+    let (log_ids, has_all_logs) = list_owned_logs(archive).await.context("cannot list the hosts' logs")?;
     let mut logs =
         PendingLogs { archive, start_time, ages: log_ids.into_iter().map(|id| (id, None)).collect() };
-    if let Ok(Some((network, node_ids))) = connect_to_coordinators(archive, config, &tasks).await {
-        let timeout = Duration::from_millis(config.log.segment_interval_ms) + UPLOAD_TIMEOUT;
-        let query_lags = async |node_id: &NodeId| query_archive_lag(&*network, node_id).await.ok();
-        logs.poll_coordinators(&node_ids, query_lags, timeout).await;
+    logs.remove_closed_logs(&[]).await;
+    let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
+    // A running cluster also gives no reply during an election, behind a firewall, or with another secret or an earlier
+    // version. Its healthy hosts archive their commits before this deadline.
+    let reply_deadline = Instant::now() + segment_interval + FIRST_REPLY_TIMEOUT;
+    while !logs.ages.is_empty() {
+        let tasks = TaskScope::new();
+        let result = logs.poll_cluster(config, &tasks, segment_interval + UPLOAD_TIMEOUT).await;
+        tasks.cancel();
+        if result == Ok(true) || Instant::now() >= reply_deadline {
+            result.context("cannot find the coordinators")?;
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    tasks.cancel();
     Ok(logs.check_completion().await? && has_all_logs)
 }
 
-/// The logs of the partitions' owners, and whether every manifest was readable. The commits of earlier owners were
+/// A damaged or incomplete bucket must not prevent an export, but any other error could hide a running host.
+fn collect_intact<T>(results: Vec<Result<T, ArchiveError>>) -> Result<Vec<T>, ArchiveError> {
+    results.into_iter().filter(|result| !result.as_ref().is_err_and(ArchiveError::is_damage)).collect()
+}
+
+/// The logs of the partitions' owners, and whether every manifest was intact. The commits of earlier owners were
 /// archived before the claims.
-async fn list_owned_logs(archive: &Archive) -> (BTreeSet<LogId>, bool) {
-    let Ok(partitions) = archive.list_stored_partitions().await else { return (BTreeSet::new(), false) };
-    let reads = stream::iter(partitions).map(|partition| archive.read_partition_manifest(partition));
-    let results: Vec<_> = reads.buffer_unordered(CONCURRENT_READS).collect().await;
-    let log_ids = results.iter().flatten().flatten().filter_map(|manifest| match manifest.ownership {
+async fn list_owned_logs(archive: &Archive) -> Result<(BTreeSet<LogId>, bool), ArchiveError> {
+    let partitions = archive.list_stored_partitions().await?;
+    let reads = stream::iter(&partitions).map(|&partition| archive.read_partition_manifest(partition));
+    let manifests = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
+    let log_ids = manifests.iter().flatten().filter_map(|manifest| match manifest.ownership {
         Ownership::Owned { log_id, .. } => Some(log_id),
         _ => None,
     });
-    (log_ids.collect(), results.iter().all(Result::is_ok))
+    Ok((log_ids.collect(), manifests.len() == partitions.len()))
 }
 
 /// The logs that may have an unarchived commit from before `start_time`.
@@ -71,13 +88,43 @@ struct PendingLogs<'a> {
 }
 
 impl PendingLogs<'_> {
-    /// Returns once no log is pending, no coordinator has answered its first query, or `timeout` has passed.
+    /// Polls the coordinators that the bucket names at present. Returns whether any of them replied.
+    async fn poll_cluster(
+        &mut self,
+        config: &NodeConfig,
+        tasks: &TaskScope,
+        timeout: Duration,
+    ) -> Result<bool, ArchiveError> {
+        let Some((network, node_ids)) = connect_to_coordinators(self.archive, config, tasks).await? else {
+            return Ok(false);
+        };
+        let selected_ids = RefCell::new(BTreeSet::new());
+        let is_selected = |node_id: &NodeId| selected_ids.borrow().contains(node_id);
+        let has_capacity = || selected_ids.borrow().len() < MAX_COORDINATOR_COUNT;
+        let query_lags = async |node_id: &NodeId| {
+            if !is_selected(node_id) {
+                if !(has_capacity() && network.request_acceptance(node_id).await?.is_ok() && has_capacity()) {
+                    return None;
+                }
+                selected_ids.borrow_mut().insert(node_id.clone());
+            }
+            let lags = query_archive_lag(&*network, node_id).await.ok();
+            if lags.is_none() {
+                selected_ids.borrow_mut().remove(node_id);
+            }
+            lags
+        };
+        Ok(self.poll_coordinators(&node_ids, query_lags, timeout).await)
+    }
+
+    /// Ends once no log is pending, no coordinator has answered its first query, or `timeout` has passed. Returns whether
+    /// any coordinator replied.
     async fn poll_coordinators(
         &mut self,
         node_ids: &[NodeId],
         query_lags: impl AsyncFn(&NodeId) -> Option<Vec<ArchiveLag>>,
         timeout: Duration,
-    ) {
+    ) -> bool {
         let (query_lags, deadline) = (&query_lags, Instant::now() + timeout);
         let mut replies = stream::select_all(node_ids.iter().map(|node_id| {
             Box::pin(stream::unfold(Duration::ZERO, move |delay| async move {
@@ -90,16 +137,18 @@ impl PendingLogs<'_> {
             && (has_reply || failed_ids.len() < node_ids.len())
             && let Some((node_id, query_time, reply)) = replies.next().await
         {
-            match &reply {
-                Some(lags) => self.record_lags(lags, query_time),
-                None => drop(failed_ids.insert(node_id)),
+            if let Some(lags) = reply {
+                has_reply = true;
+                self.record_lags(&lags, query_time);
+                self.remove_closed_logs(&lags).await;
+            } else {
+                failed_ids.insert(node_id);
             }
-            has_reply |= reply.is_some();
-            self.remove_closed_logs(&reply.unwrap_or_default()).await;
             if query_time >= deadline {
                 break;
             }
         }
+        has_reply
     }
 
     /// Returns whether no log is pending. Fails if one is known to have unarchived commits.
@@ -141,16 +190,31 @@ async fn connect_to_coordinators(
     archive: &Archive,
     config: &NodeConfig,
     tasks: &TaskScope,
-) -> anyhow::Result<Option<(Arc<TcpNetwork>, Vec<NodeId>)>> {
-    let coordinators = read_coordinator_addresses(archive, MAX_COORDINATOR_COUNT).await?;
-    let Some((first_id, _)) = coordinators.first() else { return Ok(None) };
-    // A new boot id would need a put. One that is already recorded shows as well that this process reads the bucket.
-    let Some(boot_id) = read_registered_boot_id(archive, first_id).await? else { return Ok(None) };
-    let network = start_probe_network(archive, &config.security, boot_id, tasks)?;
-    for (node_id, address) in &coordinators {
-        network.set_address(node_id, address.clone());
+) -> Result<Option<(Arc<TcpNetwork>, Vec<NodeId>)>, ArchiveError> {
+    let coordinators = read_coordinator_addresses(archive, usize::MAX).await?;
+    let node_ids = Vec::from_iter(coordinators.iter().map(|(node_id, _)| node_id.clone()));
+    let Some(boot_id) = find_recorded_boot_id(archive, &node_ids).await? else { return Ok(None) };
+    // A configuration without the cluster secret must not prevent an export.
+    let Ok(network) = start_probe_network(archive, &config.security, boot_id, tasks) else { return Ok(None) };
+    for (node_id, address) in coordinators {
+        network.set_address(&node_id, address);
     }
-    Ok(Some((network, coordinators.into_iter().map(|(node_id, _)| node_id).collect())))
+    Ok(Some((network, node_ids)))
+}
+
+/// A new boot id would need a put. One that is already recorded shows as well that this process reads the bucket. This
+/// returns the one with the highest protocol version among `node_ids`, since nodes refuse a version below the cluster's.
+async fn find_recorded_boot_id(
+    archive: &Archive,
+    node_ids: &[NodeId],
+) -> Result<Option<BootId>, ArchiveError> {
+    let reads = stream::iter(node_ids).map(async |node_id| {
+        let Some(boot_id) = read_registered_boot_id(archive, node_id).await? else { return Ok(None) };
+        let instance = NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id };
+        Ok(read_boot_version(archive, &instance).await?.map(|version| (version, boot_id)))
+    });
+    let records = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
+    Ok(records.into_iter().flatten().max().map(|(_, boot_id)| boot_id))
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{LogId, NodeId, SiteId};
 use pindb_transport::{PeerAddress, RequestError};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use super::change_feed::MAX_MESSAGE_FACTS;
 use super::coordinator::run_coordinator;
-use super::registration::update_registration;
+use super::registration::{Registration, format_registration_path, update_registration};
 use super::subscription::{Subscription, SubscriptionError};
 use crate::directory::{Directory, NodeEntry};
 use crate::fact::Fact;
@@ -23,6 +24,7 @@ use crate::node_record::NodeState;
 use crate::retry::{into_archive_error, retry_until_success};
 
 pub(super) const DIRECTORY: &str = "cluster/coordinators";
+const MAX_CONCURRENT_READS: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct CoordinatorManifest {
@@ -62,15 +64,34 @@ pub(super) async fn list_sites(archive: &Archive) -> Result<Vec<SiteId>, Archive
     Ok(archive.list_paths(DIRECTORY).await?.iter().filter_map(parse_site).collect())
 }
 
-/// The last elected coordinators of up to `max_count` sites. They may have stopped since.
+/// The last elected coordinators of up to `max_count` sites. They may have stopped since. A site is skipped if its
+/// manifest is damaged, or if its coordinator was removed or has changed its site.
 pub async fn read_coordinator_addresses(
     archive: &Archive,
     max_count: usize,
 ) -> Result<Vec<(NodeId, PeerAddress)>, ArchiveError> {
-    let paths = archive.list_paths(DIRECTORY).await?;
-    let reads = paths.iter().take(max_count).map(|path| archive.read_manifest::<CoordinatorManifest>(path));
-    let manifests = futures::future::try_join_all(reads).await?.into_iter().flatten();
-    Ok(manifests.map(|manifest| (manifest.node_id, manifest.address)).collect())
+    stream::iter(archive.list_paths(DIRECTORY).await?)
+        .map(|path| read_coordinator_address(archive, path))
+        .buffered(max_count.clamp(1, MAX_CONCURRENT_READS))
+        .try_filter_map(futures::future::ok)
+        .take(max_count)
+        .try_collect()
+        .await
+}
+
+async fn read_coordinator_address(
+    archive: &Archive,
+    path: String,
+) -> Result<Option<(NodeId, PeerAddress)>, ArchiveError> {
+    fn ignore_damage<T>(error: ArchiveError) -> Result<Option<T>, ArchiveError> {
+        if error.is_damage() { Ok(None) } else { Err(error) }
+    }
+    let manifest = archive.read_manifest(&path).await.or_else(ignore_damage)?;
+    let Some(CoordinatorManifest { node_id, address, .. }) = manifest else { return Ok(None) };
+    let registration: Option<Registration> =
+        archive.read_manifest(&format_registration_path(&node_id)).await.or_else(ignore_damage)?;
+    let has_left_site = registration.is_some_and(|node| node.is_removed || node.site != address.site);
+    Ok((!has_left_site).then_some((node_id, address)))
 }
 
 pub(super) async fn read_coordinator(
