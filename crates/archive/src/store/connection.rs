@@ -110,6 +110,16 @@ impl ObjectStoreConfig {
             };
             return Err(ArchiveError::Invalid(format!("object_store.{key} {problem}")));
         }
+        // The client puts the name into the URL's path without escaping it.
+        let is_name_character =
+            |character: char| character.is_ascii_alphanumeric() || "-._:".contains(character);
+        if !self.bucket.chars().all(is_name_character) {
+            return Err(ArchiveError::Invalid(format!(
+                "the bucket name {:?} may contain only letters, digits and the characters -._: (a path within the \
+                 bucket belongs in the prefix)",
+                self.bucket
+            )));
+        }
         let client_options = ClientOptions::new()
             .with_allow_http(true)
             .with_dns_resolver(Arc::new(EndpointResolver))

@@ -53,3 +53,23 @@ async fn the_local_object_store_conforms() {
 async fn an_external_object_store_conforms() {
     assert_conformance(std::env::var("PINDB_TEST_S3_ENDPOINT").unwrap()).await;
 }
+
+#[test]
+fn a_bucket_name_that_would_change_the_request_path_is_refused() {
+    let connect_bucket = |bucket: &str| {
+        connect_object_store(&ObjectStoreConfig {
+            endpoint: "http://127.0.0.1:1".into(),
+            bucket: bucket.into(),
+            access_key_id: ACCESS_KEY_ID.into(),
+            secret_access_key: SECRET_ACCESS_KEY.into(),
+            ..ObjectStoreConfig::default()
+        })
+    };
+    for bucket in ["pindb/", "/pindb", "pindb/live", "s3://pindb", "pindb?", "pindb#", "pindb\\", "pindb "] {
+        let message = connect_bucket(bucket).unwrap_err().to_string();
+        assert!(message.contains(&format!("{bucket:?}")), "{message}");
+    }
+    for bucket in ["pindb-1.example", "Legacy_Name", "tenant:pindb"] {
+        connect_bucket(bucket).unwrap();
+    }
+}
