@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import os
 import signal
+import socket
 import sqlite3
 import subprocess
 import sys
@@ -153,6 +154,23 @@ def test_the_examples_reports_cover_changes_without_events(cluster: Cluster, tmp
     while (reports := read_reports()) != [("Edsger", 70)]:
         assert time.monotonic() < deadline, reports
         time.sleep(1)
+
+
+def test_the_examples_reports_start_while_the_first_node_is_down(cluster: Cluster, tmp_path: Path) -> None:
+    cluster_path, database_path = tmp_path / "cluster.json", tmp_path / "reports.sqlite"
+    with Client(cluster.urls, cluster.token) as client:
+        client.get_entity("Flight", "outage").execute_sql("INSERT INTO holds VALUES ('a', 1, 'Alan', NULL)")
+    # A bound socket that does not listen refuses connections.
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        nodes = [{"url": f"http://127.0.0.1:{bound_socket.getsockname()[1]}"}, {"url": cluster.urls[0]}]
+        cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": nodes}))
+        subprocess.run(
+            [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path], check=True
+        )
+    with closing(sqlite3.connect(database_path)) as database:
+        rows = database.execute("SELECT passenger FROM holds WHERE flight = 'outage'").fetchall()
+    assert rows == [("Alan",)]
 
 
 def test_the_examples_reports_upgrade_a_file_of_version_0_3_0(cluster: Cluster, tmp_path: Path) -> None:
