@@ -47,6 +47,7 @@ impl Archive {
     /// it is closed.
     pub async fn create_log_manifest(&self, manifest: LogManifest) -> Result<LogManifest> {
         let created = self.create_versioned(&format_log_path(manifest.log_id), manifest).await?;
+        self.spawn_progress_record_raise(&created.body, true);
         let log = self.register_log_manifest(&created);
         if !log.is_local.swap(true, Ordering::Relaxed) {
             self.shared.tasks.spawn(self.clone().maintain_log(log));
@@ -54,7 +55,7 @@ impl Archive {
         Ok(created.body)
     }
 
-    /// Fails if the manifest was rolled back.
+    /// Returns `None` for a log that was never created. Fails if the manifest was deleted or rolled back.
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
         let Some(manifest) = self.read_checked_log_manifest(log_id).await? else { return Ok(None) };
         self.register_log_manifest(&manifest);
@@ -92,7 +93,7 @@ impl Archive {
         }
         let manifest = result?;
         if !matches!(change, LogChange::ReplaceSegments(_) | LogChange::PruneSegments { .. }) {
-            self.spawn_progress_record_raise(&manifest.body);
+            self.spawn_progress_record_raise(&manifest.body, false);
         }
         self.register_log_manifest(&manifest);
         Ok(manifest.body)

@@ -55,7 +55,11 @@ async fn costs_stay_bounded_after_hours_of_segments() {
         }
         let StoreState { put_count, put_bytes, progress_record_put_count, .. } =
             std::mem::take(&mut *store.state.lock());
-        assert_eq!(progress_record_put_count, 360, "each segment raises the progress record once");
+        assert_eq!(
+            progress_record_put_count,
+            if hour == 1 { 361 } else { 360 },
+            "the log's creation and each segment raise the progress record once"
+        );
         let puts_per_1000_writes =
             (put_count - progress_record_put_count) as f64 * 1000.0 / write_count as f64;
         let write_amplification = put_bytes as f64 / log_bytes as f64;

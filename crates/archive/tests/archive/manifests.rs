@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use pindb_archive::{Archive, ArchiveConfig, ArchiveError, UpdateError};
+use pindb_protocol::{BootId, LogId, LogManifest, NodeInstance};
 
 use crate::faulty_store::{FaultyStore, PutFault, StoreState};
 use crate::host::{TestCluster, sleep_seconds};
@@ -132,4 +133,18 @@ async fn an_applied_put_is_confirmed_by_a_read_before_its_slow_response() {
     let StoreState { put_count, get_count, .. } = *store.state.lock();
     assert_eq!((result.unwrap(), put_count, get_count), (1, 1, 1));
     assert_eq!(increment_counter(&archive).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_log_manifest_differs_from_one_that_was_never_created() {
+    let cluster = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1);
+    let (archive, log_id) = (cluster.create_archive(), LogId(1));
+    archive.enable_version_records();
+    assert_eq!(archive.read_log_manifest(log_id).await, Ok(None));
+    let writer = NodeInstance { node_id: "host".into(), boot_id: BootId(1) };
+    archive.create_log_manifest(LogManifest::new(log_id, writer, Vec::new(), 750)).await.unwrap();
+    sleep_seconds(1).await;
+    let path = format!("logs/{log_id}");
+    archive.delete_object(&path).await.unwrap();
+    assert_eq!(cluster.create_archive().read_log_manifest(log_id).await, Err(ArchiveError::NotFound(path)));
 }

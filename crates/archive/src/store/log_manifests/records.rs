@@ -1,4 +1,4 @@
-//! Progress records, which show that a log's manifest is an earlier version.
+//! Progress records, which show that a log's manifest was deleted or is an earlier version.
 //!
 //! Like an epoch record, a progress record is a lower bound that is raised after its manifest has changed, and an absent one
 //! gives no information. The stored segments cannot serve instead: an upload counts only once the manifest records it.
@@ -47,7 +47,7 @@ impl ProgressRecord {
 }
 
 impl Archive {
-    /// Reads from the object store, and fails if the manifest was rolled back.
+    /// Reads from the object store, and fails if the manifest was deleted or rolled back.
     pub(crate) async fn read_checked_log_manifest(
         &self,
         log_id: LogId,
@@ -59,6 +59,7 @@ impl Archive {
             (Some(record), Some(manifest)) if !self.has_relaxed_records() => {
                 record.check_manifest(&manifest.body, &record_path)
             }
+            (Some(_), None) => Err(ArchiveError::NotFound(path.clone())),
             _ => Ok(()),
         };
         if check_manifest(&manifest).is_err() {
@@ -68,8 +69,8 @@ impl Archive {
         check_manifest(&manifest).map(|()| manifest)
     }
 
-    /// Neither a failover nor a move waits for the record.
-    pub(super) fn spawn_progress_record_raise(&self, manifest: &LogManifest) {
+    /// Neither a failover nor a move waits for the record. `is_new_log` saves the read of a record that cannot exist yet.
+    pub(super) fn spawn_progress_record_raise(&self, manifest: &LogManifest, is_new_log: bool) {
         if !self.writes_version_records() {
             return;
         }
@@ -77,8 +78,13 @@ impl Archive {
             (self.to_background(), manifest.log_id, ProgressRecord::from_manifest(manifest));
         self.shared.tasks.spawn(async move {
             let raise_record = |current: &ProgressRecord| Ok(raised.max(*current));
-            if let Err(error) = archive.store_record(&format_record_path(log_id), raised, raise_record).await
-            {
+            let path = format_record_path(log_id);
+            let result = if is_new_log {
+                archive.create_manifest(&path, raised).await.map(drop)
+            } else {
+                archive.store_record(&path, raised, raise_record).await
+            };
+            if let Err(error) = result {
                 tracing::warn!(%log_id, %error, "cannot raise a progress record");
             }
         });
