@@ -65,6 +65,9 @@ export let currentTurnId = 0;
 /** The handlers that have run in the current turn. */
 export const turnHandlers: Handler[] = [];
 
+/** The handler whose statement ended the turn's transaction. It is set once another handler runs after that. */
+export let abortingHandler: Handler | undefined;
+
 let currentContext: Context | undefined;
 let attributedWriteCount = 0;
 let eventCallDepth = 0;
@@ -84,7 +87,7 @@ export function beginHandlerTracking(): void {
 
 export function endHandlerTracking(): void {
   turnHandlers.length = attributedWriteCount = 0;
-  currentContext = undefined;
+  currentContext = abortingHandler = undefined;
 }
 
 /** Gives the code of a direct call its handler. Returns whether the turn now has a current context. */
@@ -144,7 +147,8 @@ export function addTurnHandler(handler: Handler): void {
 /** Applies until the end of the current job, or until the next call of this function. */
 export function setContext(context: Context): void {
   if (context.handler !== currentContext?.handler) {
-    if (currentContext !== undefined) attributeWrites();
+    if (currentContext !== undefined && attributeWrites() > 0 && host.isTransactionAborted())
+      abortingHandler ??= currentContext.handler;
     addTurnHandler(context.handler);
     if (context.handler.readOnlyCallId !== currentReadOnlyCallId)
       host.setReadOnlyCall((currentReadOnlyCallId = context.handler.readOnlyCallId));

@@ -3,6 +3,7 @@
 // docs/guarantees.md states the rules X1 to X4.
 
 import {
+  abortingHandler,
   addTurnHandler,
   attributeWrites,
   currentTurnId,
@@ -119,8 +120,15 @@ function markAnswered(handler: Handler): void {
   handler.responseTurnId = currentTurnId;
 }
 
+function isAbortedByOtherCall(handler: Handler): boolean {
+  return abortingHandler?.callId !== undefined && abortingHandler !== handler;
+}
+
 function recordCallError(handler: Handler, error: unknown): void {
-  const { respond } = handler;
+  const { callId, respond } = handler;
+  // Every statement fails in a transaction that another handler has aborted, so `error` must not end a durable call (DM5).
+  if (callId !== undefined && abortingHandler !== undefined && abortingHandler !== handler)
+    host.reportCancelledCall(callId, isAbortedByOtherCall(handler));
   failHandler(handler, describeError(error), respond && loadModule("remote-errors").formatException(error));
   getTurnFailures().hasCaller ||= respond !== undefined;
 }
@@ -177,8 +185,9 @@ function hasWritten(handler: Handler): boolean {
 function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler) => boolean): void {
   const { causes } = getTurnFailures();
   undoChanges(0, false);
+  const hasOtherCause = abortingHandler === undefined ? isCausedByOtherCall : isAbortedByOtherCall;
   for (const handler of turnHandlers)
-    cancelHandler(handler, causes.get(handler) ?? description, isCausedByOtherCall(handler));
+    cancelHandler(handler, causes.get(handler) ?? description, hasOtherCause(handler));
 }
 
 /** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */

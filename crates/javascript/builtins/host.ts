@@ -59,6 +59,8 @@ export interface Host {
 
   // transaction.rs
   rejectOtherInstance(): never;
+  /** Whether a statement, such as one with `OR ROLLBACK`, has ended the turn's transaction. */
+  isTransactionAborted(): boolean;
   rollBack(): void;
   rollBackFailedWrites(): void;
   startSync(): number;

@@ -207,6 +207,9 @@ pub trait Turn {
     /// Whether [`Turn::try_respond_to_all`] has returned a refusal after which a retry can succeed.
     fn is_refusal_transient(&self) -> bool;
 
+    /// Whether a statement, such as one with `OR ROLLBACK`, has ended the transaction, so that later ones fail.
+    fn is_transaction_aborted(&self) -> bool;
+
     /// Follows a refusal, and makes the next answers reset the instance. The other calls get `unavailable`.
     fn reset_after_refusal(&mut self);
 

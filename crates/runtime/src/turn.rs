@@ -544,6 +544,10 @@ impl Turn for ActiveTurn<'_> {
         self.get_transient_refusal().is_some()
     }
 
+    fn is_transaction_aborted(&self) -> bool {
+        self.store.get_failure().is_some()
+    }
+
     fn reset_after_refusal(&mut self) {
         self.needs_reset = true;
     }

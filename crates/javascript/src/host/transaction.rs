@@ -22,6 +22,9 @@ fn reject_other_instance<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define_native(c"rejectOtherInstance", reject_other_instance)?;
+    host.define("isTransactionAborted", |ctx: Ctx<'js>| {
+        use_turn(&ctx, |turn| turn.is_transaction_aborted())
+    })?;
     host.define("rollBack", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.roll_back()))?;
     host.define("rollBackFailedWrites", |ctx: Ctx<'js>| {
         use_turn(&ctx, |turn| turn.roll_back_failed_writes())

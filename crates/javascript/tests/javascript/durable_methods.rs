@@ -169,6 +169,33 @@ async fn only_the_rollbacks_that_a_call_causes_itself_count_as_its_resumptions()
 }
 
 #[tokio::test]
+async fn a_call_is_resumed_after_another_call_has_aborted_its_transaction() {
+    const ABORT: &str = "this.ctx.storage.sql.exec('INSERT OR ROLLBACK INTO log (rowid) VALUES (99), (99)');";
+    for abort in [ABORT.to_owned(), format!("try {{ {ABORT} }} catch {{}}")] {
+        let host = start_host(&format!(
+            "if (!this.readLog().includes('go')) await new Promise((wake) => this.wake = wake);
+             await this.step('book', () => this.append('booked'));
+             return 1; }}
+             async fail(isLast) {{
+               while (!this.wake) await scheduler.wait(1);
+               if (isLast) {{ this.append('go'); await this.ctx.storage.sync(); }}
+               const {{ wake }} = this; this.wake = undefined; wake(); {abort}"
+        ));
+        let first_call = spawn_call(&host);
+        host.call_method("Test", "a", "fail", json!([false])).await.unwrap_err();
+        assert_contains(&first_call.await.unwrap().unwrap().message, "will be resumed");
+        // More runs than the limit on resumptions.
+        for index in 0..=30 {
+            host.call_method("Test", "a", "fail", json!([index == 30])).await.unwrap_err();
+        }
+        assert_eq!(retry_call(&host).await.expect(&abort), 1);
+        assert_eq!(wait_for_log(&host, 2).await, ["go", "booked"]);
+    }
+    let host = start_host(&format!("await scheduler.wait(1); {ABORT}"));
+    assert_contains(&retry_call(&host).await.unwrap_err().message, "UNIQUE constraint failed");
+}
+
+#[tokio::test]
 async fn an_exception_is_final() {
     for (wait, outcome, expected_log) in
         [("", Outcome::NotApplied, json!([])), ("await scheduler.wait(1);", Outcome::Unknown, json!([1]))]
