@@ -21,6 +21,7 @@ export class Room extends Entity {
   }
 
   webSocketMessage(socket, message) {
+    if (message === "3") return scheduler.wait(3_600_000);
     if (message === "2") throw new Error("failure");
     for (let index = 0; index < 2000; index++) socket.send("x");
   }
@@ -68,6 +69,17 @@ async fn committed_messages_precede_the_close_frame_of_a_failed_handler() {
     let (messages, close) = frames.split_at(3 * 2000);
     assert_eq!(messages, b"\x81\x01x".repeat(2000));
     assert_eq!((close[0], u16::from_be_bytes([close[2], close[3]])), (0x88, 1011));
+}
+
+#[tokio::test]
+async fn ping_is_answered_while_a_message_handler_waits() {
+    let cluster = start_cluster().await;
+    let mut socket = request_upgrade(&cluster, "node-1", 101).await.upgrade().await.unwrap();
+    // A text frame and a ping, each with a mask of zeros.
+    socket.write_all(b"\x81\x81\0\0\0\x003\x89\x81\0\0\0\0p").await.unwrap();
+    let mut frame = [0; 3];
+    socket.read_exact(&mut frame).await.unwrap();
+    assert_eq!(&frame, b"\x8a\x01p");
 }
 
 async fn read_close_code(socket: &mut Upgraded) -> u16 {

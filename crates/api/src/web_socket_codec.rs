@@ -15,7 +15,7 @@ use bytes::{Buf, Bytes};
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use pindb_runtime::{CallError, WebSocketMessage};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use tungstenite::protocol::frame::{CloseFrame, Frame, FrameHeader};
 
@@ -120,6 +120,8 @@ pub(crate) struct MessageReader<R> {
     memory: Arc<MemoryBudget>,
     /// Takes the payloads of pings. Nothing is read while it is full.
     pings: mpsc::Sender<Bytes>,
+    /// While it is locked, control frames are read, but the payload of the next message is not.
+    pub payload_lock: Arc<Mutex<()>>,
 }
 
 impl<R: AsyncRead + Unpin> MessageReader<R> {
@@ -129,7 +131,8 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
         memory: Arc<MemoryBudget>,
         pings: mpsc::Sender<Bytes>,
     ) -> Self {
-        Self { stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream), connection, memory, pings }
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        Self { stream, connection, memory, pings, payload_lock: Arc::default() }
     }
 
     /// Unlike a future that reads an event, the stream is cancel safe. After a failure it discards the client's input until
@@ -169,6 +172,7 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
             };
             match (header.opcode, message_type) {
                 (OpCode::Data(data_type @ (Data::Text | Data::Binary)), None) => {
+                    drop(self.payload_lock.lock().await);
                     message_type = Some(data_type)
                 }
                 (OpCode::Data(Data::Continue), Some(_)) => {}

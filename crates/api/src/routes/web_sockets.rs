@@ -1,6 +1,6 @@
 //! Connects a client's WebSocket to an entity.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +13,13 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
+use futures::stream::Peekable;
 use futures::{Stream, StreamExt};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use pindb_runtime::{ErrorCode, RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 use tungstenite::protocol::frame::Frame;
 
@@ -96,13 +97,14 @@ async fn exchange_messages(
     let (connection, (ping_sender, mut pings)) =
         (stream.connection.clone(), mpsc::channel(MAX_UNANSWERED_PINGS));
     let (read_half, write_half) = tokio::io::split(stream);
-    let mut events = pin!(
-        MessageReader::new(read_half, connection, output.memory.clone(), ping_sender).into_events().fuse()
-    );
+    let reader = MessageReader::new(read_half, connection, output.memory.clone(), ping_sender);
+    let payload_lock = reader.payload_lock.clone();
+    // `Peekable` is fused.
+    let mut events = pin!(reader.into_events().peekable());
     let (mut writer, mut last_event) = (FrameWriter::new(write_half), LastEvent::Message);
     let (mut closure, is_from_entity) = tokio::select! {
         closure = send_frames(&mut writer, &mut output, &mut pings) => (closure, true),
-        closure = receive_messages(&mut events, &input, &mut last_event) => (closure, false),
+        closure = receive_messages(events.as_mut(), &payload_lock, &input, &mut last_event) => (closure, false),
         closure = interruption => (closure, false),
     };
     let is_abnormal = closure.code == close_code::ABNORMAL;
@@ -205,7 +207,8 @@ async fn send_frames(
 }
 
 async fn receive_messages(
-    events: &mut (impl Stream<Item = ClientEvent> + Unpin),
+    mut events: Pin<&mut Peekable<impl Stream<Item = ClientEvent>>>,
+    payload_lock: &Mutex<()>,
     input: &WebSocketInput,
     last_event: &mut LastEvent,
 ) -> Closure {
@@ -222,7 +225,15 @@ async fn receive_messages(
                     return closure;
                 }
             };
-        if let Err(error) = input.deliver_charged_message(message, charge).await {
+        let _payload_guard = payload_lock.lock().await;
+        let mut delivery = pin!(input.deliver_charged_message(message, charge));
+        let result = tokio::select! {
+            biased;
+            result = &mut delivery => result,
+            // This answers the client's pings while the handler runs.
+            _ = events.as_mut().peek() => delivery.await,
+        };
+        if let Err(error) = result {
             let code = match error.code {
                 ErrorCode::NotOwner | ErrorCode::NoOwner => RECONNECT_CLOSE_CODE,
                 ErrorCode::TooLarge => close_code::SIZE,
