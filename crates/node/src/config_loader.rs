@@ -37,8 +37,7 @@ impl NodeConfig {
     pub fn load_unvalidated(path: Option<&Path>, overrides: &[String]) -> Result<Self, ConfigError> {
         let table = path.map(read_table).transpose()?.unwrap_or_default();
         let environment_overrides = std::env::vars_os().filter_map(|(name, value)| {
-            let (section, key) = name.to_str()?.strip_prefix("PINDB_")?.split_once("__")?;
-            Some(format!("{}.{}={}", section.to_lowercase(), key.to_lowercase(), value.display()))
+            Some(format!("{}={}", parse_variable_name(name.to_str()?)?, value.display()))
         });
         Self::parse_table(table, &environment_overrides.chain(overrides.iter().cloned()).collect::<Vec<_>>())
     }
@@ -64,6 +63,12 @@ impl NodeConfig {
             ConfigError::Value { key, reason: reason.into() }
         })
     }
+}
+
+/// Returns the key that the environment variable `name` sets, if it sets one.
+fn parse_variable_name(name: &str) -> Option<String> {
+    let path = name.strip_prefix("PINDB_").filter(|path| path.contains("__"))?;
+    Some(path.replace("__", ".").to_lowercase())
 }
 
 fn read_table(path: &Path) -> Result<Table, ConfigError> {
@@ -133,6 +138,17 @@ mod tests {
         assert_eq!((config.node.id.as_str(), config.host.cache_mib), ("17", 64));
         assert_eq!(config.node.roles, [Role::Relay]);
         assert_eq!(config.node.advertise_host.unwrap(), "192.0.2.1");
+    }
+
+    #[test]
+    fn environment_variables_set_keys_of_nested_sections() {
+        let key = parse_variable_name("PINDB_RELAY__PROTOCOL__MAX_UNSYNCED_MIB").unwrap();
+        assert_eq!(
+            load_text(FILE_TEXT, &[&format!("{key}=64")]).unwrap().relay.protocol.max_unsynced_mib,
+            64
+        );
+        assert_eq!(parse_variable_name("PINDB_HOST__CACHE_MIB").unwrap(), "host.cache_mib");
+        assert_eq!(parse_variable_name("PINDB_URL"), None);
     }
 
     #[test]
