@@ -14,6 +14,11 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The copy includes the commits in a `-wal` file, and excludes the pages that a `-journal` file rolls back.
 pub(super) fn copy_database(path: &Path) -> anyhow::Result<NamedTempFile> {
+    ensure!(
+        path.metadata()?.is_file(),
+        "a SQLite database must be a regular file, so that it can be locked and its -wal file read; only a SQL dump \
+         can come from a pipe"
+    );
     let (path, copy) = (path.canonicalize()?, NamedTempFile::new()?);
     let source = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     source.busy_timeout(LOCK_TIMEOUT)?;
@@ -70,6 +75,8 @@ fn copy_unused_database(source_path: &Path, copy_path: &Path) -> anyhow::Result<
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
+
     use super::*;
 
     #[test]
@@ -101,6 +108,13 @@ mod tests {
             let total = Connection::open(copy.path()).unwrap().query_row(select, [], |row| row.get(0));
             assert_eq!(total, Ok(400), "{journal_mode}");
         }
+    }
+
+    #[test]
+    fn a_pipe_is_refused_with_the_reason() {
+        let (reader, _writer) = std::io::pipe().unwrap();
+        let error = copy_database(Path::new(&format!("/dev/fd/{}", reader.as_raw_fd()))).unwrap_err();
+        assert!(error.to_string().contains("must be a regular file"), "{error}");
     }
 
     #[test]
