@@ -8,7 +8,7 @@ use futures::StreamExt;
 use pindb_executor::Group;
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages, Sequence};
-use pindb_storage::Database;
+use pindb_storage::{Database, count_staging_commits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -157,9 +157,23 @@ async fn run_queued_restore(slot: Arc<Slot>) {
     }
 }
 
+/// If the commit of `metadata` is recent and has no database, returns the latest earlier one that may have one.
+fn find_sequence_before_deletion(host: &Host, metadata: &EntityMetadata) -> Option<Sequence> {
+    let sequence = metadata.sequence.0.saturating_sub(count_staging_commits(metadata).max(1));
+    (sequence > 0 && !metadata.exists() && host.is_within_min_key_lifetime(metadata.commit_time_ms))
+        .then_some(Sequence(sequence))
+}
+
 async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
     let _permit = slot.partition.restore_permits.acquire().await;
-    let result = slot.partition.owned.source.restore_entity_at(&slot.key, sequence).await;
+    let source = &slot.partition.owned.source;
+    let mut result = source.restore_entity_at(&slot.key, sequence).await;
+    // Failed replacements, and the removals of their pages, may have followed the deletion.
+    while let Ok(restored) = &result
+        && let Some(sequence) = find_sequence_before_deletion(slot.get_host(), &restored.metadata)
+    {
+        result = source.restore_entity_at(&slot.key, sequence).await;
+    }
     slot.enqueue(Job::Restored(Box::new(Restore::BeforeDeletion(result))));
 }
 
@@ -196,6 +210,7 @@ pub(crate) fn create_stored_entity(
 ) -> StoredEntity {
     let (host, mut stored) = (slot.get_host(), StoredEntity::new(database, metadata));
     if !metadata.exists() {
+        stored.lacks_deleted_keys = true;
         stored.keep_results(host, host.read_results.list_rows(&slot.key));
     }
     stored
@@ -224,8 +239,7 @@ impl EntityState {
         }
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            let stored = create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata);
-            self.stored = Some(StoredEntity { lacks_deleted_keys: true, ..stored });
+            self.stored = Some(create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata));
             return self.restore_deleted_keys(slot);
         }
         // After a failure here, the restore below reports the error.
@@ -235,17 +249,16 @@ impl EntityState {
             slot.is_restore_queued.store(true, Ordering::Relaxed);
             slot.partition.tasks.spawn(queue_restore(slot.clone()));
         }
+        self.restore_deleted_keys(slot);
     }
 
     /// Starts to read the idempotency keys of a recently deleted entity from its history, unless they are in memory.
     fn restore_deleted_keys(&mut self, slot: &Arc<Slot>) {
         let (Some(stored), host) = (&mut self.stored, slot.get_host()) else { return };
         if std::mem::take(&mut stored.lacks_deleted_keys)
-            && stored.metadata.sequence.0 > 1
-            && host.is_within_min_key_lifetime(stored.metadata.commit_time_ms)
+            && let Some(sequence) = find_sequence_before_deletion(host, &stored.metadata)
         {
             self.is_restoring = true;
-            let sequence = Sequence(stored.metadata.sequence.0 - 1);
             slot.partition.tasks.spawn(restore_state_before_deletion(slot.clone(), sequence));
         }
     }

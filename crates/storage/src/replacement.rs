@@ -23,6 +23,12 @@ pub fn may_have_staged_pages(metadata: &EntityMetadata) -> bool {
     metadata.page_count > CHUNK_PAGES && has_staging_bits(metadata.checksum)
 }
 
+/// The commits that an unfinished replacement has made to a name with only staged pages. Each adds one chunk, and the
+/// padding and the marker, at most 129 pages, are less than another.
+pub fn count_staging_commits(metadata: &EntityMetadata) -> u64 {
+    (metadata.page_count / CHUNK_PAGES).into()
+}
+
 fn has_staging_bits(checksum: u64) -> bool {
     checksum & STAGING_CHECKSUM_BITS == STAGING_CHECKSUM_BITS
 }

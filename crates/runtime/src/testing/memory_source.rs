@@ -18,8 +18,8 @@ use pindb_protocol::{
 #[derive(Default)]
 struct SourceState {
     entities: BTreeMap<EntityKey, (EntityMetadata, Vec<u8>)>,
-    /// Each entity's state before its latest deletion.
-    deleted_entities: BTreeMap<EntityKey, RestoredEntity>,
+    /// The state before each commit that leaves its entity without a database.
+    deleted_entities: BTreeMap<(EntityKey, Sequence), RestoredEntity>,
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
@@ -54,10 +54,10 @@ pub struct MemorySource(Mutex<SourceState>);
 impl MemorySource {
     pub fn apply_record(&self, record: &LogRecord) {
         let mut state = self.0.lock();
-        if record.metadata.page_count == 0
+        if !record.metadata.exists()
             && let Ok(entity) = state.restore(&record.key)
         {
-            state.deleted_entities.insert(record.key.clone(), entity);
+            state.deleted_entities.insert((record.key.clone(), entity.metadata.sequence), entity);
         }
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
         assert_eq!(
@@ -127,11 +127,13 @@ impl PartitionSource for MemorySource {
         sequence: Sequence,
     ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let state = self.0.lock();
-        if let Some(error) = state.error.clone() {
-            return ready(Err(error)).boxed();
-        }
-        let entity = state.deleted_entities.get(key).filter(|entity| entity.metadata.sequence == sequence);
-        ready(entity.cloned().map_or_else(|| state.restore(key), Ok)).boxed()
+        let result = state.restore(key).and_then(|latest| {
+            let entity = state.deleted_entities.get(&(key.clone(), sequence)).cloned().unwrap_or(latest);
+            (entity.metadata.sequence == sequence)
+                .then_some(entity)
+                .ok_or_else(|| RestoreError::Invalid(format!("sequence {sequence} is not retained")))
+        });
+        ready(result).boxed()
     }
 
     fn prefetch_entities(

@@ -490,6 +490,31 @@ async fn a_successor_erases_the_pages_of_an_interrupted_import() {
 }
 
 #[tokio::test]
+async fn a_failed_import_keeps_the_keys_of_a_deleted_entity() {
+    let mut host = start_host();
+    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
+    let request = with_key(create_call("add", json!([1])), "key");
+    host.runtime.execute(request.clone()).await.unwrap();
+    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    let chunks = export_file(&host, "source").await;
+    for _ in 0..2 {
+        host.log.set_paused(true);
+        let import = tokio::spawn(import_file(&host, "a", chunks.clone(), ImportOptions::default()));
+        wait_for_unconfirmed(&host, 4).await;
+        host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+        host.log.set_paused(false);
+        assert_refused(import.await.unwrap(), ErrorCode::NoQuorum);
+        // The first successor finds the staged pages, and the second finds their removal.
+        for _ in 0..2 {
+            host.fail_over();
+            let result = host.runtime.execute(request.clone()).await;
+            assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+            wait_until(async || read_archived_image(&host).await.is_empty()).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_export_fails_if_its_preparation_passes_the_deadline() {
     let host = start_host_with(HostConfig { max_turn_cpu_ms: 60_000, ..Default::default() });
     let sql = "CREATE VIRTUAL TABLE search USING fts5(body);
