@@ -18,6 +18,7 @@ use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
 use crate::store::read_cache::ReadCache;
+use crate::store::throttling::Throttling;
 use crate::store::transfers::Transfers;
 use crate::store::version_records::VersionBounds;
 
@@ -63,6 +64,7 @@ pub(crate) struct SharedState {
     pub hedge_credit: HedgeCredit,
     pub are_duplicates_suspended: AtomicBool,
     pub request_permits: Semaphore,
+    pub throttling: Throttling,
     pub transfers: Transfers,
     pub manifests: ManifestCache,
     pub version_bounds: VersionBounds,
@@ -121,6 +123,7 @@ impl Archive {
             hedge_credit: HedgeCredit::default(),
             are_duplicates_suspended: AtomicBool::new(false),
             request_permits: Semaphore::new(CONCURRENT_REQUESTS),
+            throttling: Throttling::default(),
             transfers: Transfers::default(),
             manifests: ManifestCache::default(),
             version_bounds: VersionBounds::default(),

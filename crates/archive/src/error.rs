@@ -26,6 +26,11 @@ impl ArchiveError {
         matches!(self, Self::Corrupt(_) | Self::NotFound(_))
     }
 
+    /// Whether the object store answered with S3's error code for an exceeded request limit, or with status 429.
+    pub fn is_throttling(&self) -> bool {
+        matches!(self, Self::Unavailable(message) if message.contains("SlowDown") || message.contains("429 Too Many Requests"))
+    }
+
     /// Converts the error of a request that needs no existing object, for which a 404 refers to the bucket.
     pub(crate) fn attribute_to_bucket(self) -> Self {
         match self {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pindb_archive::ArchiveError;
-use pindb_protocol::{BatchIndex, CommitLog, ProtocolVersion, WriterStatus};
+use pindb_protocol::{BatchIndex, ProtocolVersion, WriterStatus};
 
 use crate::HostLog;
 use crate::read_lease::measure_clock_offset_ms;
@@ -17,6 +17,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_READS: u32 = 20;
+/// The multiples of `READ_INTERVAL` without a read that follow an answered one. Otherwise the probes of all hosts would
+/// use up the request limit of a throttled object store, which is often what has stalled their requests.
+const INTERVALS_AFTER_ANSWER: u32 = 8;
+/// This many throttled reads in a row count as answers, since a failover would only add to the object store's load.
+const MAX_THROTTLED_READS: u32 = 64;
 const READS_PER_PUT: u32 = 4;
 /// In multiples of `READ_INTERVAL`.
 const MAX_TIME_WITHOUT_PUT: u32 = 40;
@@ -102,13 +107,18 @@ pub async fn monitor_request<T>(log: &Arc<HostLog>, request: impl Future<Output 
 async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
     let (mut reads, mut puts) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut unanswered_count, mut time_without_put) = (0, 0_u32);
+    let (mut throttled_count, mut time_until_read) = (0, 0_u32);
     loop {
         tokio::select! {
             biased;
             Some(result) = reads.next() => {
-                if !matches!(result, Err(ArchiveError::Unavailable(_))) {
-                    unanswered_count = 0;
-                }
+                let result: Result<(), ArchiveError> = result;
+                throttled_count = match result {
+                    Ok(()) => 0,
+                    Err(error) if error.is_throttling() && throttled_count < MAX_THROTTLED_READS => throttled_count + 1,
+                    Err(_) => continue,
+                };
+                (unanswered_count, time_until_read) = (0, INTERVALS_AFTER_ANSWER);
             }
             Some(result) = puts.next() => {
                 if !matches!(result, Err(ArchiveError::Unavailable(_))) {
@@ -126,11 +136,14 @@ async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
                         puts.push(log.archive.probe_puts(&log.context.instance.node_id));
                     }
                 }
-                unanswered_count += 1;
-                if reads.len() == MAX_PENDING_READS {
-                    reads.clear();
+                time_until_read = time_until_read.saturating_sub(1);
+                if time_until_read == 0 {
+                    unanswered_count += 1;
+                    if reads.len() == MAX_PENDING_READS {
+                        reads.clear();
+                    }
+                    reads.push(log.archive.probe_reads(&log.context.instance.node_id));
                 }
-                reads.push(log.archive.read_log_manifest(log.log_id()));
             }
         }
         log.update_writer(|writer, _| {

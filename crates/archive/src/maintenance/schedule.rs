@@ -60,7 +60,14 @@ async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
     let mut retry_delay = RETRY_DELAY;
     loop {
         let changed = log.changed.notified();
-        match reader.read_with_reload(|| reader.update_view(None, LogSource::Known(&[]))).await {
+        let archive = match reader.archive.is_read_limit_exhausted() {
+            true => &reader.archive.to_background(),
+            false => &reader.archive,
+        };
+        match reader
+            .read_with_reload(|| reader.update_view_through(archive, None, LogSource::Known(&[])))
+            .await
+        {
             Ok(()) => {
                 retry_delay = RETRY_DELAY;
                 changed.await;

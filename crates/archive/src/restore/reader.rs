@@ -192,11 +192,21 @@ impl PartitionReader {
         manifest: Option<Versioned<PartitionManifest>>,
         source: LogSource<'_>,
     ) -> Result<()> {
+        self.update_view_through(&self.archive, manifest, source).await
+    }
+
+    /// Like [`Self::update_view`], with the priority of `archive`.
+    pub async fn update_view_through(
+        &self,
+        archive: &Archive,
+        manifest: Option<Versioned<PartitionManifest>>,
+        source: LogSource<'_>,
+    ) -> Result<()> {
         let _guard = self.update_lock.lock().await;
         let previous = self.get_view();
         let manifest = manifest.filter(|manifest| manifest.version >= previous.manifest.version);
         let manifest = manifest.unwrap_or_else(|| previous.manifest.clone());
-        let (view, updates) = Box::pin(previous.load_successor(&self.archive, manifest, source)).await?;
+        let (view, updates) = Box::pin(previous.load_successor(archive, manifest, source)).await?;
         self.state.write().replace_view(view, updates);
         self.changed.notify_waiters();
         self.archive.shared.view_changed.notify_one();

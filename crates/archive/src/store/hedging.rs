@@ -190,7 +190,7 @@ impl Archive {
     }
 
     /// Repeats `attempt` for about a second while it fails with `Unavailable`.
-    pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
+    pub(super) async fn retry_failed_request<T, F: Future<Output = Result<T>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {

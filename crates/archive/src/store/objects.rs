@@ -31,7 +31,21 @@ impl Archive {
 
     /// Succeeds only if the object store accepts a put. Each node overwrites one small object with the same content.
     pub async fn probe_puts(&self, node_id: &NodeId) -> Result<()> {
-        self.put_object(&format!("checks/puts-{node_id}"), "probe").await
+        let (path, payload) = (format_probe_path(node_id), PutPayload::from("probe"));
+        self.retry_failed_request(|| self.send_put(&path, &payload, PutMode::Overwrite)).await.map(drop)
+    }
+
+    /// Succeeds only if the object store serves a read. A throttled read is not repeated.
+    pub async fn probe_reads(&self, node_id: &NodeId) -> Result<()> {
+        let path = format_probe_path(node_id);
+        self.retry_failed_request(|| async {
+            match self.send_get(&path, None).await {
+                Ok(_) | Err(ArchiveError::NotFound(_)) => Ok(Ok(())),
+                Err(error) if error.is_throttling() => Ok(Err(error)),
+                Err(error) => Err(error),
+            }
+        })
+        .await?
     }
 
     /// Overwrites an object with a conditional put, so that no late duplicate can undo a later change.
@@ -169,6 +183,9 @@ impl Archive {
 
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
     async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
+        if self.is_background {
+            self.shared.throttling.pace_background_read().await;
+        }
         let client = self.get_client();
         let permits = if range.is_some() { &client.range_read_permits } else { &self.shared.request_permits };
         let _permit = permits.acquire().await;
@@ -181,19 +198,15 @@ impl Archive {
             false => client.get_latency.get_hedge_delay(2),
         };
         let request = self.hedge_request(delay, || client.store.get_opts(path, options.clone()));
-        let response = apply_timeout(request).await?;
+        let result = apply_timeout(request).await;
+        self.shared.throttling.record_read(&result);
+        let response = result?;
         client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         let version =
             UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };
         let content_bytes = response.range.end.saturating_sub(response.range.start);
         count_request("get", content_bytes);
-        let transfer = Transfer::start(self, path, content_bytes);
-        let (mut body, mut chunks) = (response.into_stream(), Vec::new());
-        while let Some(chunk) = transfer.wait_for_progress(body.try_next()).await? {
-            transfer.record_received_bytes();
-            chunks.push(chunk);
-        }
-        Ok((if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() }, version))
+        Ok((self.download_body(path, response).await?, version))
     }
 
     async fn execute_put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<UpdateVersion> {
@@ -227,6 +240,10 @@ impl Archive {
         self.shared.put_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         Ok(response.into())
     }
+}
+
+fn format_probe_path(node_id: &NodeId) -> Path {
+    format!("checks/puts-{node_id}").into()
 }
 
 fn count_request(method: &'static str, content_bytes: u64) {

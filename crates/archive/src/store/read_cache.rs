@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::Archive;
 use crate::error::Result;
@@ -31,8 +32,23 @@ pub(crate) struct ReadCache(Mutex<CacheState>);
 
 #[derive(Default)]
 struct CacheState {
-    reads: BTreeMap<Region, SharedRead>,
+    reads: BTreeMap<Region, CacheEntry>,
     used_bytes: u64,
+}
+
+struct CacheEntry {
+    read: SharedRead,
+    /// Notified when a foreground request shares the read.
+    foreground_demand: Arc<Notify>,
+}
+
+impl CacheEntry {
+    fn share_read(&self, archive: &Archive) -> SharedRead {
+        if !archive.is_background {
+            self.foreground_demand.notify_one();
+        }
+        self.read.clone()
+    }
 }
 
 /// A range of one object.
@@ -135,7 +151,7 @@ impl Archive {
     }
 
     fn find_shared_read(&self, region: &Region) -> Option<SharedRead> {
-        self.shared.read_cache.0.lock().reads.get(region).cloned()
+        self.shared.read_cache.0.lock().reads.get(region).map(|entry| entry.share_read(self))
     }
 
     /// Frees a full extent before its lifetime ends. Shorter ones can be segments that other partitions share.
@@ -157,8 +173,8 @@ impl Archive {
     /// an extent, which save the most requests per byte.
     pub(crate) fn start_shared_read(&self, region: &Region) -> Option<SharedRead> {
         let mut cache = self.shared.read_cache.0.lock();
-        if let Some(read) = cache.reads.get(region) {
-            return Some(read.clone());
+        if let Some(entry) = cache.reads.get(region) {
+            return Some(entry.share_read(self));
         }
         let (size_bytes, capacity_bytes) = (region.get_size_bytes(), self.config().read_cache_mib << 20);
         let limit_bytes = if region.is_short() { capacity_bytes } else { capacity_bytes / 8 * 7 };
@@ -166,9 +182,10 @@ impl Archive {
             return None;
         }
         cache.used_bytes += size_bytes;
-        let (archive, key) = (self.clone(), region.clone());
+        let foreground_demand = Arc::new(Notify::new());
+        let (archive, key, demand) = (self.clone(), region.clone(), foreground_demand.clone());
         let read = self.spawn_operation(async move {
-            let result = archive.get_object_range(&key.path, key.start..key.end).await;
+            let result = archive.read_region(&key, &demand).await;
             let tasks = archive.get_client().tasks.clone();
             let remove_entry = move || archive.remove_shared_read(&key);
             if result.is_ok() {
@@ -178,6 +195,22 @@ impl Archive {
             }
             result
         });
-        Some(cache.reads.entry(region.clone()).or_insert(read.shared()).clone())
+        let entry = CacheEntry { read: read.shared(), foreground_demand };
+        Some(cache.reads.entry(region.clone()).or_insert(entry).read.clone())
+    }
+
+    /// A background read is repeated in the foreground if a foreground request would wait for its pacing.
+    async fn read_region(&self, region: &Region, foreground_demand: &Notify) -> Result<Bytes> {
+        let read_in_foreground = async {
+            foreground_demand.notified().await;
+            self.shared.throttling.wait_until_reads_are_paced().await;
+            let foreground = Self { shared: self.shared.clone(), is_background: false };
+            Box::pin(foreground.get_object_range(&region.path, region.start..region.end)).await
+        };
+        tokio::select! {
+            biased;
+            result = self.get_object_range(&region.path, region.start..region.end) => result,
+            result = read_in_foreground, if self.is_background => result,
+        }
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct Transfers {
     state: Mutex<LinkState>,
     /// Uploads have their own limit, so that no manifest request queues behind them.
     upload_permits: Semaphore,
+    /// One slow download at a time has a duplicate, so that duplicates take little of a slow link.
+    pub(super) duplicate_download_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -51,7 +53,11 @@ struct LinkState {
 
 impl Default for Transfers {
     fn default() -> Self {
-        Self { state: Mutex::default(), upload_permits: Semaphore::new(UPLOAD_WINDOW_KIB as usize) }
+        Self {
+            state: Mutex::default(),
+            upload_permits: Semaphore::new(UPLOAD_WINDOW_KIB as usize),
+            duplicate_download_lock: Default::default(),
+        }
     }
 }
 

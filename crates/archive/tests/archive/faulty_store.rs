@@ -37,6 +37,10 @@ pub struct StoreState {
     pub bytes_per_second: Option<u64>,
     /// Requests that begin meanwhile get no response.
     pub is_silent: bool,
+    /// For each of the next downloads, the delay before every packet after `UNDELAYED_PACKET_COUNT`.
+    pub next_packet_delays: VecDeque<Duration>,
+    /// The fraction of gets that are refused with `SlowDown`.
+    pub throttled_fraction: f64,
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
@@ -61,6 +65,7 @@ fn create_error() -> Error {
 }
 
 const PACKET_BYTES: usize = 8 << 10;
+const UNDELAYED_PACKET_COUNT: usize = 11;
 
 async fn transmit_packet(link: &tokio::sync::Mutex<()>, bytes_per_second: u64) {
     let _guard = link.lock().await;
@@ -176,17 +181,30 @@ impl ObjectStore for FaultyStore {
         if self.sample_fault().is_some() {
             return Err(create_error());
         }
+        let throttled_fraction = self.state.lock().throttled_fraction;
+        if throttled_fraction > 0.0 && self.random.lock().random_bool(throttled_fraction) {
+            return Err(Error::Generic { store: "faulty", source: "<Code>SlowDown</Code>".into() });
+        }
         options.range.take_if(|_| self.state.lock().ignores_ranges);
         let result = self.objects.get_opts(path, options).await?;
         tokio::time::sleep(self.sample_latency()).await;
         self.state.lock().get_bytes += result.range.end - result.range.start;
-        let Some(bytes_per_second) = self.state.lock().bytes_per_second else { return Ok(result) };
+        let packet_delay = self.state.lock().next_packet_delays.pop_front();
+        let bandwidth = self.state.lock().bytes_per_second;
+        if bandwidth.is_none() && packet_delay.is_none() {
+            return Ok(result);
+        }
         let (meta, range, link) = (result.meta.clone(), result.range.clone(), self.link.clone());
         let packets = Vec::from_iter(result.bytes().await?.chunks(PACKET_BYTES).map(Bytes::copy_from_slice));
-        let packets = futures::stream::iter(packets).then(move |packet| {
+        let packets = futures::stream::iter(packets).enumerate().then(move |(index, packet)| {
             let link = link.clone();
             async move {
-                transmit_packet(&link, bytes_per_second).await;
+                if let Some(delay) = packet_delay.filter(|_| index >= UNDELAYED_PACKET_COUNT) {
+                    tokio::time::sleep(delay).await;
+                }
+                if let Some(bytes_per_second) = bandwidth {
+                    transmit_packet(&link, bytes_per_second).await;
+                }
                 Ok(packet)
             }
         });

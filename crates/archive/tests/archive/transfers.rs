@@ -1,9 +1,9 @@
-//! Uploads and downloads that share a slow link.
+//! Uploads and downloads on a slow link, a stalled connection or a throttled object store.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use pindb_archive::Archive;
 use pindb_executor::{SeededEnvironment, TaskScope};
 use tokio::time::{sleep, timeout};
@@ -56,4 +56,53 @@ async fn a_long_outage_does_not_delay_the_uploads_after_it() {
     };
     let uploads = join_all(["a", "b", "c", "d"].map(|path| upload_until_stored(&archive, path)));
     timeout(Duration::from_secs(1850), futures::future::join(uploads, end_outage)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_continue_on_another_connection_if_theirs_stalls() {
+    let content = Vec::from_iter((0..OBJECT_BYTES).map(|index| (index % 251) as u8));
+    for packet_delay in [Duration::from_secs(2), Duration::from_secs(3600)] {
+        let store = FaultyStore::new(0);
+        let archive = create_archive(&store);
+        archive.put_object("a", content.clone()).await.unwrap();
+        store.state.lock().next_packet_delays = [packet_delay; 16].into();
+        let download = async |start: usize| {
+            let range = start as u64..OBJECT_BYTES as u64 - 1;
+            assert!(archive.get_object_range("a", range).await.unwrap() == content[start..OBJECT_BYTES - 1]);
+        };
+        timeout(Duration::from_secs(8), join_all((0..16).map(download))).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_download_does_not_mix_versions_of_an_object() {
+    let store = FaultyStore::new(0);
+    let archive = create_archive(&store);
+    upload_until_stored(&archive, "a").await;
+    store.state.lock().next_packet_delays.push_back(Duration::from_secs(1));
+    let replace_object = async {
+        sleep(Duration::from_secs(1)).await;
+        archive.put_object("a", vec![8; OBJECT_BYTES]).await.unwrap();
+    };
+    assert!(futures::join!(archive.get_object("a"), replace_object).0.unwrap() == vec![7; OBJECT_BYTES]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_reads_all_complete_and_go_before_background_reads() {
+    let store = FaultyStore::new(0);
+    let archive = create_archive(&store);
+    archive.put_object("a", "content").await.unwrap();
+    store.state.lock().throttled_fraction = 0.6;
+    try_join_all((0..500).map(|_| archive.get_object("a"))).await.unwrap();
+
+    store.state.lock().throttled_fraction = 1.0;
+    let error = timeout(Duration::from_secs(80), archive.get_object("a")).await.unwrap().unwrap_err();
+    assert!(error.is_throttling(), "{error}");
+    store.state.lock().get_count = 0;
+    let background = archive.to_background();
+    let mut reads = try_join_all((0..500).map(|_| background.get_object("a")));
+    timeout(Duration::from_secs(40), &mut reads).await.unwrap_err();
+    assert!(store.state.lock().get_count <= 10);
+    store.state.lock().throttled_fraction = 0.0;
+    timeout(Duration::from_secs(20), reads).await.unwrap().unwrap();
 }

@@ -25,8 +25,12 @@ pub(super) struct MovePreparation<'a> {
 }
 
 impl MovePreparation<'_> {
-    /// Lets the successors download the partitions at their usual pace and priority.
+    /// Lets the successors download the partitions at their usual pace and priority. On a throttled object store it
+    /// cancels the move instead, which would take the request limit from the partitions that have no owner.
     pub async fn seed_successors(&mut self) {
+        if self.cluster.archive.is_read_limit_exhausted() {
+            return self.assignment.clear();
+        }
         let deadline = Instant::now() + PHASE_TIMEOUT;
         while !self.send_requests(false).await && Instant::now() < deadline {}
     }

@@ -55,8 +55,16 @@ pub(super) async fn open_or_hand_over(
         let open_timeout = FIRST_OPEN_TIMEOUT * (1 << doubling_count);
         // Damage restarts the timeout, since no other host could open the partition either.
         let open_in_time = || async {
-            let open = retry_until_success(membership, "open a claimed partition", attempt_open);
-            timeout(open_timeout, open).await.ok().transpose()
+            let mut open = pin!(retry_until_success(membership, "open a claimed partition", attempt_open));
+            // A throttled open gets up to the longest timeout, since another host would have to repeat its reads.
+            for _ in 0..1 << (MAX_OPEN_TIMEOUT_DOUBLINGS - doubling_count) {
+                match timeout(open_timeout, &mut open).await {
+                    Ok(result) => return result.map(Some),
+                    Err(_) if cluster.archive.is_throttled() => {}
+                    Err(_) => break,
+                }
+            }
+            Ok(None)
         };
         if let Some(source) = retry_until_success(membership, "open a damaged partition", open_in_time).await
         {

@@ -34,6 +34,10 @@ pub(super) const MAX_CLUSTER_CLAIMS: usize = 2_048;
 /// each refused put costs a read and another put.
 pub(super) const CLUSTER_CLAIM_INTERVAL: Duration = Duration::from_micros(333);
 const MAX_HOST_CLAIMS: usize = 64;
+/// On a throttled object store, a partition without an owner is probably being claimed by another host, and competing
+/// claims would take that host's share of the request limit.
+const MAX_THROTTLED_CLAIMS: usize = 2;
+const THROTTLED_STALL_DURATION: Duration = Duration::from_secs(60);
 /// After a restart, hosts have reclaimed what they can once no log has opened and no route has changed for this long.
 pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -68,8 +72,12 @@ pub(crate) async fn sweep_partitions(
         let host_count = membership.read_directory().count_open_logs().max(1);
         let claim_limit = MAX_CLUSTER_CLAIMS.div_ceil(host_count).min(MAX_HOST_CLAIMS);
         // A claim that is stuck does not hold up the others.
+        let (max_claim_count, stall_duration) = match cluster.archive.is_throttled() {
+            true => (claim_limit.min(MAX_THROTTLED_CLAIMS), THROTTLED_STALL_DURATION),
+            false => (claim_limit, ROTATION_INTERVAL),
+        };
         let capacity =
-            claim_limit.saturating_sub(owned.count_claims_since(now.saturating_sub(ROTATION_INTERVAL)));
+            max_claim_count.saturating_sub(owned.count_claims_since(now.saturating_sub(stall_duration)));
         let mut partitions = Vec::new();
         let is_failover_progressing = now < progress_time + GRACE_PERIOD / 2
             && previous_count > MAX_HOST_CLAIMS

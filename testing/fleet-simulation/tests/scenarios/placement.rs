@@ -232,20 +232,34 @@ fn cold_start_finishes_on_a_throttled_object_store() {
     check_throttled_cold_start(110);
 }
 
-/// A known issue: 0.3.0 finishes in 12 s.
 #[test]
-#[should_panic(expected = "the cold start")]
 fn cold_start_finishes_on_a_heavily_throttled_object_store() {
     check_throttled_cold_start(55);
 }
 
+/// At this limit, the reads of standbys and maintenance alone would exceed it.
+#[test]
+fn cold_start_and_failover_finish_with_less_than_one_get_per_host_and_second() {
+    pindb_fleet_simulation::run_in_virtual_time(async {
+        let mut fleet = start_throttled_fleet(20).await;
+        assert_within(&fleet, 240, "the cold start", is_converged).await;
+        fleet.crash_node(0);
+        assert_within(&fleet, 180, "the failover", is_converged).await;
+    });
+}
+
 fn check_throttled_cold_start(gets_per_second: u32) {
     pindb_fleet_simulation::run_in_virtual_time(async {
-        let config = crate::support::build_config(24, 8, 1);
-        let mut fleet =
-            Fleet::new(pindb_fleet_simulation::FleetConfig { writes_per_host_per_second: 2, ..config });
-        fleet.limit_store_gets(gets_per_second);
-        fleet.add_nodes(24, &[Role::Host, Role::Relay]).await;
-        assert_within(&fleet, 60, "the cold start", is_converged).await;
+        assert_within(&start_throttled_fleet(gets_per_second).await, 60, "the cold start", is_converged)
+            .await;
     });
+}
+
+async fn start_throttled_fleet(gets_per_second: u32) -> Fleet {
+    let config = crate::support::build_config(24, 8, 1);
+    let mut fleet =
+        Fleet::new(pindb_fleet_simulation::FleetConfig { writes_per_host_per_second: 2, ..config });
+    fleet.limit_store_gets(gets_per_second);
+    fleet.add_nodes(24, &[Role::Host, Role::Relay]).await;
+    fleet
 }
