@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pindb_cluster::{Cluster, Route};
+use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
 use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
@@ -123,7 +123,19 @@ impl CallRouter {
 
     /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
     /// `request` is boxed so that the future of each waiting call has one copy of it, and not one in each caller.
-    pub async fn route_request(&self, mut request: Box<Request>, forwarding: Forwarding) -> CallResult {
+    pub fn route_request(
+        self: &Arc<Self>,
+        request: Box<Request>,
+        forwarding: Forwarding,
+    ) -> impl Future<Output = CallResult> + use<> {
+        run_ordered_call(self.clone().deliver_request(request, forwarding))
+    }
+
+    async fn deliver_request(
+        self: Arc<Self>,
+        mut request: Box<Request>,
+        forwarding: Forwarding,
+    ) -> CallResult {
         let arrival_time = Instant::now();
         let deadline =
             arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
@@ -439,8 +451,7 @@ struct EntityCallRouter(Arc<CallRouter>);
 
 impl Router for EntityCallRouter {
     fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
-        let router = self.0.clone();
-        Box::pin(async move { router.route_request(Box::new(request), Forwarding::Enabled).await })
+        Box::pin(self.0.route_request(Box::new(request), Forwarding::Enabled))
     }
 }
 

@@ -17,6 +17,7 @@ mod groups;
 mod membership;
 mod messages;
 mod node_record;
+mod ordered_call;
 mod ownership;
 mod partition_directory;
 mod placement;
@@ -45,6 +46,7 @@ pub use membership::acceptance::{
 pub use membership::registration::{format_registration_path, is_node_removed, read_registered_address};
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
+pub use ordered_call::run_ordered_call;
 pub use routing::{Route, RouteError};
 pub use standby::StandbyStatus;
 pub use status::{EntityLoad, HostLoad, NodeStatus};

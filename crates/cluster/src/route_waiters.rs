@@ -2,130 +2,201 @@
 //!
 //! In a failover, thousands of calls wait while the directory changes dozens of times. One task checks their routes
 //! after each change, which costs far less than waking the task of each call.
+//!
+//! A waiter is *due* while its stale route differs from the current one. It stays listed until it is the entity's
+//! earliest due waiter, so the order also holds if the route changes again meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::ThreadId;
 use std::time::Duration;
 
-use futures::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use pindb_executor::TaskScope;
 use pindb_protocol::EntityKey;
-use tokio::sync::{mpsc, oneshot};
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use crate::ordered_call::Wakeup;
 use crate::{Cluster, Route};
 
-/// The calls of one connection share a task, which resumes all that were woken before any other connection's. Waking
-/// this many at a time keeps the order among connections, and lets the first calls run meanwhile.
+/// A task resumes this many calls before it lets other tasks run.
 const WAKE_GROUP_SIZE: usize = 64;
-/// After this time, an entity's remaining calls no longer wait for earlier ones on other event loops.
-const ORDERING_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Dropping it reports that a woken call has been sent or queued again.
-type ResumptionGuard = mpsc::Sender<()>;
 
 /// The call's arrival time, and a unique number.
 type WaiterId = (Instant, u64);
+type WaiterTable = BTreeMap<EntityKey, EntityWaiters>;
 
-struct Waiter {
-    key: EntityKey,
-    stale_route: Route,
-    thread_id: ThreadId,
-    /// Dropping it also wakes the call.
-    wakeup: oneshot::Sender<ResumptionGuard>,
+struct EntityWaiters {
+    /// No map is empty.
+    by_stale_route: Vec<(Route, BTreeMap<WaiterId, Wakeup>)>,
+    /// The runtime of the first waiter, on which the calls are resumed.
+    runtime: Handle,
+    is_resuming: bool,
+}
+
+impl EntityWaiters {
+    fn new() -> Self {
+        Self { by_stale_route: Vec::with_capacity(1), runtime: Handle::current(), is_resuming: false }
+    }
+
+    fn insert_waiter(&mut self, stale_route: &Route, id: WaiterId, wakeup: Wakeup) {
+        match self.by_stale_route.iter_mut().find(|(route, _)| route == stale_route) {
+            Some((_, waiters)) => drop(waiters.insert(id, wakeup)),
+            None => self.by_stale_route.push((stale_route.clone(), [(id, wakeup)].into())),
+        }
+    }
+
+    fn find_first_due(&self, route: &Route) -> Option<WaiterId> {
+        let due = self.by_stale_route.iter().filter(|(stale_route, _)| stale_route != route);
+        due.filter_map(|(_, waiters)| waiters.keys().next().copied()).min()
+    }
+
+    fn remove_waiter(&mut self, id: WaiterId) -> Option<Wakeup> {
+        let wakeup = self.by_stale_route.iter_mut().find_map(|(_, waiters)| waiters.remove(&id));
+        self.by_stale_route.retain(|(_, waiters)| !waiters.is_empty());
+        wakeup
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.by_stale_route.iter().map(|(_, waiters)| waiters.len()).sum()
+    }
+
+    fn is_unused(&self) -> bool {
+        self.by_stale_route.is_empty() && !self.is_resuming
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct RouteWaiters {
-    waiters: Mutex<BTreeMap<WaiterId, Waiter>>,
+    table: Mutex<WaiterTable>,
     next_number: AtomicU64,
 }
 
-/// Removes the waiter of a call that is cancelled.
-struct WaiterGuard<'a>(&'a RouteWaiters, WaiterId);
+/// Removes the waiter of a call that is cancelled or has timed out.
+struct WaiterGuard<'a>(&'a RouteWaiters, &'a EntityKey, WaiterId);
 
 impl Drop for WaiterGuard<'_> {
     fn drop(&mut self) {
-        self.0.waiters.lock().remove(&self.1);
+        let mut table = self.0.table.lock();
+        let Some(entity) = table.get_mut(self.1) else { return };
+        entity.remove_waiter(self.2);
+        if entity.is_unused() {
+            table.remove(self.1);
+        }
     }
 }
 
-impl RouteWaiters {
-    async fn wait_for_change(
+trait RouteSource: Send + Sync + 'static {
+    fn get_waiters(&self) -> &RouteWaiters;
+
+    /// Returns a lookup function. No route changes until it is dropped.
+    fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route;
+
+    /// Runs `update` with the current route of `key`, which cannot change meanwhile.
+    fn update_waiters<T>(
         &self,
         key: &EntityKey,
-        stale_route: &Route,
-        arrival_time: Instant,
-        timeout: impl Future<Output = ()>,
-        get_route: impl Fn(&EntityKey) -> Route,
-    ) {
-        let guard = WaiterGuard(self, (arrival_time, self.next_number.fetch_add(1, Ordering::Relaxed)));
-        let (sender, mut receiver) = oneshot::channel();
-        let thread_id = std::thread::current().id();
-        let waiter = Waiter { key: key.clone(), stale_route: stale_route.clone(), thread_id, wakeup: sender };
-        self.waiters.lock().insert(guard.1, waiter);
-        // The waiter is listed before this check, so that no change can fall between the two.
-        if get_route(key) != *stale_route {
-            return;
-        }
-        let wakeup = tokio::select! {
-            biased;
-            wakeup = &mut receiver => wakeup,
-            () = timeout => {
-                // A waiter that is no longer listed is about to be woken, in order.
-                if self.waiters.lock().remove(&guard.1).is_some() {
-                    return;
-                }
-                receiver.await
-            }
-        };
-        if let Ok(resumption_guard) = wakeup {
-            // An event loop has one thread, so this task runs once the call waits again.
-            tokio::spawn(async move { drop(resumption_guard) });
-        }
-    }
-
-    /// Removes the waiters whose route has changed, the earliest first.
-    fn take_changed_waiters(&self, get_route: impl Fn(&EntityKey) -> Route) -> Vec<Waiter> {
-        let mut waiters = self.waiters.lock();
-        let changed = waiters.extract_if(.., |_, waiter| get_route(&waiter.key) != waiter.stale_route);
-        changed.map(|(_, waiter)| waiter).collect()
+        update: impl FnOnce(MutexGuard<WaiterTable>, Route) -> T,
+    ) -> T {
+        let get_route = self.lock_routes();
+        let route = get_route(key);
+        update(self.get_waiters().table.lock(), route)
     }
 }
 
-async fn wake_calls_in_order(mut waiters: Vec<Waiter>) {
-    // Each entity's thread, or `None` if its calls wait on several, which would race to the entity.
-    let mut thread_ids = BTreeMap::new();
-    for Waiter { key, thread_id, .. } in &waiters {
-        thread_ids.entry(key.clone()).or_insert(Some(*thread_id)).take_if(|other| other != thread_id);
-    }
-    let mut queues = BTreeMap::<EntityKey, Vec<Waiter>>::new();
-    for waiter in waiters.extract_if(.., |waiter| thread_ids[&waiter.key].is_none()) {
-        queues.entry(waiter.key.clone()).or_default().push(waiter);
-    }
-    let wake_other_calls = async {
-        for (index, waiter) in waiters.into_iter().enumerate() {
-            drop(waiter);
-            if (index + 1).is_multiple_of(WAKE_GROUP_SIZE) {
-                tokio::task::yield_now().await;
-            }
+/// Returns `false` if the route is still `stale_route` after `timeout`.
+async fn wait_for_change(
+    source: &impl RouteSource,
+    key: &EntityKey,
+    stale_route: &Route,
+    arrival_time: Instant,
+    timeout: Option<Duration>,
+) -> bool {
+    let id = (arrival_time, source.get_waiters().next_number.fetch_add(1, Ordering::Relaxed));
+    let receiver = source.update_waiters(key, |mut table, route| {
+        let find_first_due = || table.get(key)?.find_first_due(&route);
+        if route != *stale_route && find_first_due().is_none_or(|first_id| id < first_id) {
+            return None;
         }
+        let (wakeup, receiver) = Wakeup::for_current_call();
+        table.entry(key.clone()).or_insert_with(EntityWaiters::new).insert_waiter(stale_route, id, wakeup);
+        Some(receiver)
+    });
+    let Some(mut receiver) = receiver else { return true };
+    let _guard = WaiterGuard(source.get_waiters(), key, id);
+    let Some(timeout) = timeout else {
+        _ = receiver.await;
+        return true;
     };
-    futures::join!(join_all(queues.into_values().map(wake_calls_across_threads)), wake_other_calls);
+    while tokio::time::timeout(timeout, &mut receiver).await.is_err() {
+        if source.lock_routes()(key) == *stale_route {
+            return false;
+        }
+    }
+    true
 }
 
-/// Wakes consecutive calls of one thread together, once the earlier calls have resumed.
-async fn wake_calls_across_threads(waiters: Vec<Waiter>) {
-    let (mut waiters, deadline) = (waiters.into_iter().peekable(), Instant::now() + ORDERING_TIMEOUT);
-    while let Some(thread_id) = waiters.peek().map(|waiter| waiter.thread_id) {
-        let (resumption_guard, mut receiver) = mpsc::channel(1);
-        while let Some(waiter) = waiters.next_if(|waiter| waiter.thread_id == thread_id) {
-            _ = waiter.wakeup.send(resumption_guard.clone());
+/// Starts the tasks that resume the due waiters. No route may change until this returns.
+fn start_resumptions(
+    source: &Arc<impl RouteSource>,
+    tasks: &TaskScope,
+    get_route: impl Fn(&EntityKey) -> Route,
+) {
+    let mut single_waiters = BTreeMap::new();
+    source.get_waiters().table.lock().retain(|key, entity| {
+        match entity.find_first_due(&get_route(key)).filter(|_| !entity.is_resuming) {
+            Some(id) if entity.count_waiters() == 1 => {
+                drop(single_waiters.insert(id, entity.remove_waiter(id)))
+            }
+            Some(_) => {
+                entity.is_resuming = true;
+                tasks
+                    .to_runtime_scope(entity.runtime.clone())
+                    .spawn(resume_calls(source.clone(), key.clone()));
+            }
+            None => {}
         }
-        drop(resumption_guard);
-        _ = tokio::time::timeout_at(deadline, receiver.recv()).await;
+        !entity.is_unused()
+    });
+    if !single_waiters.is_empty() {
+        tasks.spawn(async move {
+            while single_waiters.pop_first().is_some() {
+                if single_waiters.len().is_multiple_of(WAKE_GROUP_SIZE) {
+                    tokio::task::yield_now().await;
+                }
+            }
+        });
+    }
+}
+
+async fn resume_calls(source: Arc<impl RouteSource>, key: EntityKey) {
+    let take_first_due = |mut table: MutexGuard<WaiterTable>, route| {
+        let entity = table.get_mut(&key)?;
+        let wakeup = entity.find_first_due(&route).and_then(|id| entity.remove_waiter(id));
+        entity.is_resuming = wakeup.is_some();
+        if entity.is_unused() {
+            table.remove(&key);
+        }
+        wakeup
+    };
+    loop {
+        for _ in 0..WAKE_GROUP_SIZE {
+            let Some(wakeup) = source.update_waiters(&key, take_first_due) else { return };
+            wakeup.resume_call().await;
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+impl RouteSource for Cluster {
+    fn get_waiters(&self) -> &RouteWaiters {
+        &self.route_waiters
+    }
+
+    fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
+        let directory = self.membership.read_directory();
+        move |key| self.find_route(&directory, key)
     }
 }
 
@@ -137,29 +208,29 @@ impl Cluster {
         stale_route: &Route,
         arrival_time: Instant,
     ) {
-        self.wait_for_route_change(key, stale_route, arrival_time, std::future::pending()).await;
+        wait_for_change(self, key, stale_route, arrival_time, None).await;
     }
 
-    /// Like [`Self::wait_until_route_changes`], but also returns once `timeout` completes.
+    /// Like [`Self::wait_until_route_changes`]. Returns the new route, or `stale_route` after `timeout`.
     pub(crate) async fn wait_for_route_change(
         &self,
         key: &EntityKey,
         stale_route: &Route,
         arrival_time: Instant,
-        timeout: impl Future<Output = ()>,
-    ) {
-        self.route_waiters
-            .wait_for_change(key, stale_route, arrival_time, timeout, |key| self.get_route(key))
-            .await;
+        timeout: Duration,
+    ) -> Route {
+        match wait_for_change(self, key, stale_route, arrival_time, Some(timeout)).await {
+            true => self.get_route(key),
+            false => stale_route.clone(),
+        }
     }
 
     pub(crate) async fn wake_route_waiters(self: Arc<Self>) {
         self.membership
             .wait_for_directory(|directory| {
-                let wakeups = self.route_waiters.take_changed_waiters(|key| self.find_route(directory, key));
-                if !wakeups.is_empty() {
-                    self.membership.context.tasks.spawn(wake_calls_in_order(wakeups));
-                }
+                start_resumptions(&self, &self.membership.context.tasks, |key| {
+                    self.find_route(directory, key)
+                });
                 None
             })
             .await
@@ -167,57 +238,4 @@ impl Cluster {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::future::pending;
-
-    use pindb_protocol::Epoch;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_calls_with_a_new_route_resume_and_the_earliest_arrival_is_first() {
-        let (waiters, resumed) = (Arc::new(RouteWaiters::default()), Arc::new(Mutex::new(Vec::new())));
-        let tasks = [("moved", 3), ("unchanged", 0), ("moved", 1), ("moved", 2)].map(|(name, seconds)| {
-            let (waiters, resumed) = (waiters.clone(), resumed.clone());
-            let (key, arrival_time) =
-                (EntityKey::new("Flight", name).unwrap(), Instant::now() + Duration::from_secs(seconds));
-            tokio::spawn(async move {
-                waiters
-                    .wait_for_change(&key, &Route::Unknown, arrival_time, pending(), |_| Route::Unknown)
-                    .await;
-                resumed.lock().push(seconds);
-            })
-        });
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        wake_calls_in_order(waiters.take_changed_waiters(|key| match key.name() {
-            "moved" => Route::Local { epoch: Epoch(2) },
-            _ => Route::Unknown,
-        }))
-        .await;
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        assert_eq!(*resumed.lock(), [1, 2, 3]);
-        tasks[1].abort();
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        assert!(waiters.waiters.lock().is_empty());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_call_on_another_thread_resumes_only_after_the_earlier_one() {
-        let (key, other_thread) = (EntityKey::new("Flight", "a").unwrap(), std::thread::spawn(|| {}));
-        let (waiters, mut receivers): (Vec<_>, Vec<_>) =
-            [std::thread::current().id(), other_thread.thread().id()]
-                .into_iter()
-                .map(|thread_id| {
-                    let (wakeup, receiver) = oneshot::channel();
-                    (Waiter { key: key.clone(), stale_route: Route::Unknown, thread_id, wakeup }, receiver)
-                })
-                .unzip();
-        tokio::spawn(wake_calls_in_order(waiters));
-        let resumption_guard = receivers.remove(0).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        assert_eq!(receivers[0].try_recv().unwrap_err(), oneshot::error::TryRecvError::Empty);
-        drop(resumption_guard);
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        receivers[0].try_recv().unwrap();
-    }
-}
+mod tests;

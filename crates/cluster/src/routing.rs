@@ -94,8 +94,7 @@ impl Cluster {
             }
             _ => {}
         }
-        self.wait_for_route_change(key, stale, arrival_time, tokio::time::sleep(LOOKUP_INTERVAL)).await;
-        Ok(self.get_route(key))
+        Ok(self.wait_for_route_change(key, stale, arrival_time, LOOKUP_INTERVAL).await)
     }
 
     /// Returns once the remote host of `route` has lost `key`, and does not answer or does not know that. A host that has

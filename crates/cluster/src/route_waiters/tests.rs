@@ -1,0 +1,113 @@
+use std::sync::mpsc;
+
+use futures::future::join_all;
+use pindb_protocol::Epoch;
+
+use super::*;
+use crate::run_ordered_call;
+
+/// The entity `moved` has a route once `epoch` is set.
+#[derive(Default)]
+struct TestRoutes {
+    waiters: RouteWaiters,
+    epoch: Mutex<Option<Epoch>>,
+    /// The index and the epoch of each attempt.
+    attempts: Mutex<Vec<(u64, u64)>>,
+}
+
+impl RouteSource for TestRoutes {
+    fn get_waiters(&self) -> &RouteWaiters {
+        &self.waiters
+    }
+
+    fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
+        let epoch = self.epoch.lock();
+        move |key| {
+            epoch.filter(|_| key.name() == "moved").map_or(Route::Unknown, |epoch| Route::Local { epoch })
+        }
+    }
+}
+
+impl TestRoutes {
+    fn set_epoch(self: &Arc<Self>, epoch: u64) {
+        *self.epoch.lock() = Some(Epoch(epoch));
+        start_resumptions(self, &TaskScope::new(), self.lock_routes());
+    }
+
+    /// Waits for a route other than `stale_route`, and records an attempt on it.
+    async fn send_call(&self, name: &str, stale_route: Route, start_time: Instant, index: u64) -> Route {
+        let key = EntityKey::new("Flight", name).unwrap();
+        let arrival_time = start_time + Duration::from_secs(index);
+        while !wait_for_change(self, &key, &stale_route, arrival_time, Some(Duration::from_millis(250))).await
+        {
+        }
+        let epoch = self.epoch.lock().unwrap();
+        self.attempts.lock().push((index, epoch.0));
+        Route::Local { epoch }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_calls_with_a_new_route_resume_and_the_earliest_arrival_is_first() {
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let tasks = [("moved", 3), ("unchanged", 0), ("moved", 1), ("moved", 2)].map(|(name, index)| {
+        let routes = routes.clone();
+        tokio::spawn(async move { routes.send_call(name, Route::Unknown, start_time, index).await })
+    });
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    routes.set_epoch(2);
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert_eq!(*routes.attempts.lock(), [(1, 2), (2, 2), (3, 2)]);
+    tasks[1].abort();
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert!(routes.waiters.table.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_resume_in_order_while_the_event_loop_of_some_is_blocked() {
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let create_call = |index| {
+        let routes = routes.clone();
+        run_ordered_call(async move { routes.send_call("moved", Route::Unknown, start_time, index).await })
+    };
+    let (mut own_calls, mut other_calls) =
+        (join_all([1, 3].map(create_call)), join_all([0, 2].map(create_call)));
+    assert!(futures::poll!(&mut own_calls).is_pending());
+    let (sender, receiver) = mpsc::sync_channel(0);
+    let other_thread = std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(async {
+            assert!(futures::poll!(&mut other_calls).is_pending());
+            // The second send blocks the event loop until the other thread's calls have ended.
+            (0..2).for_each(|_| sender.send(()).unwrap());
+            other_calls.await
+        })
+    });
+    receiver.recv().unwrap();
+    routes.set_epoch(2);
+    own_calls.await;
+    receiver.recv().unwrap();
+    other_thread.join().unwrap();
+    assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2), (2, 2), (3, 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_calls_go_first_again_if_the_route_changes_while_calls_resume() {
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let calls = [3, 2, 1, 0].map(|index| {
+        let routes = routes.clone();
+        tokio::spawn(run_ordered_call(async move {
+            let route = routes.send_call("moved", Route::Unknown, start_time, index).await;
+            if index == 1 {
+                routes.set_epoch(3);
+            }
+            if route == (Route::Local { epoch: Epoch(2) }) {
+                routes.send_call("moved", route, start_time, index).await;
+            }
+        }))
+    });
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    routes.set_epoch(2);
+    join_all(calls).await;
+    assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2), (0, 3), (1, 3), (2, 3), (3, 3)]);
+}
