@@ -1,7 +1,7 @@
 """While the object store is down, reads of cached entities must continue, also if the outage began during a move.
 
-Input: an entity is pinned to another host. The store has a latency of 500 ms, and fails every request from the moment
-at which the owner stops answering. In the control, the outage begins without a move.
+Input: an entity that is being written is pinned to another host. The store has a latency of 500 ms, and fails every
+request once the owner stops answering. In the control, the outage begins without a move.
 Expected: the entity answers a read within 15 s.
 Got: 503 for the whole outage.
 Cause: the owner closes the partition before the claim is stored, and nothing reopens a closed partition.
@@ -21,6 +21,9 @@ def read_during_outage(moves_entity: bool) -> Response:
         def read_entity(timeout_s: float) -> Response:
             return cluster.execute_sql(ENTITY, SELECT_ENTRIES, timeout_s=timeout_s)
 
+        def write_entity() -> Response:
+            return cluster.call_method(ENTITY, "appendValue", 2, timeout_s=0.2)
+
         cluster.call_method(ENTITY, "appendValue", 1).require_success()
         cluster.send_request("PUT", PIN_PATH, {"node": "node-1"}).require_success()
         wait_until(lambda: cluster.get_location(ENTITY)["owner"] == "node-1", "the move to node-1")
@@ -28,7 +31,7 @@ def read_during_outage(moves_entity: bool) -> Response:
         cluster.set_faults("/object-store", latency_ms=500)
         if moves_entity:
             stack.callback(cluster.start_request("PUT", PIN_PATH, {"node": "node-2"}, timeout_s=60).close)
-            wait_until(lambda: read_entity(0.2).status != 200, "node-1 to close the partition", 40)
+            wait_until(lambda: write_entity().status != 200 and read_entity(0.2).status != 200, "the close", 40)
         cluster.set_faults("/object-store", error_fraction=1)
         return retry_request(lambda: read_entity(3), 15)
 

@@ -12,7 +12,9 @@ use pindb_cluster::{
     create_accepted_peers, record_boot,
 };
 use pindb_executor::{Environment, SeededEnvironment, TaskScope};
-use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, SiteId};
+use pindb_protocol::{
+    BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, Sequence, SiteId,
+};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{LogConfig, RelayConfig, RelayService};
 use pindb_transport::{MemoryNetwork, NodeContext, PeerAddress};
@@ -254,6 +256,10 @@ impl Fleet {
         self.bucket.are_puts_failing.store(are_puts_failing, Ordering::Relaxed);
     }
 
+    pub fn set_epoch_puts_failing(&self, are_failing: bool) {
+        self.bucket.are_epoch_puts_failing.store(are_failing, Ordering::Relaxed);
+    }
+
     /// Stops or resumes the writes of all hosts.
     pub fn set_writing(&self, is_writing: bool) {
         self.is_writing.store(is_writing, Ordering::Relaxed);
@@ -337,6 +343,10 @@ impl Fleet {
 
     pub fn count_acknowledged_writes(&self) -> u64 {
         self.registry.lock().acknowledged_write_count
+    }
+
+    pub fn get_acknowledged_sequence(&self, key: &EntityKey) -> Sequence {
+        self.registry.lock().get_entity(key).acknowledged_sequence
     }
 
     /// Whether the entity is served, and the running node `observer` routes it to its owner from memory.

@@ -29,6 +29,7 @@ pub(crate) struct Bucket {
     environment: Arc<dyn Environment>,
     pub median_latency: Mutex<Duration>,
     pub are_puts_failing: AtomicBool,
+    pub are_epoch_puts_failing: AtomicBool,
     gets: RateLimit,
     puts: RateLimit,
 }
@@ -65,6 +66,7 @@ impl Bucket {
             environment,
             median_latency: MEDIAN_LATENCY.into(),
             are_puts_failing: false.into(),
+            are_epoch_puts_failing: false.into(),
             gets,
             puts,
         }
@@ -130,6 +132,13 @@ impl fmt::Display for NodeStore {
 impl ObjectStore for NodeStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         tracing::trace!(%path, "put");
+        if self.bucket.are_epoch_puts_failing.load(Ordering::Relaxed) && path.as_ref().starts_with("epochs/")
+        {
+            return Err(object_store::Error::Generic {
+                store: "simulated",
+                source: "500 InternalError".into(),
+            });
+        }
         self.run_request(&self.bucket.puts, self.bucket.objects.put_opts(path, payload, options)).await
     }
 
