@@ -11,7 +11,7 @@ use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::hedging::REQUEST_TIMEOUT;
 use super::transfers::Transfer;
@@ -53,9 +53,12 @@ impl Archive {
             let read_duplicate = async {
                 loop {
                     sleep(SLOW_PART_DURATION).await;
-                    let _guard = self.shared.transfers.duplicate_download_lock.lock().await;
+                    let mut next_time = self.shared.transfers.next_duplicate_time.lock().await;
+                    sleep_until(next_time.unwrap_or_else(Instant::now)).await;
+                    *next_time = Some(Instant::now() + REQUEST_TIMEOUT);
                     let request = self.request_remainder(path, range.clone(), e_tag.as_deref(), &transfer);
                     if let Ok(Some(duplicate)) = timeout(REQUEST_TIMEOUT, Box::pin(request)).await {
+                        *next_time = None;
                         return duplicate;
                     }
                 }

@@ -37,8 +37,9 @@ pub(crate) struct Transfers {
     state: Mutex<LinkState>,
     /// Uploads have their own limit, so that no manifest request queues behind them.
     upload_permits: Semaphore,
-    /// One slow download at a time has a duplicate, so that duplicates take little of a slow link.
-    pub(super) duplicate_download_lock: tokio::sync::Mutex<()>,
+    /// Locked by the one slow download that has a duplicate. Unless that is faster, the next one waits until this time,
+    /// so that duplicates take little of a slow link.
+    pub(super) next_duplicate_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -56,7 +57,7 @@ impl Default for Transfers {
         Self {
             state: Mutex::default(),
             upload_permits: Semaphore::new(UPLOAD_WINDOW_KIB as usize),
-            duplicate_download_lock: Default::default(),
+            next_duplicate_time: Default::default(),
         }
     }
 }
