@@ -8,6 +8,7 @@ Cause: the owner closes the partition before the claim is stored, and nothing re
 """
 
 import contextlib
+import time
 
 from harness import SELECT_ENTRIES, Response, Verdict, retry_request, run_case, start_cluster, wait_until
 
@@ -27,6 +28,7 @@ def read_during_outage(moves_entity: bool) -> Response:
         cluster.call_method(ENTITY, "appendValue", 1).require_success()
         cluster.send_request("PUT", PIN_PATH, {"node": "node-1"}).require_success()
         wait_until(lambda: cluster.get_location(ENTITY)["owner"] == "node-1", "the move to node-1")
+        time.sleep(4)  # Lets the pin split the partition, also if node-1 owned it already.
         read_entity(15).require_success()
         cluster.set_faults("/object-store", latency_ms=500)
         if moves_entity:
