@@ -73,4 +73,4 @@ One run each of `pindb-fleet-simulation --hosts 24 --sites 8 --store-gets-per-se
 | 110 | 11,000 | 4.8 s | not in 300 s | 15.8 s |
 | 220 | 22,000 | 1.4 s | 21.3 s | 6.3 s |
 
-So a cold start on a throttled object store has regressed: [its bug](bugs/throttled_cold_start_is_slow.md) is fixed only in part.
+So a cold start on a throttled object store had regressed. [Its bug](bugs/throttled_cold_start_is_slow.md) has the later fix and its figures.
