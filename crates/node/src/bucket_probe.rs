@@ -91,3 +91,37 @@ pub(crate) fn start_probe_network(
     })?;
     Ok(network)
 }
+
+#[cfg(test)]
+mod tests {
+    use pindb_archive::ArchiveConfig;
+    use pindb_cluster::format_registration_path;
+    use pindb_executor::SystemEnvironment;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn retired_sites_and_damaged_manifests_do_not_count_as_coordinators() {
+        let (store, environment) = (object_store::memory::InMemory::new(), SystemEnvironment::default());
+        let archive =
+            Archive::new(Arc::new(store), ArchiveConfig::default(), Arc::new(environment), TaskScope::new());
+        archive.put_object("cluster/coordinators/00", b"damaged".to_vec()).await.unwrap();
+        // Each node was elected in the site that has its name.
+        for (name, site, is_removed) in
+            [("a", "a", true), ("b", "c", false), ("c", "c", false), ("d", "d", false)]
+        {
+            let address = PeerAddress { site: name.into(), address: "127.0.0.1:1".into() };
+            let coordinator = json!({ "term": 1, "node_id": name, "incarnation": 1, "address": address });
+            let path = format!("cluster/coordinators/{}", hex::encode(name));
+            archive.create_manifest(&path, coordinator).await.unwrap();
+            let registration = json!({
+                "incarnation": 1, "boot_id": 1, "site": site, "log_ids": [], "is_drained": false,
+                "is_removed": is_removed,
+            });
+            archive.create_manifest(&format_registration_path(&name.into()), registration).await.unwrap();
+        }
+        let coordinators = read_coordinator_addresses(&archive, 1).await.unwrap();
+        assert_eq!(Vec::from_iter(coordinators.iter().map(|(node_id, _)| node_id.as_str())), ["c"]);
+    }
+}
