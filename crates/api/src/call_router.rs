@@ -25,6 +25,7 @@ use crate::deployments::Deployments;
 
 mod cancellation;
 mod forwarding_credits;
+mod owner_change;
 mod reply_window;
 
 const MESSAGE_VERSION: u8 = 1;
@@ -206,8 +207,13 @@ impl CallRouter {
     }
 
     async fn wait_until_owner_is_replaced(&self, key: &EntityKey, route: &Route) {
-        self.cluster.wait_until_route_changes(key, route, Instant::now()).await;
-        tokio::time::sleep(REPLY_GRACE_PERIOD).await;
+        let wait_for_route_change = |route: Route| async move {
+            self.cluster.wait_until_route_changes(key, &route, Instant::now()).await;
+        };
+        owner_change::wait_for_owner_change(route.clone(), wait_for_route_change, || {
+            self.cluster.get_route(key)
+        })
+        .await;
     }
 
     pub async fn refresh_route(

@@ -1,0 +1,52 @@
+//! Decides when a forwarding node stops waiting for the reply to a call that it cannot repeat.
+
+use pindb_cluster::Route;
+
+use super::REPLY_GRACE_PERIOD;
+
+/// Returns `REPLY_GRACE_PERIOD` after the node of `route` has lost the entity. A new epoch on the same node, as after a
+/// split, is no loss: that node may be running the call in the new epoch.
+pub(super) async fn wait_for_owner_change<F: Future<Output = ()>>(
+    mut route: Route,
+    wait_for_route_change: impl Fn(Route) -> F,
+    get_route: impl Fn() -> Route,
+) {
+    loop {
+        wait_for_route_change(route.clone()).await;
+        tokio::time::sleep(REPLY_GRACE_PERIOD).await;
+        match (std::mem::replace(&mut route, get_route()), &route) {
+            (Route::Remote { node_id: owner, .. }, Route::Remote { node_id, .. }) if owner == *node_id => {}
+            _ => return,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use pindb_protocol::Epoch;
+    use tokio::sync::watch;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    fn create_route(node_id: &str, epoch: u64) -> Route {
+        Route::Remote { node_id: node_id.into(), url: "".into(), epoch: Epoch(epoch) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_epoch_on_the_same_node_is_no_owner_change() {
+        for next_route in [create_route("b", 3), Route::Local { epoch: Epoch(3) }, Route::Unknown] {
+            let routes = &watch::Sender::new(create_route("a", 2));
+            let mut owner_change = pin!(wait_for_owner_change(
+                create_route("a", 1),
+                |stale| async move { drop(routes.subscribe().wait_for(|route| *route != stale).await) },
+                || routes.borrow().clone(),
+            ));
+            timeout(10 * REPLY_GRACE_PERIOD, &mut owner_change).await.unwrap_err();
+            routes.send_replace(next_route);
+            timeout(2 * REPLY_GRACE_PERIOD, owner_change).await.unwrap();
+        }
+    }
+}
