@@ -39,6 +39,8 @@ export interface Handler {
   hasUntrackedFunctions?: boolean;
   /** Whether one of its turns may have changed a field, or has also run another handler. */
   mayHaveSharedState?: boolean;
+  /** Whether one of its turns is known to have changed a field. */
+  hasChangedFields?: boolean;
   /** By name. It is set once the handler has begun any step. */
   nestedSteps?: Map<string, NestedStep>;
 }

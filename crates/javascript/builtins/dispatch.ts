@@ -23,7 +23,7 @@ export { registerClasses, setVariables } from "./classes.ts";
 export { createDirectContext, enterSession } from "./context.ts";
 export { formatGeneralValue } from "./json.ts";
 export { closeSession } from "./session.ts";
-export { clearTurn, hasCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
+export { clearTurn, findCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {
   const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };
@@ -56,7 +56,7 @@ function runEvent(
   }
   const hasRunConstructor = turnHandlers.length > 0;
   setContext(createContext(session, callId));
-  // Only the session may refer to the instance when `isAnyReachable` runs.
+  // Only the session may refer to the instance when `findReachable` runs.
   const startHandler = (): void => {
     if (session.isHandlerWaiting) session.isHandlerWaiting = false;
     if (hasRunConstructor) host.endConstructor();

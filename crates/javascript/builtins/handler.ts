@@ -17,7 +17,7 @@ import { host, loadModule } from "./host.ts";
 import type { FunctionRecord, Session } from "./session.ts";
 import { undoChanges } from "./undo-log.ts";
 
-interface TurnFailures {
+export interface TurnFailures {
   /** The description of the first failure of each handler that failed or left a rejection unhandled. */
   causes: Map<Handler, string>;
   /** The error responses. Each replaces a result that was queued for the same call. */
@@ -26,7 +26,12 @@ interface TurnFailures {
   hasCaller: boolean;
   /** Whether the turn's writes were rolled back, so that the instance's fields may be ahead of its database. */
   hasRolledBackWrites?: boolean;
+  /** Whether a call has failed, and so has each of the turn's writes, of which there is at least one. */
+  hasFailedWrites?: boolean;
 }
+
+/** The variants `Probable` and `Found` of the runtime's `RemainingCode`. */
+export type Reachability = "probable" | "found";
 
 /** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
 const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
@@ -228,7 +233,10 @@ export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConst
   const hasWrites = attributeWrites() > 0;
   if (hasWrites && !hasRunConstructor && !failures.causes.keys().some(hasWritten)) return;
   // Without writes this only ends the write transaction that a failed statement may have opened.
-  if (!hasWrites) return host.rollBackFailedWrites();
+  if (!hasWrites) {
+    failures.hasFailedWrites = failures.responses.size > 0 && host.hasAttemptedWrite();
+    return host.rollBackFailedWrites();
+  }
   rollBackFailedTurn(failures);
 }
 
@@ -237,7 +245,7 @@ export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConst
  * batch (X4). That is ruled out only for a call that ran in a single turn, left no promise unresolved, and created no
  * function that is still alive.
  */
-function mayHaveQueuedWork(handler: Handler, maxCollectedHeapBytes: number): boolean {
+export function mayHaveQueuedWork(handler: Handler, maxCollectedHeapBytes: number): boolean {
   return (
     handler !== newHandler ||
     host.getUnresolvedPromiseCount() > 0 ||
@@ -290,21 +298,30 @@ export function untrackAnsweredHandlers(session: Session, trackedHandlers: Map<n
   if (trackedHandlers.size === 0) session.trackedHandlers = undefined;
 }
 
-/** Whether a function in one of `records` may outlive its instance, as one in a module-level queue does (X4). */
-export function hasFunctionOutsideInstance(
+/** Returns the `records` with a function that may outlive the instance, as one in a module-level queue does (X4). */
+export function findRecordsOutsideInstance(
   session: Session,
   records: FunctionRecord[],
   maxHeapBytes: number,
-): boolean {
-  const functions = records.flatMap(listLiveFunctions);
-  const hasUntrackedFunctions = records.some((record) => record.hasUntrackedFunctions);
-  if (functions.length === 0 && !hasUntrackedFunctions) return false;
-  return host.isAnyReachable(
-    functions,
-    hasUntrackedFunctions,
-    [session, ...(session.timers ?? [])],
-    maxHeapBytes,
-  );
+): Map<FunctionRecord, Reachability> {
+  const matches = new Map<FunctionRecord, Reachability>();
+  const targetRecords: FunctionRecord[] = [];
+  const targets = records.flatMap((record): unknown[] => {
+    const functions = listLiveFunctions(record);
+    for (let index = 0; index < functions.length; index++) targetRecords.push(record);
+    return functions;
+  });
+  if (targets.length === 0 && !records.some((record) => record.hasUntrackedFunctions)) return matches;
+  targets.push(session.instance);
+  const flags = host.findReachable(targets, [session, ...(session.timers ?? [])], maxHeapBytes);
+  const [isInstanceReachable, isUntrackedReachable] = flags.splice(-2);
+  for (const record of records)
+    if (record.hasUntrackedFunctions && isUntrackedReachable) matches.set(record, "probable");
+  for (const [index, record] of targetRecords.entries()) if (flags[index]) matches.set(record, "found");
+  // Such a function can also do the work that other calls have left in the fields.
+  if (isInstanceReachable && matches.size > 0)
+    for (const record of records) if (!matches.has(record)) matches.set(record, "probable");
+  return matches;
 }
 
 export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean): void {
@@ -313,7 +330,7 @@ export function queueFailures(failures: TurnFailures, hasInstanceEnded: boolean)
       handler.callId as number,
       description,
       hasInstanceEnded
-        ? hasFunctionOutsideInstance(handler.session, [handler], MAX_SEARCHED_HEAP_BYTES)
+        ? findRecordsOutsideInstance(handler.session, [handler], MAX_SEARCHED_HEAP_BYTES).size > 0
         : (failures.hasRolledBackWrites ?? mayHaveQueuedWork(handler, MAX_COLLECTED_HEAP_BYTES)),
       exceptionJson,
     );

@@ -44,12 +44,8 @@ export interface Host {
   hasUntrackedFunctions(): boolean;
   /** Returns 0 if what `root` refers to cannot be hashed. */
   hashObjectGraph(root: unknown, excluded: object[]): number;
-  isAnyReachable(
-    targets: object[],
-    includesUntracked: boolean,
-    excluded: object[],
-    maxHeapBytes: number,
-  ): boolean;
+  /** Returns a flag for each of `targets`, and a last one for all untracked functions. */
+  findReachable(targets: unknown[], excluded: object[], maxHeapBytes: number): boolean[];
   hasUnhandledRejections(): boolean;
   takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
 
@@ -63,6 +59,8 @@ export interface Host {
   isTransactionAborted(): boolean;
   rollBack(): void;
   rollBackFailedWrites(): void;
+  /** Whether the turn has started a statement that can write, even if that has failed. */
+  hasAttemptedWrite(): boolean;
   startSync(): number;
   beginSavepoint(): void;
   releaseSavepoint(): void;

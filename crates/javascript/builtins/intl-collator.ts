@@ -1,5 +1,6 @@
 // `Intl.Collator`, and the locale-sensitive methods of strings.
 
+import { host } from "./host.ts";
 import {
   convertOptions,
   DEFAULT_LOCALE,
@@ -57,7 +58,9 @@ function convertReceiver(text: unknown): string {
 
 export function localeCompare(left: unknown, right: unknown, locales?: unknown, options?: unknown): number {
   const isDefault = locales === undefined && options === undefined;
-  const collator = isDefault ? (defaultCollator ??= new Collator()) : new Collator(locales, options);
+  const collator = isDefault
+    ? (defaultCollator ??= host.runWithoutFunctionTracking(() => new Collator()))
+    : new Collator(locales, options);
   return collator.compare(convertReceiver(left), right);
 }
 

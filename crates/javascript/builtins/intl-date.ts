@@ -1,5 +1,6 @@
 // `Intl.DateTimeFormat` for the Gregorian calendar, and the locale-sensitive methods of dates.
 
+import { host } from "./host.ts";
 import { type LocaleData, PATTERN_TABLES, type PatternOptions } from "./intl-data.ts";
 import {
   convertOptions,
@@ -174,7 +175,9 @@ function createDateMethod(defaults: Defaults): (date: Date, locales?: unknown, o
     if (Number.isNaN(timeMs)) return "Invalid Date";
     const createFormat = (): DateTimeFormat => new DateTimeFormat(locales, options, defaults);
     return (
-      locales === undefined && options === undefined ? (defaultFormat ??= createFormat()) : createFormat()
+      locales === undefined && options === undefined
+        ? (defaultFormat ??= host.runWithoutFunctionTracking(createFormat))
+        : createFormat()
     ).format(timeMs);
   };
 }

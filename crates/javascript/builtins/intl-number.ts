@@ -1,5 +1,6 @@
 // `Intl.NumberFormat` for decimals, percentages and currencies, and `toLocaleString` of numbers and arrays.
 
+import { host } from "./host.ts";
 import {
   convertOptions,
   getChoice,
@@ -153,9 +154,11 @@ let defaultFormat: NumberFormat | undefined;
 
 export function toLocaleString(value: number | bigint, locales?: unknown, options?: unknown): string {
   const isDefault = locales === undefined && options === undefined;
-  return (isDefault ? (defaultFormat ??= new NumberFormat()) : new NumberFormat(locales, options)).format(
-    value.valueOf(),
-  );
+  return (
+    isDefault
+      ? (defaultFormat ??= host.runWithoutFunctionTracking(() => new NumberFormat()))
+      : new NumberFormat(locales, options)
+  ).format(value.valueOf());
 }
 
 export function formatElements(

@@ -26,6 +26,9 @@ export interface EntityClass {
 
 export type FunctionRecord = Pick<Handler, "createdFunctions" | "hasUntrackedFunctions">;
 
+/** The values of the public fields that do not hold an object. */
+export type PrimitiveFields = Map<PropertyKey, unknown>;
+
 type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
 
 const MIN_BACKGROUND_SWEEP_COUNT = 16;
@@ -57,6 +60,10 @@ export interface Session {
   abortedTurn?: FunctionRecord;
   /** The hash of the fields after the latest turn, or 0 if it is not known. */
   fieldHash?: number;
+  /** The values that belong to `fieldHash`, if that is not 0. */
+  primitiveFields?: PrimitiveFields;
+  /** The latest turn that has cancelled an operation. */
+  cancellationTurnId?: number;
   /** The number of turns until the next attempt to hash the fields. */
   skippedHashCount?: number;
   /** Set while events are blocked. */
@@ -162,7 +169,10 @@ export function completeOperation(operationId: number, value: unknown, error: Er
 }
 
 export function cancelOperation(operationId: number): void {
-  if (getSession().operations?.delete(operationId)) host.cancelOperation(operationId);
+  const session = getSession();
+  if (!session.operations?.delete(operationId)) return;
+  session.cancellationTurnId = currentTurnId;
+  host.cancelOperation(operationId);
 }
 
 /** Cancels the operations that a cancelled `handler` has started in this turn, and hands them to a job, like `discardWork`. */

@@ -13,21 +13,24 @@ import {
   trackDirectCall,
   turnHandlers,
 } from "./context.ts";
-import { detectFieldChanges } from "./fields.ts";
+import { detectFieldChanges, restorePrimitiveFields } from "./fields.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   cancelRefusedTurn,
   endFailureTracking,
-  hasFunctionOutsideInstance,
+  findRecordsOutsideInstance,
   hasLiveFunctions,
+  mayHaveQueuedWork,
   needsInstanceEnd,
   newHandler,
   queueFailures,
+  type Reachability,
   recordCreatedFunctions,
   recordDiscardedCode,
   recordUncaughtError,
   rollBackIfCancelledStepWrote,
   rollBackIfFailedHandlerWrote,
+  type TurnFailures,
   turnFailures,
   untrackAnsweredHandlers,
 } from "./handler.ts";
@@ -129,14 +132,17 @@ export function recordAbortedFunctions(): boolean {
   return true;
 }
 
-/** Precedes a reset of the current session, which fails the calls with `callIds`. */
-export function hasCodeOutsideInstance(callIds: number[], maxHeapBytes: number): boolean {
+/** Precedes a reset of the current session, which fails the calls with `callIds`. Returns a result for each. */
+export function findCodeOutsideInstance(
+  callIds: number[],
+  maxHeapBytes: number,
+): (Reachability | undefined)[] {
   const session = currentSession as Session;
-  const records: FunctionRecord[] = callIds.flatMap((callId) => session.trackedHandlers?.get(callId) ?? []);
-  if (session.abortedTurn !== undefined) records.push(session.abortedTurn);
-  if (records.length === 0) return false;
-  discardAbortedJobs(session);
-  return hasFunctionOutsideInstance(session, records, maxHeapBytes);
+  const records = callIds.map((callId): FunctionRecord => session.trackedHandlers?.get(callId) ?? {});
+  const abortedTurn = session.abortedTurn ?? {};
+  if (session.trackedHandlers !== undefined || session.abortedTurn !== undefined) discardAbortedJobs(session);
+  const matches = findRecordsOutsideInstance(session, [...records, abortedTurn], maxHeapBytes);
+  return records.map((record) => matches.get(record) ?? matches.get(abortedTurn));
 }
 
 /** Ends the instance, and returns true, if only cancelled handlers have work left. */
@@ -166,6 +172,31 @@ function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boole
   return false;
 }
 
+/** Whether one of the failed calls is known to have changed a field, in any of its turns. */
+function hasFailedCallChangedFields({ responses }: TurnFailures): boolean {
+  return responses.keys().some((handler) => handler.hasChangedFields);
+}
+
+/** Whether the fields may reflect writes that did not commit. */
+function mayHaveStaleFields(failures: TurnFailures, hasChangedFields: boolean): boolean {
+  if (failures.hasRolledBackWrites) return hasChangedFields || hasFailedCallChangedFields(failures);
+  return failures.hasFailedWrites === true && hasFailedCallChangedFields(failures);
+}
+
+/**
+ * Whether the turn has run only a new call that has no code left, and has cleared no timer. The earlier values of the
+ * fields then describe no work that has ended since.
+ */
+function isTurnSelfContained({ cancellationTurnId, operations }: Session): boolean {
+  if (newHandler === undefined || turnHandlers.length > 1 || cancellationTurnId === currentTurnId)
+    return false;
+  return (
+    newHandler.isCancelled ||
+    (!mayHaveQueuedWork(newHandler, 0) &&
+      !operations?.values().some(({ turnId }) => turnId === currentTurnId))
+  );
+}
+
 /** Commits before the turn ends, so that a refusal cancels only the turn's handlers. */
 function commitTurn(session: Session, hasChangedFields: boolean): void {
   const hasWrites = attributeWrites() > 0;
@@ -181,14 +212,17 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
     if (context === undefined || context.handler.isCancelled) discardJob();
     else postponeJob(context);
   }
-  if (hasChangedFields && (hasWrites || isTransient)) {
-    // The waiting calls must not commit the changes of a call that will be retried. A `DurableObject` expects a reset.
-    if (session.entityClass.isDurableObject || (isTransient && failures.responses.size > 0))
-      host.resetAfterRefusal();
-    else host.reportStaleFields();
-  }
+  const hasStaleFields = hasWrites && (hasChangedFields || hasFailedCallChangedFields(failures));
+  // Nothing retries a timer or an answered call, and a call that has shared state may hold a lock or have changed a field.
+  const needsReset = isTransient
+    ? turnHandlers.some((handler) => handler.mayHaveSharedState === true || !failures.responses.has(handler))
+    : hasWrites &&
+      session.entityClass.isDurableObject &&
+      turnHandlers.some((handler) => handler.mayHaveSharedState);
+  if (needsReset) host.resetAfterRefusal();
+  else if (hasStaleFields) host.reportStaleFields();
   for (const handler of failures.responses.keys())
-    if (isTransient && !handler.mayHaveSharedState && !hasLiveFunctions(handler))
+    if (isTransient && !needsReset && !hasLiveFunctions(handler))
       host.reportDiscardedCall(handler.callId as number);
   queueFailures(failures, false);
 }
@@ -201,16 +235,27 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (host.hasUnhandledRejections())
     for (const [reason, context] of host.takeUnhandledRejections())
       recordUncaughtError(context?.handler, reason);
+  const { fieldHash, primitiveFields } = session;
   const hasChangedFields = detectFieldChanges(session);
   if (hasChangedFields || turnHandlers.length > 1)
     for (const handler of turnHandlers) handler.mayHaveSharedState = true;
+  if (hasChangedFields && fieldHash && session.fieldHash)
+    for (const handler of turnHandlers) handler.hasChangedFields = true;
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
     if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);
     else rollBackIfCancelledStepWrote(turnFailures);
     recordCreatedFunctions();
-    if (turnFailures.hasRolledBackWrites && hasChangedFields) host.reportStaleFields();
-    const shouldEnd = session.isStale ?? (isEntity && needsInstanceEnd(turnFailures));
+    if (
+      mayHaveStaleFields(turnFailures, hasChangedFields) &&
+      !(isTurnSelfContained(session) && restorePrimitiveFields(session, primitiveFields, fieldHash))
+    ) {
+      host.reportStaleFields();
+      turnFailures.hasRolledBackWrites = session.isStale = true;
+    }
+    const shouldEnd =
+      session.isStale ??
+      (isEntity && (turnFailures.hasFailedWrites === true || needsInstanceEnd(turnFailures)));
     queueFailures(turnFailures, shouldEnd && endInstanceIfIdle(session));
   } else {
     recordCreatedFunctions();

@@ -227,13 +227,17 @@ impl Isolate {
     }
 
     /// Searches the heap outside an instance for the functions that its calls with `call_ids` have created.
-    pub fn find_remaining_code(&mut self, instance_id: u64, call_ids: &[CallId]) -> RemainingCode {
+    pub fn find_remaining_code(
+        &mut self,
+        instance_id: u64,
+        call_ids: &[CallId],
+    ) -> BTreeMap<CallId, RemainingCode> {
         if self.is_corrupt() {
-            return RemainingCode::Absent;
+            return BTreeMap::new();
         }
         let is_searchable = self.engine.usage.get_byte_count() < MAX_SEARCHED_HEAP_BYTES;
         let max_heap_bytes = if is_searchable { 2 * MAX_SEARCHED_HEAP_BYTES } else { 0 };
-        let call_ids: Vec<_> = call_ids.iter().map(|call_id| call_id.0).collect();
+        let raw_call_ids: Vec<_> = call_ids.iter().map(|call_id| call_id.0).collect();
         let result = self.engine.enter(begin_startup(), |ctx| {
             let namespace = self.dispatcher.get_namespace(ctx.into())?;
             if self.was_turn_aborted {
@@ -245,13 +249,20 @@ impl Isolate {
             }
             self.dispatcher.enter_session(ctx.into(), instance_id, None)?;
             host::clear_async_context(ctx.into());
-            call_export(&namespace, "hasCodeOutsideInstance", (call_ids, max_heap_bytes))
+            call_export::<Vec<Option<String>>>(
+                &namespace,
+                "findCodeOutsideInstance",
+                (raw_call_ids, max_heap_bytes),
+            )
         });
-        match result {
-            Ok(false) => RemainingCode::Absent,
-            Ok(true) if is_searchable => RemainingCode::Found,
-            _ => RemainingCode::Possible,
-        }
+        let get_remaining_code =
+            |index: usize| match result.as_ref().map(|matches| matches.get(index)?.as_deref()) {
+                Ok(None) => RemainingCode::Absent,
+                Ok(Some("found")) if is_searchable => RemainingCode::Found,
+                Ok(Some(_)) if is_searchable => RemainingCode::Probable,
+                _ => RemainingCode::Possible,
+            };
+        call_ids.iter().copied().zip((0..).map(get_remaining_code)).collect()
     }
 
     /// Frees an instance's memory at once, without ending the isolate. Returns whether that succeeded.

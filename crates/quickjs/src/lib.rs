@@ -58,20 +58,21 @@ unsafe extern "C" {
     /// Returns whether an untracked function was created since the last reset.
     pub fn JS_HasUntrackedFunctions(context: *mut JSContext) -> bool;
 
-    /// Returns whether an element of the array `targets`, or with `includes_untracked` any untracked function, is
-    /// reachable other than through `targets` or an element of the array `excluded`. It runs a garbage collection,
-    /// unless the heap has at least `max_heap_bytes`: it then returns true.
-    pub fn JS_IsAnyReachable(
+    /// Sets `is_reachable[i]` to whether element `i` of the array `targets` is reachable other than through `targets` or
+    /// an element of the array `excluded`. One further flag receives the same for any untracked function. It runs a
+    /// garbage collection, unless the heap has at least `max_heap_bytes`: it then leaves `is_reachable` unchanged.
+    pub fn JS_FindReachable(
         context: *mut JSContext,
         targets: JSValue,
-        includes_untracked: bool,
         excluded: JSValue,
         max_heap_bytes: usize,
-    ) -> bool;
+        is_reachable: *mut bool,
+    );
 
-    /// Returns a 53-bit hash of all that `root` refers to, except module-level variables, prototypes, and the objects
+    /// Returns a 53-bit hash of all that `root` refers to, except module-level variables and prototypes, and the objects
     /// that are in the array `excluded` or directly inherit from one of those. Of a promise it covers only the result.
     /// Returns 0 if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
+    /// A prototype is covered only if it was created after the first reset, while function tracking was not paused.
     pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> u64;
 
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.

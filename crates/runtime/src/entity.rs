@@ -1,6 +1,7 @@
 //! The interface between application code and the runtime.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -46,9 +47,10 @@ pub trait Entity: Send {
         false
     }
 
-    /// Precedes a reset of the instance. The calls with `call_ids` have had no effect so far.
-    fn find_remaining_code(&mut self, _call_ids: &[CallId]) -> RemainingCode {
-        RemainingCode::Absent
+    /// Precedes a reset of the instance. The calls with `call_ids` have had no effect so far. The result may omit those
+    /// without remaining code.
+    fn find_remaining_code(&mut self, _call_ids: &[CallId]) -> BTreeMap<CallId, RemainingCode> {
+        BTreeMap::new()
     }
 }
 
@@ -58,6 +60,8 @@ pub enum RemainingCode {
     Absent,
     /// No search was possible.
     Possible,
+    /// A function remains that may be the call's, or that can reach the instance's fields.
+    Probable,
     Found,
 }
 
@@ -324,7 +328,8 @@ pub trait Turn {
     fn retire_instance(&mut self);
 
     /// Reports that the instance's memory may reflect a transaction that was rolled back. Its operations still
-    /// complete, but all other events wait for a new instance. It is reset if they would have to wait too long.
+    /// complete, but other events wait for a new instance, except calls that its own may depend on.
+    /// It is reset if they would have to wait too long.
     fn report_stale_fields(&mut self);
 
     /// Says whether the instance runs a handler whose event is answered already. A deploy and a planned move wait for

@@ -121,7 +121,7 @@ define_error_codes! {
     LimitExceeded = "limit_exceeded", 422;
     /// The idempotency key was first used with another request.
     IdempotencyKeyReused = "idempotency_key_reused", 422;
-    /// The first request with the idempotency key committed a part of its work and never finished.
+    /// The first request with the idempotency key never finished, and a part of its work may have taken effect.
     CallInterrupted = "call_interrupted", 422;
     Overloaded = "overloaded", 429;
     ArchiveBacklog = "archive_backlog", 429;

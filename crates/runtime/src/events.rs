@@ -10,7 +10,7 @@ use crate::arguments::parse_arguments;
 use crate::durable::{DurableRun, RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::{Fingerprint, Progress};
-use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm};
+use crate::instance::{Activity, CallKind, Instance, PendingCall, RunningAlarm, STALE_FIELDS_MESSAGE};
 use crate::job::{Job, WebSocketJob};
 use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::{CallResult, Responder};
@@ -40,12 +40,18 @@ fn select_final_progress(
     had_effect: bool,
     remaining_code: RemainingCode,
 ) -> Option<Progress> {
-    let has_remaining_code = remaining_code == RemainingCode::Found;
+    let has_remaining_code = matches!(remaining_code, RemainingCode::Probable | RemainingCode::Found);
     match error.code {
         ErrorCode::ApplicationError if had_effect || has_remaining_code => {
             Some(Progress::Failed(error.message.clone()))
         }
         ErrorCode::Unavailable | ErrorCode::LimitExceeded if has_remaining_code && !had_effect => {
+            Some(Progress::Started)
+        }
+        // These refusals are frequent, so only a function that is known to be the call's prevents its retry.
+        ErrorCode::ArchiveBacklog | ErrorCode::NoQuorum | ErrorCode::Overloaded
+            if remaining_code == RemainingCode::Found && !had_effect =>
+        {
             Some(Progress::Started)
         }
         ErrorCode::SqlError | ErrorCode::TooLarge if has_remaining_code && !had_effect => {
@@ -97,6 +103,10 @@ impl EntityState {
                 Ok(()) => first_call.retries.push(responder),
                 Err(error) => self.send_response(slot, responder, Err(error)),
             };
+        }
+        if let Some(result) = fingerprint.and_then(|fingerprint| self.find_reset_result(slot, &fingerprint)) {
+            let result = result.and_then(|result| responder.claim().and(result));
+            return self.send_response(slot, responder, result);
         }
         let Instance { activity, class, .. } =
             self.instance.as_deref().expect("an event follows the reservation of its instance");
@@ -342,8 +352,10 @@ impl EntityState {
 
     /// Drops the instance and fails its unanswered calls.
     pub fn reset_instance(&mut self, slot: &Arc<Slot>, error: &CallError) {
+        // Their commit would create a deleted entity again.
+        self.reset_results.take_if(|_| error.code == ErrorCode::CallInterrupted);
         let Some(mut instance) = self.instance.take() else { return };
-        let remaining_code = instance.find_remaining_code();
+        let remaining_code_by_call = instance.find_remaining_code();
         let Activity { calls, effect_count, .. } = instance.activity;
         if matches!(error.code, ErrorCode::ApplicationError | ErrorCode::LimitExceeded) {
             slot.get_host().metrics.failed_instances.increment(1);
@@ -355,7 +367,9 @@ impl EntityState {
             ErrorCode::Unavailable,
             "the entity was reset because the commit of another call's turn was refused",
         );
-        for call in calls.into_values() {
+        for (call_id, call) in calls {
+            let remaining_code =
+                remaining_code_by_call.get(&call_id).copied().unwrap_or(RemainingCode::Absent);
             let error = if call.is_outside_refused_turn { &waiting_call_error } else { error };
             let had_effect = call.may_have_had_effect(effect_count);
             let read_only_error = call.read_only_error.map(|error| CallError::from(*error));
@@ -370,8 +384,7 @@ impl EntityState {
                 && call.durable_run.is_none()
                 && let Some(progress) = select_final_progress(error, had_effect, remaining_code)
             {
-                // After a failure, a key that is recorded as started stays so, and a retry gets `call_interrupted`.
-                _ = self.store_progress(slot, &instance.class, fingerprint, progress);
+                self.record_reset_result(slot, fingerprint, progress);
             }
             if is_suspended {
                 slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
@@ -398,18 +411,18 @@ impl EntityState {
         }
     }
 
-    /// Commits `progress` as the result for the retries of a call whose instance has ended.
-    fn store_progress(
-        &mut self,
-        slot: &Arc<Slot>,
-        class: &Class,
-        fingerprint: Fingerprint,
-        progress: Progress,
-    ) -> Result<(), CallError> {
-        let mut store = Store::open(slot, self.get_stored(), class, Duration::MAX, None)?;
-        fingerprint.delete_row(&mut store)?;
-        fingerprint.insert_row(&mut store, progress)?;
-        store.commit(|| Ok(()))
+    /// Resets an instance with stale fields as soon as the wait of the deferred events has no benefit.
+    pub fn check_stale_fields(&mut self, slot: &Arc<Slot>) {
+        let is_new_event =
+            |job: &Job| !matches!(job, Job::Completion(..)) && job.get_handler_name().is_some();
+        if let Some(instance) = &mut self.instance
+            && instance.activity.has_stale_fields
+            && self.deferred_jobs.back().is_some_and(is_new_event)
+            && !instance.can_progress_while_stale(slot)
+        {
+            self.exempt_durable_runs(|_, _, _| false);
+            self.reset_instance(slot, &CallError::not_applied(ErrorCode::Unavailable, STALE_FIELDS_MESSAGE));
+        }
     }
 
     pub fn check_instance_timeouts(&mut self, slot: &Arc<Slot>) {

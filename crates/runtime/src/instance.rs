@@ -19,6 +19,12 @@ use crate::{CallError, CallId, Entity, EntityError, OperationId, RemainingCode, 
 
 /// How long events wait for an instance with stale fields that has no entity call or task in progress.
 const STALE_FIELDS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long such an instance defers a call that one of its own entity calls may be waiting for.
+const CALLBACK_DELAY: Duration = Duration::from_secs(1);
+/// How long events wait for its timers if it has no running handler.
+const MAX_SHORT_TIMER_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const STALE_FIELDS_MESSAGE: &str =
+    "the entity was reset because another call's turn was rolled back after it may have changed fields";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CallKind {
@@ -71,6 +77,8 @@ pub(crate) struct PendingOperation {
     pub read_only_call_id: Option<CallId>,
     pub abort_handle: AbortHandle,
     pub kind: OperationKind,
+    /// Set for a timer that the instance has started.
+    pub due_time: Option<Instant>,
     /// See [`crate::Turn::set_operation_blocked`].
     pub is_blocked: Option<bool>,
     /// The call whose event began the chain of turns that started the operation.
@@ -191,6 +199,8 @@ pub(crate) struct Instance {
     pub last_deadline: Instant,
     /// When the instance was first found to hold up the jobs of its successor, or to run a call of a later deployment.
     pub outdated_since: Option<Instant>,
+    /// Operations with a greater id started after an event began to wait because of stale fields.
+    stale_wait_id: Option<u64>,
     /// Whether the instance was used again since the cache last considered evicting it.
     pub is_recently_used: bool,
 }
@@ -204,19 +214,20 @@ impl Instance {
             activity: Activity::default(),
             last_deadline: Instant::now(),
             outdated_since: None,
+            stale_wait_id: None,
             is_recently_used: false,
         }))
     }
 
     /// Precedes a reset. It covers the calls whose outcome would otherwise be `not_applied`.
-    pub fn find_remaining_code(&mut self) -> RemainingCode {
+    pub fn find_remaining_code(&mut self) -> BTreeMap<CallId, RemainingCode> {
         let call_ids: Vec<_> = (self.activity.calls.iter())
             .filter(|(_, call)| call.responder.is_some() && !call.is_read_only)
             .filter(|(_, call)| !call.may_have_had_effect(self.activity.effect_count))
             .map(|(call_id, _)| *call_id)
             .collect();
         catch_entity_panic(|| Ok(self.entity.find_remaining_code(&call_ids)))
-            .unwrap_or(RemainingCode::Possible)
+            .unwrap_or_else(|_| call_ids.iter().map(|call_id| (*call_id, RemainingCode::Possible)).collect())
     }
 
     pub fn is_outdated(&self, slot: &Slot) -> bool {
@@ -239,14 +250,15 @@ impl Instance {
             _ if self.activity.is_waiting_for_reservation => false,
             (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
-            _ if self.activity.has_stale_fields => {
-                job.get_handler_name().is_none() && !self.is_outdated(slot)
+            _ if self.activity.has_stale_fields && job.get_handler_name().is_none() => {
+                !self.is_outdated(slot)
             }
             (Job::Request(request), None)
                 if request.may_be_awaited
                     || (request.call_depth > 0 && self.may_be_caller(request.call_depth)) =>
             {
-                true
+                !self.activity.has_stale_fields
+                    || self.outdated_since.is_some_and(|time| time.elapsed() >= CALLBACK_DELAY)
             }
             _ if self.activity.is_draining() => false,
             _ => !self.is_finishing_handlers(slot),
@@ -266,6 +278,27 @@ impl Instance {
         let deadline = call.responder.as_ref().map_or(self.last_deadline, |responder| responder.deadline);
         let now = Instant::now();
         now > deadline + work_timeout || self.activity.block_deadline.is_some_and(|deadline| now > deadline)
+    }
+
+    /// Whether the instance may finish any work while events wait because of its stale fields. Without a running handler,
+    /// only the timers from before that wait count, since an interval never ends.
+    pub fn can_progress_while_stale(&mut self, slot: &Slot) -> bool {
+        let now = Instant::now();
+        let start_time = *self.outdated_since.get_or_insert(now);
+        let wait_id = *self.stale_wait_id.get_or_insert_with(|| slot.get_host().allocate_id());
+        let has_handler = self.activity.has_running_handler();
+        let max_due_time = if has_handler {
+            // A short timer may follow an entity call or a task that has outlasted `STALE_FIELDS_TIMEOUT`.
+            (start_time + STALE_FIELDS_TIMEOUT).max(now + MAX_SHORT_TIMER_DELAY)
+        } else {
+            start_time + MAX_SHORT_TIMER_DELAY
+        };
+        (has_handler && self.entity.may_request_turn())
+            || self.activity.operations.iter().any(|(operation_id, operation)| {
+                operation
+                    .due_time
+                    .is_none_or(|time| time <= max_due_time && (has_handler || operation_id.0 < wait_id))
+            })
     }
 
     /// Describes the timeout that the instance has passed, if any.
@@ -293,19 +326,12 @@ impl Instance {
             );
         }
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
-        if self.activity.has_stale_fields && has_deferred_jobs {
-            let operations = &self.activity.operations;
-            let timeout = if operations.values().any(|operation| operation.kind != OperationKind::Timer) {
-                drain_timeout
-            } else if operations.is_empty() && !self.entity.may_request_turn() {
-                // Only one of the deferred events could finish the calls.
-                Duration::ZERO
-            } else {
-                drain_timeout.min(STALE_FIELDS_TIMEOUT)
-            };
-            return (now >= *self.outdated_since.get_or_insert(now) + timeout).then_some(
-                "the entity was reset because another call's turn was rolled back after it may have changed fields",
-            );
+        if self.activity.has_stale_fields && (has_deferred_jobs || self.stale_wait_id.is_some()) {
+            let has_io =
+                self.activity.operations.values().any(|operation| operation.kind != OperationKind::Timer);
+            let timeout = if has_io { drain_timeout } else { drain_timeout.min(STALE_FIELDS_TIMEOUT) };
+            let has_expired = now >= *self.outdated_since.get_or_insert(now) + timeout;
+            return (has_expired || !self.can_progress_while_stale(slot)).then_some(STALE_FIELDS_MESSAGE);
         }
         let delays_deploy =
             has_deferred_jobs || (self.outdated_since.is_some() && self.activity.has_running_handler());

@@ -114,6 +114,7 @@ impl EntityState {
                 read_only_call_id: None,
                 abort_handle: AbortHandle::new_pair().0,
                 kind: OperationKind::Timer,
+                due_time: None,
                 is_blocked: None,
                 origin_call_id: None,
             };

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use crate::administration::Replacement;
 use crate::events::CallOptions;
+use crate::idempotency::ResetResults;
 use crate::instance::Instance;
 use crate::job::{Job, RequestJob};
 use crate::quarantine::QuarantineLevel;
@@ -36,6 +37,8 @@ pub(crate) struct EntityState {
     is_next_job_resumed: bool,
     /// The stored calls whose latest run was ended by a reset that it did not cause.
     pub exempt_durable_call_ids: Vec<i64>,
+    /// See [`Self::record_reset_result`]. It is `None` instead of empty.
+    pub reset_results: Option<Box<ResetResults>>,
     pub is_restoring: bool,
     /// See [`Self::wait_for_cancellations`].
     pub cancellation_deadline: Option<Instant>,
@@ -52,6 +55,7 @@ impl EntityState {
         self.instance.as_ref().is_none_or(|instance| instance.activity.is_idle())
             && self.deferred_jobs.is_empty()
             && self.exclusive_work.is_none()
+            && self.reset_results.is_none()
             && !self.is_restoring
     }
 
@@ -183,6 +187,8 @@ impl EntityState {
             self.run_or_defer_job(slot, predecessor, true, Some(&job));
         }
         self.run_or_defer_job(slot, job, is_resumed, None);
+        self.check_stale_fields(slot);
+        self.store_reset_results(slot);
     }
 
     /// With a `successor`, `job` runs if that one can.

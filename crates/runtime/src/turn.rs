@@ -404,6 +404,7 @@ impl<'a> ActiveTurn<'a> {
                 read_only_call_id: self.read_only_call_id,
                 abort_handle,
                 kind,
+                due_time: None,
                 is_blocked: None,
                 origin_call_id: self.activity.origin_call_id,
             }),
@@ -708,6 +709,10 @@ impl Turn for ActiveTurn<'_> {
             OperationOutput::Timer
         };
         let (operation_id, task) = self.register_operation(OperationKind::Timer, operation)?;
+        self.activity
+            .operations
+            .entry(operation_id)
+            .and_modify(|timer| timer.due_time = Instant::now().checked_add(delay));
         self.store.slot.partition.tasks.spawn(task);
         Ok(operation_id)
     }

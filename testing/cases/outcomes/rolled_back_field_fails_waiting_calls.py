@@ -1,7 +1,7 @@
 """The rollback of a turn must not fail a call that was only waiting (X3), also if the turn has changed a field.
 
-Input: one call waits until a later call wakes it. A method inserts a row, increments a field and throws. In the
-control, it leaves the field unchanged.
+Input: one call waits until a later call wakes it. A method inserts a row, increments a private field and throws.
+In the control, it leaves the field unchanged.
 Expected: the waiting call succeeds.
 Got: 503 unavailable.
 Cause: the later call must not read the field, so it waits for a new instance, and the old one is reset.
@@ -22,14 +22,14 @@ from harness import (
 SOURCE = """
 export class Counter extends Entity {
   static migrations = ["CREATE TABLE entries (value)"];
-  count = 0;
+  #count = 0;
   signal = Promise.withResolvers();
   #insertRow() { this.ctx.storage.sql.exec("INSERT INTO entries VALUES (1)"); }
   waitForSignal() { this.#insertRow(); return this.signal.promise; }
   sendSignal() { this.signal.resolve(); }
   writeAndThrow(increment) {
     this.#insertRow();
-    this.count += increment;
+    this.#count += increment;
     throw new Error("declined");
   }
 }

@@ -119,7 +119,7 @@ impl<'a> DirectCall<'a> {
                 Err(thrown) if with_scope(|scope| scope.has_failed()) == Some(true) => return Err(thrown),
                 Err(thrown) => (context.take_exception(thrown), true, false),
             };
-        // Only the session may refer to the instance when `isAnyReachable` runs.
+        // Only the session may refer to the instance when `findReachable` runs.
         drop(instance);
         let [has_thrown, is_queued, runs_constructor] =
             [has_thrown, is_queued, runs_constructor].map(|flag| context.create_boolean(flag));

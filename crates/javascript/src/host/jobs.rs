@@ -63,7 +63,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         run_without_function_tracking(callback.ctx(), || callback.call::<_, Value<'js>>(()))
     })?;
     host.define_native(c"hashObjectGraph", hash_object_graph)?;
-    host.define("isAnyReachable", is_any_reachable)?;
+    host.define("findReachable", find_reachable)?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
 }
@@ -105,23 +105,20 @@ pub(super) fn run_without_function_tracking<T>(ctx: &Ctx<'_>, action: impl FnOnc
     result
 }
 
-fn is_any_reachable(
-    targets: Array<'_>,
-    includes_untracked: bool,
-    excluded: Array<'_>,
-    max_heap_bytes: usize,
-) -> bool {
+fn find_reachable(targets: Array<'_>, excluded: Array<'_>, max_heap_bytes: usize) -> Vec<bool> {
     let context = targets.ctx().as_raw().as_ptr();
-    // SAFETY: the context and the arrays are alive.
+    let mut flags = vec![true; targets.len() + 1];
+    // SAFETY: the context and the arrays are alive, and `flags` has one more element than `targets`.
     unsafe {
-        patched::JS_IsAnyReachable(
+        patched::JS_FindReachable(
             context,
             targets.as_raw(),
-            includes_untracked,
             excluded.as_raw(),
             max_heap_bytes,
-        )
+            flags.as_mut_ptr(),
+        );
     }
+    flags
 }
 
 fn hash_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

@@ -70,8 +70,14 @@ fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
         Exception::throw_type(&call.context.to_ctx(), &message);
         return Err(Thrown);
     };
-    let query =
-        Query { call, cursor_prototype, single_write_cursor, binds_integers, write_count: Cell::new(0) };
+    let query = Query {
+        call,
+        cursor_prototype,
+        single_write_cursor,
+        binds_integers,
+        write_count: Cell::new(0),
+        has_attempted_write: Cell::new(false),
+    };
     let cursor = with_raw_turn(call.context, |turn| {
         let session = turn.get_session()?;
         let initial_change_count = session.get_total_changes();
@@ -83,6 +89,7 @@ fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
         })
     });
     count_writes(query.write_count.get());
+    with_scope(|scope| scope.has_attempted_write |= query.has_attempted_write.get());
     cursor
 }
 
@@ -96,6 +103,7 @@ struct Query<'a, 'js> {
     binds_integers: bool,
     /// The statements that succeeded and are not read-only.
     write_count: Cell<usize>,
+    has_attempted_write: Cell<bool>,
 }
 
 impl<'js> Query<'_, 'js> {
@@ -134,6 +142,7 @@ impl<'js> Query<'_, 'js> {
         let initial_change_count = session.get_total_changes();
         let count_changes = || session.get_total_changes() - initial_change_count;
         let write_count = self.write_count.get() + usize::from(!statement.readonly());
+        self.has_attempted_write.set(write_count > 0);
         if statement.column_count() == 0 {
             statement.raw_execute()?;
             self.write_count.set(write_count);

@@ -1,5 +1,6 @@
 //! One entity's instance: its place in an isolate, and its reservation of that isolate for a turn.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -287,24 +288,24 @@ impl Entity for Instance {
         }
     }
 
-    fn find_remaining_code(&mut self, call_ids: &[CallId]) -> RemainingCode {
+    fn find_remaining_code(&mut self, call_ids: &[CallId]) -> BTreeMap<CallId, RemainingCode> {
         let call_ids: Vec<_> = call_ids
             .iter()
             .copied()
             .filter(|call_id| Some(*call_id) != self.state.single_turn_call_id)
             .collect();
         if call_ids.is_empty() {
-            return RemainingCode::Absent;
+            return BTreeMap::new();
         }
         let (pool, start_time) = (self.pool.clone(), Instant::now());
         let mut table = pool.table.lock();
         while self.reserved_isolate.is_none() {
-            let Some(entry) = self.find_entry(&mut table) else { return RemainingCode::Absent };
+            let Some(entry) = self.find_entry(&mut table) else { return BTreeMap::new() };
             let deadline = entry.reservation_time.min(start_time) + RESET_WAIT_TIMEOUT;
             if !self.take_isolate(entry, Instant::now())
                 && pool.isolate_released.wait_until(&mut table, deadline).timed_out()
             {
-                return RemainingCode::Possible;
+                return call_ids.iter().map(|call_id| (*call_id, RemainingCode::Possible)).collect();
             }
         }
         drop(table);

@@ -18,6 +18,7 @@ mod random_programs;
 mod read_copies;
 mod read_only;
 mod refused_commits;
+mod reset_keys;
 mod shared_isolates;
 mod stale_fields;
 mod support;

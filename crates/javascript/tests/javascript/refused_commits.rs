@@ -177,7 +177,8 @@ async fn refused_response_without_writes_does_not_reset_a_durable_object() {
 async fn retry_of_a_permanent_refusal_gets_the_same_error() {
     for (statement, code) in REFUSED_STATEMENTS {
         let host = start_class(&format!(
-            "{COUNTER} async run() {{ this.count++; await scheduler.wait(1); {statement}; }}"
+            "{COUNTER} static runCount = 0; getRunCount() {{ return Test.runCount; }}
+             async run() {{ Test.runCount++; await scheduler.wait(1); {statement}; }}"
         ));
         create_tables(&host).await;
         call_method(&host, "a", "startTimer").await.unwrap();
@@ -185,7 +186,7 @@ async fn retry_of_a_permanent_refusal_gets_the_same_error() {
             let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
             assert_eq!((error.code, error.outcome), (code, Outcome::Unknown), "{statement}");
         }
-        assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 1);
+        assert_eq!(call_method(&host, "a", "getRunCount").await.unwrap(), 1);
     }
 }
 
@@ -241,4 +242,61 @@ async fn function_in_a_module_level_queue_makes_a_refusal_unknown() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn refusal_of_the_log_resets_an_instance_whose_lock_holder_it_cancels() {
+    let host = start_class(
+        "signal = Promise.withResolvers(); waitForSignal() { return this.signal.promise; }
+         getLock() { this.signal.resolve(); return this.isLocked === true; }
+         async run() {
+           this.isLocked = true;
+           try { await scheduler.wait(1); this.append(1); await this.ctx.storage.sync(); } finally { this.isLocked = false; }
+         }",
+    );
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+    let (waited, ()) = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::ArchiveBacklog);
+        assert_eq!(call_method(&host, "a", "getLock").await.unwrap(), false);
+    });
+    assert_eq!(waited.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn refusal_of_the_log_resets_an_instance_whose_interval_it_cancels() {
+    let host = start_class(
+        "timerId = setInterval(() => this.isPolled && this.append(1), 1);
+         poll() { this.isPolled = true; return scheduler.wait(20000); }",
+    );
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+    let error = call_method(&host, "a", "poll").await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::NotApplied));
+}
+
+#[tokio::test]
+async fn retry_after_a_constraint_violation_does_not_read_the_fields_of_its_first_attempt() {
+    let host = start_class(&format!(
+        "{MEMBERS} {COUNTER} run() {{ this.append(++this.count); {}; }}",
+        REFUSED_STATEMENTS[0].0
+    ));
+    create_tables(&host).await;
+    _ = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
+        assert_eq!(host.execute_json(create_keyed_request("run")).await.unwrap_err().code, ErrorCode::SqlError);
+        host.run_sql("Test", "a", "INSERT INTO parents VALUES (1)").await.unwrap();
+        host.execute_json(create_keyed_request("run")).await.unwrap();
+        call_method(&host, "a", "finish").await.unwrap();
+    });
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap()[1], 1);
+}
+
+#[tokio::test]
+async fn refusal_resets_a_durable_object_whose_call_has_changed_a_field_in_an_earlier_turn() {
+    let host = start_durable_object(&format!(
+        "{COUNTER} async run() {{ this.count++; await scheduler.wait(1); {}; }}",
+        REFUSED_STATEMENTS[0].0
+    ));
+    create_tables(&host).await;
+    call_method(&host, "a", "startTimer").await.unwrap();
+    assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::SqlError);
+    assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0);
 }

@@ -12,13 +12,19 @@ const MEMBERS: &str = "signal = Promise.withResolvers();
 #[tokio::test]
 async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
     let changes = [
-        ("value = 0", "this.value++", "this.value"),
+        ("value = 0; values = []", "this.values.push(this.value++)", "this.value"),
+        ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
         ("#value = '0'", "this.#value = '1'", "+this.#value"),
         ("value = [{ count: 0.5 }]", "this.value[0].count++", "this.value[0].count - 0.5"),
         ("value = new Map([[1, new Set()]])", "this.value.get(1).add(1)", "this.value.get(1).size"),
         ("value = new Uint8Array(9)", "this.value[8]++", "this.value[8]"),
+        (
+            "value = ((count) => new (class { add(step) { return count += step; } })())(0)",
+            "this.value.add(1)",
+            "this.value.add(0)",
+        ),
         ("value = new Date(0)", "this.value.setTime(1)", "+this.value"),
-        ("value = 1n << 70n", "this.value++", "Number(this.value % 2n)"),
+        ("#value = 1n << 70n", "this.#value++", "Number(this.#value % 2n)"),
         ("value = new Proxy([], {})", "this.value.push(1)", "this.value.length"),
         ("add = ((count) => (step) => count += step)(0)", "this.add(1)", "this.add(0)"),
         ("value = !(globalThis.map = new WeakMap([[this, 0]]))", "map.set(this, 1)", "map.get(this)"),
@@ -42,10 +48,10 @@ async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
 #[tokio::test]
 async fn later_call_waits_for_a_timer_of_the_stale_instance() {
     let host = start_class(
-        "count = 0;
+        "#count = 0;
          startTimer() { setTimeout(() => this.append('timer'), 500); }
-         run() { this.append(++this.count); throw new Error('failure'); }
-         getState() { return [this.count, this.readLog()]; }",
+         run() { this.append(++this.#count); throw new Error('failure'); }
+         getState() { return [this.#count, this.readLog()]; }",
     );
     let calls = ["startTimer", "run", "getState"].map(|method| call_method(&host, "a", method));
     assert_eq!(futures::future::join_all(calls).await[2], Ok(json!([0, ["timer"]])));
@@ -56,10 +62,68 @@ async fn rollback_that_changes_no_field_keeps_the_waiting_calls() {
     let host = start_class(&format!(
         "{MEMBERS} storage = this.ctx.storage; stub = this.env.Test.getByName('b'); controller = new AbortController();
          sockets = [new WebSocketPair()[0]]; cache = new Map([['a', {{ text: 'x'.repeat(1000) }}]]);
-         readValue = () => this.cache.size;
-         run() {{ this.storage.kv.put('a', this.cache); this.stub.append(1); throw new Error('failure'); }}"
+         readValue = () => this.cache.size; fetch = fetch.bind(globalThis);
+         run() {{ globalThis.hasRun = true; this.storage.kv.put('a', this.cache); this.stub.append(1); throw new Error('failure'); }}"
     ));
     let calls = ["waitForSignal", "run", "getValue"].map(|method| call_method(&host, "a", method));
     let results = futures::future::join_all(calls).await;
     assert_eq!((&results[0], &results[2]), (&Ok(json!(null)), &Ok(json!(1))));
+}
+
+#[tokio::test]
+async fn rollback_of_a_first_turn_restores_primitive_fields_and_keeps_the_waiting_calls() {
+    let host = start_class(&format!(
+        "{MEMBERS} count = 0; state = 'open'; readValue() {{ return [this.count, this.state]; }}
+         increment() {{ this.count++; }}
+         run() {{ this.append(++this.count); this.state = 'closed'; throw new Error('failure'); }}"
+    ));
+    let calls = ["waitForSignal", "run", "increment", "run", "run", "getValue"]
+        .map(|method| call_method(&host, "a", method));
+    let results = futures::future::join_all(calls).await;
+    assert_eq!((&results[0], &results[5]), (&Ok(json!(null)), &Ok(json!([1, "open"]))));
+}
+
+#[tokio::test]
+async fn later_call_waits_for_at_most_one_tick_of_an_interval() {
+    let host = start_class(
+        "values = [];
+         startInterval() { setInterval(() => this.append('tick'), 500); }
+         run() { this.append(this.values.push(1)); throw new Error('failure'); }
+         getState() { return [this.values, this.readLog()]; }",
+    );
+    let calls = ["startInterval", "run", "getState"].map(|method| call_method(&host, "a", method));
+    assert_eq!(futures::future::join_all(calls).await[2], Ok(json!([[], ["tick"]])));
+}
+
+#[tokio::test]
+async fn later_call_reads_no_change_from_an_earlier_turn_or_from_before_a_failed_write() {
+    const FAILED_WRITE: &str = "this.sql.exec('INSERT INTO log (rowid) VALUES (1)')";
+    for (body, expected) in [
+        (format!("this.count++; {FAILED_WRITE}"), Outcome::NotApplied),
+        (format!("this.#count++; {FAILED_WRITE}"), Outcome::Unknown),
+        (format!("this.count++; await scheduler.wait(1); {FAILED_WRITE}"), Outcome::Unknown),
+        ("this.count++; await scheduler.wait(1); this.append(1); throw new Error()".into(), Outcome::Unknown),
+    ] {
+        let host = start_class(&format!(
+            "{MEMBERS} count = 0; #count = 0; readValue() {{ return this.count + this.#count; }} async run() {{ {body}; }}"
+        ));
+        host.call_method("Test", "a", "append", json!([1])).await.unwrap();
+        _ = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+            assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, expected, "{body}");
+            assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), 0, "{body}");
+        });
+    }
+}
+
+#[tokio::test]
+async fn instance_with_stale_fields_accepts_the_callback_of_its_entity_call() {
+    let host = start_class(
+        "values = []; getValues() { return this.values; }
+         book() { return this.env.Test.getByName('b').callBack(); }
+         async callBack() { await scheduler.wait(100); await this.env.Test.getByName('a').readLog(); }
+         run() { this.append(this.values.push(1)); throw new Error('failure'); }",
+    );
+    let calls = ["book", "run", "getValues"].map(|method| call_method(&host, "a", method));
+    let results = futures::future::join_all(calls).await;
+    assert_eq!((&results[0], &results[2]), (&Ok(json!(null)), &Ok(json!([]))));
 }

@@ -94,8 +94,8 @@ impl ResultRow {
                  deleteAll() has since erased its result; use a new key to call again"
             }
             _ => {
-                "the first call with this idempotency key was interrupted after it had committed a part of its \
-                 work; check the entity's state, and use a new key to call again"
+                "the first call with this idempotency key was interrupted, and a part of its work may have taken \
+                 effect; check the entity's state, and use a new key to call again"
             }
         };
         Err(CallError::unknown(ErrorCode::CallInterrupted, message))
