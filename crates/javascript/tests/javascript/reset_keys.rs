@@ -34,6 +34,7 @@ async fn reset_during_an_sql_transaction_stores_the_key_afterwards() {
     let config =
         HostConfig { deploy_drain_timeout_ms: 1, transaction_idle_timeout_ms: 60_000, ..Default::default() };
     let mut host = TestHost::start_with_config(load_class(members, &JavaScriptConfig::default()), config);
+    host.run_sql("Test", "a", "INSERT INTO log VALUES (0)").await.unwrap();
     _ = tokio::join!(
         biased;
         async {
