@@ -27,22 +27,6 @@ async fn copy_prefix(directory: &Path, prefix: &str, is_included: impl Fn(&str) 
     }
 }
 
-/// Makes the identity under `prefix` name that prefix. Unless `is_own_bucket`, the result equals a copy with the
-/// original's bucket name and prefix on another service.
-async fn set_location(directory: &Path, prefix: &str, is_own_bucket: bool) {
-    let archive = open_prefix(directory, prefix);
-    let origin_time = archive.read_modification_time("origin").await.unwrap();
-    let change_identity = |identity: &serde_json::Value| {
-        let mut identity = identity.clone();
-        identity["location"] = format!("bookings/{prefix}").into();
-        if is_own_bucket {
-            identity["origin_time_seconds"] = origin_time.as_secs().into();
-        }
-        Ok::<_, std::convert::Infallible>(identity)
-    };
-    archive.update_manifest("identity", change_identity).await.unwrap();
-}
-
 fn create_shell_command(directory: &Path, script: &str) -> Command {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_pindb")).parent().unwrap();
     let mut command = Command::new("bash");
@@ -262,10 +246,6 @@ async fn commands_report_each_kind_of_damaged_object() {
         let script = format!("PINDB_OBJECT_STORE__PREFIX=synced pindb {arguments} --config node.toml");
         run_script(&script).await.expect_success();
     }
-    set_location(directory, "synced", false).await;
-    run_script("PINDB_OBJECT_STORE__PREFIX=synced pindb archive verify --config node.toml")
-        .await
-        .expect_success();
 
     let segment_path = list_paths("segments").await.remove(0);
     let partition_path = format!("partitions/{}", manifest.partition);
@@ -297,7 +277,12 @@ async fn commands_report_each_kind_of_damaged_object() {
             open_prefix(directory, &prefix).put_object(&path, content).await.unwrap();
         }
         if is_own_bucket {
-            set_location(directory, &prefix, true).await;
+            let set_location = |identity: &serde_json::Value| {
+                let mut identity = identity.clone();
+                identity["location"] = format!("bookings/{prefix}").into();
+                Ok::<_, std::convert::Infallible>(identity)
+            };
+            open_prefix(directory, &prefix).update_manifest("identity", set_location).await.unwrap();
         }
         let run_on_copy = async |arguments: &str| {
             let command = format!("PINDB_OBJECT_STORE__PREFIX={prefix} pindb {arguments} --config node.toml");

@@ -12,7 +12,7 @@ use pindb_replication::DECISIONS_PATH;
 use serde::de::IgnoredAny;
 
 use crate::NodeConfig;
-use crate::identity::{CopyState, IDENTITY_PATH, read_identity, read_origin_time_seconds, update_identity};
+use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
 
 /// Each pass copies less than the one before, so the cluster changes less during it.
 const MAX_COPY_PASSES: usize = 4;
@@ -56,11 +56,8 @@ pub async fn ignore_unordered_records(archive: &Archive) -> bool {
 pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> bool {
     let identity =
         read_identity(archive).await.ok().flatten().filter(|identity| identity.copy_state.is_none());
-    let Some(identity) = identity else { return false };
-    let origin_times =
-        identity.origin_time_seconds.zip(read_origin_time_seconds(archive).await.ok().flatten());
-    let is_copy = identity.location.is_some_and(|location| location != config.object_store.format_location())
-        || origin_times.is_some_and(|(recorded, actual)| recorded != actual);
+    let location = identity.and_then(|identity| identity.location);
+    let is_copy = location.is_some_and(|location| location != config.object_store.format_location());
     if is_copy {
         archive.relax_records();
     }

@@ -18,8 +18,6 @@ use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
 use crate::supersession::check_supersession;
 use crate::{NodeConfig, Secret, SecurityConfig};
 
-/// An object that is written once, so that only a copy of the bucket changes its `Last-Modified`.
-const ORIGIN_PATH: &str = "origin";
 const PROBED_NODE_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,9 +41,6 @@ pub(crate) struct BucketIdentity {
     /// The bucket and prefix on which a node started last. Anywhere else, this object is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
-    /// The `Last-Modified` of [`ORIGIN_PATH`] at that start, which differs in a copy with the same `location`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub origin_time_seconds: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -70,7 +65,6 @@ impl BucketIdentity {
             copy_state: None,
             copy_nonce: None,
             location: None,
-            origin_time_seconds: None,
         }
     }
 
@@ -108,13 +102,6 @@ impl BucketIdentity {
 
 pub(crate) async fn read_identity(archive: &Archive) -> Result<Option<BucketIdentity>, ArchiveError> {
     archive.read_manifest(IDENTITY_PATH).await
-}
-
-pub(crate) async fn read_origin_time_seconds(archive: &Archive) -> Result<Option<u64>, ArchiveError> {
-    match archive.read_modification_time(ORIGIN_PATH).await {
-        Err(ArchiveError::NotFound(_)) => Ok(None),
-        time => Ok(Some(time?.as_secs())),
-    }
 }
 
 pub(crate) async fn update_identity(
@@ -192,16 +179,8 @@ pub(crate) async fn register_process(
         reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;
     }
     let location = Some(config.object_store.format_location());
-    let mut origin_time_seconds = read_origin_time_seconds(archive).await?;
-    if origin_time_seconds.is_none() {
-        archive.create_manifest(ORIGIN_PATH, ()).await?;
-        origin_time_seconds = read_origin_time_seconds(archive).await?;
-    }
-    if bucket.location != location || bucket.origin_time_seconds != origin_time_seconds {
-        let set_location = |identity: &mut BucketIdentity| {
-            (identity.location, identity.origin_time_seconds) = (location.clone(), origin_time_seconds);
-        };
-        update_identity(archive, set_location).await?;
+    if bucket.location != location {
+        update_identity(archive, |identity| identity.location = location.clone()).await?;
     }
     if disk.is_none() {
         write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id.clone() })?;
@@ -280,7 +259,7 @@ mod tests {
         let stored = serde_json::json!({
             "format_version": 3, "cluster_id": "d38b44dc21629f85", "secret_fingerprint": "4794f5d3",
             "retired_fingerprints": ["640190e5"], "protocol_version": 3, "copy_state": "backup", "copy_nonce": 7,
-            "location": "pindb/", "origin_time_seconds": 1_799_481_381,
+            "location": "pindb/",
         });
         let identity: BucketIdentity = serde_json::from_value(stored.clone()).unwrap();
         assert_eq!(serde_json::to_value(identity).unwrap(), stored);

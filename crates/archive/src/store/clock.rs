@@ -14,17 +14,10 @@ impl Archive {
     pub async fn read_object_store_time(&self) -> Result<Duration> {
         let path = Path::from(format!("checks/{:016x}", self.generate_random()));
         self.put_object(path.as_ref(), "time").await?;
-        let time = self.read_modification_time(path.as_ref()).await;
+        let metadata = self.retry_request(|| apply_timeout(self.shared.store.head(&path))).await;
         if let Err(error) = self.delete_object(path.as_ref()).await {
             tracing::debug!(%error, %path, "cannot delete the object of the clock check");
         }
-        time
-    }
-
-    /// Returns the `Last-Modified` of the object at `path`, as Unix time.
-    pub async fn read_modification_time(&self, path: &str) -> Result<Duration> {
-        let path = Path::from(path);
-        let metadata = self.retry_request(|| apply_timeout(self.shared.store.head(&path))).await?;
-        Ok(Duration::from_millis(metadata.last_modified.timestamp_millis().max(0) as u64))
+        Ok(Duration::from_millis(metadata?.last_modified.timestamp_millis().max(0) as u64))
     }
 }
