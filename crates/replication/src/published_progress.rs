@@ -7,9 +7,11 @@ use std::time::Duration;
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_protocol::NodeId;
 use pindb_relay::{DiskLog, RunProgress};
+use tokio::time::sleep;
 
 pub(crate) const PROGRESS_DIRECTORY: &str = "recovery/relays";
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RUN_COUNT: usize = 64;
 
 fn format_progress_path(node_id: &NodeId) -> String {
@@ -32,20 +34,40 @@ pub(crate) async fn read_published_runs(
 
 /// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed.
 pub(crate) async fn run_publisher(archive: Archive, node_id: NodeId, disk_log: Arc<DiskLog>) {
-    let (path, mut published_count) = (format_progress_path(&node_id), 0);
+    let (archive, path) = (&archive, &format_progress_path(&node_id));
+    let store_progress = |progress| async move {
+        let result = publish_progress(archive, path, progress).await;
+        if result.as_ref().is_err_and(ArchiveError::is_damage) && archive.delete_object(path).await.is_ok() {
+            return publish_progress(archive, path, progress).await;
+        }
+        result
+    };
+    schedule_publications(|| disk_log.get_progress(), store_progress).await;
+}
+
+async fn schedule_publications<F: Future<Output = Result<(), ArchiveError>>>(
+    get_progress: impl Fn() -> RunProgress,
+    store_progress: impl Fn(RunProgress) -> F,
+) {
+    let (mut published_count, mut failure_count) = (0, 0_u64);
+    let mut timer = sleep(PUBLICATION_INTERVAL);
     loop {
-        tokio::time::sleep(PUBLICATION_INTERVAL).await;
-        let progress = disk_log.get_progress();
+        timer.await;
+        // The interval includes the publication, since an outage can delay a put until `progress` is stale.
+        timer = sleep(PUBLICATION_INTERVAL);
+        let progress = get_progress();
         if progress.frame_count == published_count {
             continue;
         }
-        let mut result = publish_progress(&archive, &path, progress).await;
-        if result.as_ref().is_err_and(ArchiveError::is_damage) && archive.delete_object(&path).await.is_ok() {
-            result = publish_progress(&archive, &path, progress).await;
-        }
-        match result {
-            Ok(()) => published_count = progress.frame_count,
-            Err(error) => tracing::warn!(%error, path, "cannot publish the relay's progress"),
+        match store_progress(progress).await {
+            Ok(()) => (published_count, failure_count) = (progress.frame_count, 0),
+            Err(error) => {
+                failure_count += 1;
+                if failure_count.is_power_of_two() {
+                    tracing::warn!(%error, failure_count, "cannot publish the relay's progress; retrying");
+                }
+                timer = sleep(RETRY_DELAY);
+            }
         }
     }
 }
@@ -75,6 +97,27 @@ mod tests {
     use pindb_protocol::BootId;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn current_progress_is_published_when_an_outage_ends() {
+        for (outage_end_seconds, blocks_requests) in [(64, false), (130, false), (130, true)] {
+            let start = tokio::time::Instant::now();
+            let outage_end = start + Duration::from_secs(outage_end_seconds);
+            let published_counts = &parking_lot::Mutex::new(Vec::new());
+            let get_progress = || RunProgress { boot_id: BootId(1), frame_count: start.elapsed().as_secs() };
+            let store_progress = |progress: RunProgress| async move {
+                if !blocks_requests && tokio::time::Instant::now() < outage_end {
+                    return Err(ArchiveError::Unavailable("injected error".into()));
+                }
+                tokio::time::sleep_until(outage_end).await;
+                published_counts.lock().push(progress.frame_count);
+                Ok(())
+            };
+            let publisher = schedule_publications(get_progress, store_progress);
+            tokio::time::timeout_at(outage_end + Duration::from_secs(30), publisher).await.unwrap_err();
+            assert_eq!(published_counts.lock().last(), Some(&outage_end_seconds));
+        }
+    }
 
     #[tokio::test]
     async fn a_publication_keeps_the_runs_that_version_0_4_0_stored() {
