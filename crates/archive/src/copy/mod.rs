@@ -2,7 +2,7 @@
 
 pub mod fence;
 mod newer_layers;
-mod reconciliation;
+pub(crate) mod reconciliation;
 mod transfer;
 
 const CONCURRENT_REQUESTS: usize = 16;

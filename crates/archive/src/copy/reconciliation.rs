@@ -33,6 +33,17 @@ impl Default for RequiredBatches {
     }
 }
 
+impl RequiredBatches {
+    fn from_last_batch(last: BatchIndex) -> Self {
+        Self { last, ..Self::default() }
+    }
+}
+
+/// The last batch of `log_id` that `leaf` shows to have been archived.
+pub(crate) fn find_last_required_batch(leaf: &PartitionManifest, log_id: LogId) -> Option<BatchIndex> {
+    find_required_batches(std::slice::from_ref(leaf)).get(&log_id).map(|required| required.last)
+}
+
 fn find_required_batches(leaves: &[PartitionManifest]) -> BTreeMap<LogId, RequiredBatches> {
     let mut logs: BTreeMap<LogId, RequiredBatches> = BTreeMap::new();
     for leaf in leaves {
@@ -79,6 +90,17 @@ fn find_segment_chain(
             .collect();
     chain.reverse();
     Some(chain)
+}
+
+/// Makes `log` record the `required` batches as well as its own. It stays unchanged if `stored` has no such chain.
+fn rebuild_log(log: &mut LogManifest, stored: &[SegmentReference], required: RequiredBatches) {
+    let Some(mut chain) = find_segment_chain(log, stored, required.last.max(log.archived_index)) else {
+        return;
+    };
+    let first_batch = log.get_pruned_index().next().min(required.first);
+    log.archived_index = chain[chain.len() - 1].last_batch;
+    chain.retain(|segment| segment.last_batch >= first_batch);
+    log.segments = chain;
 }
 
 /// The leaf that is `partition` or its ancestor. `leaves` is ordered by group and first hash.
@@ -150,6 +172,25 @@ impl Archive {
             self.delete_newer_objects().await?;
         }
         Ok(problems)
+    }
+
+    /// Reads the manifest of a log that a partition manifest shows to be archived up to `last_batch`. In another tool's
+    /// copy it can end earlier, and is then extended in memory as `reconcile_copy` would extend it.
+    pub(crate) async fn read_reconciled_log(
+        &self,
+        log_id: LogId,
+        last_batch: Option<BatchIndex>,
+    ) -> Result<LogManifest> {
+        let mut log = self.require_log_manifest(log_id).await?;
+        if let Some(last_batch) = last_batch
+            && log.archived_index < last_batch
+            && self.has_relaxed_records()
+        {
+            let stored =
+                Box::pin(self.list_segments(log_id, log_id)).await?.remove(&log_id).unwrap_or_default();
+            rebuild_log(&mut log, &stored, RequiredBatches::from_last_batch(last_batch));
+        }
+        Ok(log)
     }
 
     /// The leaves, ordered by group and first hash.
@@ -241,20 +282,8 @@ impl Archive {
     ) -> Result<()> {
         let report_damage =
             |problem: String| Err(ArchiveError::from_damage(format_log_path(log_id), problem));
-        let log = self
-            .rewrite_log(log_id, |log| {
-                let Some(mut chain) = find_segment_chain(log, stored, required.last.max(log.archived_index))
-                else {
-                    return;
-                };
-                let first_recorded = log.get_pruned_index().next();
-                let first_batch =
-                    if is_ordered { first_recorded } else { first_recorded.min(required.first) };
-                log.archived_index = chain[chain.len() - 1].last_batch;
-                chain.retain(|segment| segment.last_batch >= first_batch);
-                log.segments = chain;
-            })
-            .await?;
+        let restored = if is_ordered { RequiredBatches::from_last_batch(required.last) } else { required };
+        let log = self.rewrite_log(log_id, |log| rebuild_log(log, stored, restored)).await?;
         // Garbage collection deletes a log's segments from its start, so a gap is a fault of the copy.
         let pruned_index = log.get_pruned_index();
         let has_gap = required.first <= pruned_index

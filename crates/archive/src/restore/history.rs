@@ -23,6 +23,7 @@ use super::stale_reads::retry_stale_read;
 use super::time_search::TimeSearch;
 use super::view::View;
 use crate::Archive;
+use crate::copy::reconciliation::find_last_required_batch;
 use crate::error::{ArchiveError, Result};
 use crate::store::read_cache::ReadMode;
 
@@ -311,7 +312,8 @@ impl Archive {
     ) -> Result<Vec<(LogRange, SegmentReference)>> {
         let mut inputs = Vec::new();
         for range in manifest.get_ranges_from(start).collect::<Vec<_>>() {
-            let log = self.require_log_manifest(range.log_id).await?;
+            let last_batch = find_last_required_batch(manifest, range.log_id);
+            let log = self.read_reconciled_log(range.log_id, last_batch).await?;
             let mut segments =
                 self.list_segments(log.log_id, log.log_id).await?.remove(&log.log_id).unwrap_or_default();
             segments.retain(|segment| segment.last_batch <= log.get_pruned_index());

@@ -183,7 +183,7 @@ impl View {
                 return Ok(log);
             }
         }
-        let log = archive.require_log_manifest(range.log_id).await?;
+        let log = archive.read_reconciled_log(range.log_id, range.last_batch).await?;
         match range.last_batch {
             Some(last_batch) if !covers_range(&log) => Err(ArchiveError::Corrupt(format!(
                 "log {} is archived up to batch {}, but partition {} needs batch {last_batch}",

@@ -60,7 +60,7 @@ impl Archive {
         self.shared.version_bounds.has_relaxed_records.store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn has_relaxed_records(&self) -> bool {
+    pub(crate) fn has_relaxed_records(&self) -> bool {
         self.shared.version_bounds.has_relaxed_records.load(Ordering::Relaxed)
     }
 

@@ -120,3 +120,42 @@ async fn relaxed_records_accept_an_earlier_manifest_only_until_its_log_is_pruned
     store.objects.put(&log_path, unpruned_log.into()).await.unwrap();
     assert_eq!(read_manifest().await.unwrap().unwrap().checkpoint_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_manifest_from_before_a_checkpoint_or_release_is_accepted_only_in_a_complete_copy() {
+    for is_released in [false, true] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let log_path = format!("logs/{}", host.log_id).into();
+        let earlier_log = store.read_object(&log_path).await;
+        (0..3).for_each(|_| host.append_commit(&mut model, &create_key(0), 1));
+        host.archive_tail().await;
+        if is_released {
+            host.release_partition(&mut model, ROOT_PARTITION, false).await;
+        } else {
+            sleep_seconds(30).await;
+        }
+        drop(host);
+        store.objects.put(&log_path, earlier_log.into()).await.unwrap();
+        let verify_bucket = async |is_copy: bool| {
+            let archive = cluster.create_archive();
+            if is_copy {
+                archive.relax_records();
+            }
+            archive.verify_contents(|_, _| {}).await.unwrap()
+        };
+        let report = verify_bucket(true).await;
+        assert_eq!((report.problems, report.entity_count), (Vec::new(), 1));
+        assert_ne!(verify_bucket(false).await.problems, [""; 0]);
+
+        let segment_path = store.list_objects("segments").await.remove(0).location;
+        let mut content = store.read_object(&segment_path).await.to_vec();
+        let middle_index = content.len() / 2;
+        content[middle_index] ^= 0xff;
+        store.objects.put(&segment_path, content.into()).await.unwrap();
+        assert_ne!(verify_bucket(true).await.problems, [""; 0]);
+        store.objects.delete(&segment_path).await.unwrap();
+        assert_ne!(verify_bucket(true).await.problems, [""; 0]);
+    }
+}
