@@ -292,3 +292,20 @@ print(os.waitstatus_to_exitcode(os.waitpid(-1, 0)[1]), entity.call("hold"))
 """
     with start_node(Reply()) as node:
         assert subprocess.check_output([sys.executable, "-c", program, node.url], timeout=90) == b"7 7\n"
+
+
+@pytest.mark.parametrize("client_count", [1, 2])
+def test_closing_the_last_client_stops_the_event_loop_under_gevent(client_count: int) -> None:
+    program = f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import asyncio, sys, pindb
+clients = [pindb.Client(sys.argv[1], "token") for _ in range({client_count})]
+for client in clients:
+    client.get_entity("Flight", "a").call("hold")
+for client in clients:
+    client.close()
+print(asyncio.run(asyncio.sleep(0, 7)))
+"""
+    with start_node(Reply()) as node:
+        assert subprocess.check_output([sys.executable, "-c", program, node.url], timeout=90) == b"7\n"

@@ -15,8 +15,6 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from typing import Any
 
-# For each running loop, the coroutines of clients for which it has not yet waited.
-_futures_by_loop: dict[asyncio.AbstractEventLoop, list[Future[None]]] = {}
 _fork_count = 0
 
 
@@ -88,15 +86,25 @@ def create_loop() -> asyncio.AbstractEventLoop:
     return loop
 
 
-def run_on_thread_loop(coroutine: Coroutine[None, None, None], new_loop: asyncio.AbstractEventLoop) -> None:
-    """Schedule ``coroutine`` on this native thread's loop, or else run ``new_loop`` until it is unused."""
-    with suppress(RuntimeError, KeyError):
-        loop = asyncio.get_running_loop()
-        _futures_by_loop[loop].append(asyncio.run_coroutine_threadsafe(coroutine, loop))
-        new_loop.close()
-        return
-    with closing(coroutine), closing(new_loop) as loop:
-        futures = _futures_by_loop[loop] = [asyncio.run_coroutine_threadsafe(coroutine, loop)]
+class _SharedLoop:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        # The coroutines of clients for which the loop has not yet waited.
+        self._futures: list[Future[None]] = []
+        self._client_count = 0
+        # The stop events of clients whose coroutines have finished.
+        self._pending_events: list[threading.Event] = []
+
+    def add_client(self, coroutine: Coroutine[None, None, None], has_stopped: threading.Event) -> None:
+        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        self._futures.append(future)
+        self._client_count += 1
+        future.add_done_callback(lambda _: self._remove_client(has_stopped))
+        self._set_pending_events()
+
+    def run_until_unused(self) -> None:
+        loop, futures = self._loop, self._futures
+        _shared_loops[loop] = self
         try:
             while futures:
                 with closing(asyncio.wait([asyncio.wrap_future(futures.pop(), loop=loop)])) as completion:
@@ -104,4 +112,35 @@ def run_on_thread_loop(coroutine: Coroutine[None, None, None], new_loop: asyncio
                 if not futures:
                     loop.run_until_complete(loop.shutdown_asyncgens())
         finally:
-            del _futures_by_loop[loop]
+            del _shared_loops[loop]
+            self._set_pending_events()
+
+    def _remove_client(self, has_stopped: threading.Event) -> None:
+        self._client_count -= 1
+        self._pending_events.append(has_stopped)
+        if self._client_count:
+            self._set_pending_events()
+
+    def _set_pending_events(self) -> None:
+        while self._pending_events:
+            self._pending_events.pop().set()
+
+
+_shared_loops: dict[asyncio.AbstractEventLoop, _SharedLoop] = {}
+
+
+def run_on_thread_loop(
+    coroutine: Coroutine[None, None, None], new_loop: asyncio.AbstractEventLoop, has_stopped: threading.Event
+) -> None:
+    """Schedule ``coroutine`` on this native thread's loop, or else run ``new_loop`` until it is unused.
+
+    ``has_stopped`` is set once ``coroutine`` has finished and its loop has stopped or has another client.
+    """
+    with suppress(RuntimeError, KeyError):
+        _shared_loops[asyncio.get_running_loop()].add_client(coroutine, has_stopped)
+        new_loop.close()
+        return
+    with closing(coroutine), closing(new_loop):
+        shared_loop = _SharedLoop(new_loop)
+        shared_loop.add_client(coroutine, has_stopped)
+        shared_loop.run_until_unused()

@@ -96,16 +96,13 @@ class TransportThread:
         self._loop = asyncio.get_running_loop()
         self._transport = Transport(config)
         self._has_started.set()
-        try:
-            await self._stop_event.wait()
-            self._start_deliveries()
-            await self._transport.aclose()
-        finally:
-            self._has_stopped.set()
+        await self._stop_event.wait()
+        self._start_deliveries()
+        await self._transport.aclose()
 
     def _run_loop(self, config: Config, new_loop: asyncio.AbstractEventLoop) -> None:
         try:
-            run_on_thread_loop(self._serve_until_stopped(config), new_loop)
+            run_on_thread_loop(self._serve_until_stopped(config), new_loop, self._has_stopped)
         except Exception as error:
             # Under gevent, for example, the application's own event loop can occupy the native thread.
             with self._lock:
