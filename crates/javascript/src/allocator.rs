@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::Ctx;
 use rquickjs::allocator::{Allocator, RustAllocator};
-use rquickjs::qjs::JSContext;
+use rquickjs::qjs::{self, JSContext};
 
 use crate::JavaScriptConfig;
 use crate::heap_budget::{HeapBudget, HeapCharge, HeapUse};
@@ -46,6 +46,8 @@ pub(crate) struct HeapUsage {
     is_interrupt_requested: AtomicBool,
     /// The running instance's highest size since it passed its limit, or 0 if no collection is due.
     uncollected_peak_bytes: AtomicUsize,
+    /// QuickJS's threshold for its own collections, which are suspended while `uncollected_peak_bytes` is not 0.
+    saved_gc_threshold_bytes: AtomicUsize,
     /// Whether a collection of this turn has freed so little that further ones would dominate its time.
     is_nearly_full: AtomicBool,
     largest_block_bytes: AtomicUsize,
@@ -87,7 +89,7 @@ impl HeapUsage {
     pub fn end_turn(&self) {
         self.neighbor_bytes.store(usize::MAX, Relaxed);
         self.excess_bytes.store(0, Relaxed);
-        self.uncollected_peak_bytes.store(0, Relaxed);
+        self.end_deferral();
         for flag in [
             &self.is_exhausted,
             &self.is_budget_exhausted,
@@ -137,10 +139,36 @@ impl HeapUsage {
             && (byte_count <= self.charge.get_byte_count()
                 || self.charge.try_raise(byte_count, self.budget, HeapUse::LargeInstance));
         if is_deferred {
-            self.uncollected_peak_bytes.fetch_max(own_bytes, Relaxed);
+            if self.uncollected_peak_bytes.fetch_max(own_bytes, Relaxed) == 0 {
+                // `apply_deferred_limit` counts as garbage only what its own collection frees.
+                self.saved_gc_threshold_bytes.store(self.replace_gc_threshold(usize::MAX), Relaxed);
+            }
             self.limit_poll_interval(0);
         }
         is_deferred
+    }
+
+    fn end_deferral(&self) {
+        if self.uncollected_peak_bytes.load(Relaxed) != 0 {
+            self.uncollected_peak_bytes.store(0, Relaxed);
+            self.replace_gc_threshold(self.saved_gc_threshold_bytes.load(Relaxed));
+        }
+    }
+
+    /// Sets the heap size at which QuickJS collects cycles, and returns the previous one.
+    #[cold]
+    fn replace_gc_threshold(&self, threshold_bytes: usize) -> usize {
+        let context = self.context.load(Relaxed);
+        if context.is_null() {
+            return 0;
+        }
+        // SAFETY: see `set_context`. Only the thread that runs the isolate calls this.
+        unsafe {
+            let runtime = qjs::JS_GetRuntime(context);
+            let previous_bytes = qjs::JS_GetGCThreshold(runtime) as usize;
+            qjs::JS_SetGCThreshold(runtime, threshold_bytes as qjs::size_t);
+            previous_bytes
+        }
     }
 
     /// If the heap has passed the instance's limit, collects cycles, and fails the turn unless they were the reason. It must
@@ -155,7 +183,7 @@ impl HeapUsage {
         if !self.is_corrupt() && !self.is_exhausted() {
             ctx.run_gc();
         }
-        self.uncollected_peak_bytes.store(0, Relaxed);
+        self.end_deferral();
         let live_bytes = peak_bytes.saturating_sub(initial_bytes.saturating_sub(self.get_byte_count()));
         let max_bytes = self.max_mib.saturating_mul(1 << 20);
         self.is_exhausted.fetch_or(live_bytes > max_bytes, Relaxed);

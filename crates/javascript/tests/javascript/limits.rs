@@ -197,6 +197,26 @@ async fn only_live_data_makes_a_large_allocation_fail() {
     }
 }
 
+/// The constructor allocates an object after the buffer, which can start QuickJS's own collection before the next poll.
+#[tokio::test]
+async fn cyclic_garbage_does_not_fail_a_large_typed_array() {
+    let config = JavaScriptConfig { max_heap_mib: 32, ..JavaScriptConfig::default() };
+    let members = "
+        createBlocks() {
+            const blocks = Array.from({ length: 150 }, () => new Uint8Array(128 << 10));
+            blocks.push(blocks);
+            return blocks;
+        }
+        dropBlocks() { this.createBlocks(); new Uint8Array(15 << 20); }
+        keepBlocks() { this.blocks = this.createBlocks(); new Uint8Array(15 << 20); }";
+    let host = TestHost::start(load_class(members, &config));
+    for _ in 0..3 {
+        assert_eq!(call_method(&host, "a", "dropBlocks").await.err(), None);
+    }
+    let error = call_method(&host, "a", "keepBlocks").await.unwrap_err();
+    assert_contains(&error.message, "javascript.max_heap_mib = 32");
+}
+
 /// The buffer makes the threshold of the next cycle collection much higher than what the calls allocate.
 #[tokio::test]
 async fn results_of_async_calls_are_freed_without_a_cycle_collection() {
