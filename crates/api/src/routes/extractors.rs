@@ -194,12 +194,16 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
 
 /// Whether an entity's route never writes, or obeys [`EntityTarget::is_read_only`].
 fn can_be_read_only(parts: &Parts) -> bool {
-    // The segment after `/v1/entities/{class}/{name}`.
-    match parts.uri.path().split('/').nth(5) {
+    match get_entity_route(parts) {
         Some("call" | "sql" | "query") => true,
         Some("websocket") => false,
         _ => parts.method.is_safe(),
     }
+}
+
+/// The path segment after `/v1/entities/{class}/{name}`.
+pub(super) fn get_entity_route(parts: &Parts) -> Option<&str> {
+    parts.uri.path().split('/').nth(5)
 }
 
 /// Fails if the client has sent a path with `%2F` and this one has none. A proxy has then decoded it, and turned a name such

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -14,7 +15,7 @@ use self::replayable_body::ReplayableBody;
 use super::deadlines::{has_deadline, wait_for_silent_owner};
 use super::entities::attach_owner;
 use super::error::{ApiError, ApiResult};
-use super::extractors::EntityTarget;
+use super::extractors::{EntityTarget, get_entity_route};
 use crate::call_router::{Forwarding, REPLY_GRACE_PERIOD, create_not_owner_error};
 use crate::node::Node;
 
@@ -80,6 +81,14 @@ async fn route_request(
         }
         route = node.router.refresh_route(&target.key, &route, arrival_time..deadline).await?;
         let timeout_ms = ((deadline - Instant::now()).as_millis() as u64).max(1);
+        set_remaining_timeout(&mut parts, timeout_ms);
+    }
+}
+
+/// An export without a timeout stays so, because the owner would apply the header to its preparation too.
+fn set_remaining_timeout(parts: &mut Parts, timeout_ms: u64) {
+    let is_export = parts.method.is_safe() && get_entity_route(parts) == Some("database");
+    if !is_export || parts.headers.contains_key("pindb-timeout-ms") {
         parts.headers.insert("pindb-timeout-ms", timeout_ms.into());
     }
 }
@@ -129,4 +138,29 @@ async fn send_request(
 /// For a handler behind [`forward_to_owner`].
 pub(super) fn get_runtime<'a>(node: &'a Node, target: &EntityTarget) -> Result<&'a Runtime, CallError> {
     node.runtime.as_deref().ok_or_else(|| create_not_owner_error(&target.key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_export_gets_a_timeout_only_if_it_had_one() {
+        for (method, route, initial_timeout_ms, expected_timeout_ms) in [
+            ("GET", "database", None, None),
+            ("HEAD", "database", None, None),
+            ("GET", "database", Some(900), Some(700)),
+            ("PUT", "database", None, Some(700)),
+            ("GET", "websocket", None, Some(700)),
+        ] {
+            let mut request = Request::builder().method(method).uri(format!("/v1/entities/Ledger/a/{route}"));
+            if let Some(timeout_ms) = initial_timeout_ms {
+                request = request.header("pindb-timeout-ms", timeout_ms);
+            }
+            let (mut parts, ()) = request.body(()).unwrap().into_parts();
+            set_remaining_timeout(&mut parts, 700);
+            let expected = expected_timeout_ms.map(HeaderValue::from);
+            assert_eq!(parts.headers.remove("pindb-timeout-ms"), expected, "{method} {route}");
+        }
+    }
 }
