@@ -19,7 +19,7 @@ use pindb_executor::{Environment, Scheduler, SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeInstance, PartitionHost, ProtocolVersion};
 use pindb_relay::LocalDisk;
 use pindb_replication::{RelayService, answer_as_lost_relay};
-use pindb_runtime::{Application, CallError, ErrorCode, Runtime};
+use pindb_runtime::{Application, CallError, ErrorCode, HostConfig, Runtime};
 use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -143,7 +143,7 @@ pub(crate) async fn start_node(
     }
     let runtime = has_role(Role::Host).then(|| {
         Runtime::start(
-            config.host.clone(),
+            HostConfig { max_log_commit_bytes: config.log.get_max_commit_bytes(), ..config.host.clone() },
             &data_directory.join("cache"),
             context.clone(),
             scheduler,

@@ -15,6 +15,9 @@ pub struct HostConfig {
     /// The share of `cache_mib` beyond which small, idle databases are dropped. Only tests change it.
     #[serde(skip)]
     pub small_database_percent: u64,
+    /// The largest commit that the log accepts. The node derives it from the section `log`.
+    #[serde(skip)]
+    pub max_log_commit_bytes: u64,
     /// The largest database of one entity.
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
@@ -96,6 +99,7 @@ impl Default for HostConfig {
             cache_mib: 0,
             spill_mib: 0,
             small_database_percent: 67,
+            max_log_commit_bytes: u64::MAX,
             max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,

@@ -4,12 +4,14 @@
 //! the committed pages in place. If a write does not fit that pattern, the deltas so far become pending pages.
 
 mod encoder;
+mod headroom;
 
 use bytes::Bytes;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum, iterate_deltas};
 
 use self::encoder::CommitEncoder;
+use self::headroom::DeltaEstimate;
 use crate::Database;
 use crate::cache::{PinnedTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
@@ -47,6 +49,7 @@ pub(crate) struct Transaction {
     layout: Layout,
     committed_checksum: u64,
     pending: PendingPages,
+    delta_estimate: DeltaEstimate,
     /// Present while SQLite writes a small commit. `pending` is then empty.
     small_commit: Option<(CommitEncoder, PinnedTable)>,
     file_page_count: u32,
@@ -59,18 +62,10 @@ impl Transaction {
             layout,
             committed_checksum,
             pending: PendingPages::default(),
+            delta_estimate: DeltaEstimate::default(),
             small_commit: None,
             file_page_count: layout.file_page_count,
         }
-    }
-
-    /// The bytes of pages that SQLite can still write within `max_commit_bytes` and `max_database_bytes`.
-    pub fn get_headroom_bytes(&self) -> u64 {
-        let config = &self.database.get_cache().config;
-        let pending_bytes =
-            convert_to_bytes(self.pending.count_large_pages().unwrap_or(MAX_SMALL_PAGES as u32));
-        let commit_headroom_bytes = config.max_commit_bytes.saturating_sub(pending_bytes);
-        commit_headroom_bytes.min(config.max_database_bytes.saturating_sub(self.get_size_bytes()))
     }
 
     /// Called before SQLite writes the commit's pages.
@@ -194,6 +189,26 @@ impl Transaction {
         Ok((PreparedCommit { deltas, page_count, checksum }, staged))
     }
 
+    fn is_committed_page(&self, page_index: u32) -> bool {
+        (self.layout.file_start..self.layout.get_file_end()).contains(&page_index)
+    }
+
+    fn encode_page(
+        &self,
+        encoder: &mut CommitEncoder,
+        page_index: u32,
+        page: &Page,
+        checksum: u64,
+    ) -> Result<()> {
+        if !self.is_committed_page(page_index) {
+            encoder.add_page(page_index, None, page, checksum);
+            return Ok(());
+        }
+        self.database.read_page(page_index, |old_page, old_checksum| {
+            encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
+        })
+    }
+
     #[inline(never)]
     fn encode_pending_pages(&mut self) -> Result<CommitEncoder> {
         let cache = self.database.get_cache();
@@ -215,14 +230,10 @@ impl Transaction {
         let capacity_bytes = INITIAL_DELTA_CAPACITY_BYTES + page_bytes + page_bytes / 64;
         let mut encoder = CommitEncoder::new(self.layout, self.committed_checksum, capacity_bytes);
         self.pending.visit_pages(|page_index, checksum, page| {
-            if !(self.layout.file_start..old_end).contains(&page_index) {
-                encoder.add_page(page_index, None, page, checksum);
-            } else {
+            if self.is_committed_page(page_index) {
                 snapshots.iter().for_each(|snapshot| snapshot.preserve_page(&self.database, page_index));
-                self.database.read_page(page_index, |old_page, old_checksum| {
-                    encoder.add_page(page_index, Some((old_page, old_checksum)), page, checksum);
-                })?;
             }
+            self.encode_page(&mut encoder, page_index, page, checksum)?;
             encoder.check_size(cache.config.max_commit_bytes)
         })?;
         encoder.builder.shrink_to_fit();
@@ -274,6 +285,7 @@ impl VirtualFile for Transaction {
                 self.layout.file_start + file_page_index,
                 page,
             )?;
+            self.delta_estimate.record_page_write();
         }
         self.file_page_count = self.file_page_count.max(file_page_index + 1);
         Ok(())

@@ -33,8 +33,7 @@ impl<T> LogWriter<T> {
             return Err(LogEnded.into());
         }
         let commit_bytes = self.queue.compute_record_bytes(&record);
-        // A commit of more than half the bound would leave no reserve.
-        let limit_bytes = (self.config.max_commit_mib << 20).min((self.config.max_unarchived_mib << 20) / 2);
+        let limit_bytes = self.config.get_max_commit_bytes();
         if commit_bytes > limit_bytes {
             return Err(AppendRefusal::TooLarge { commit_bytes, limit_bytes });
         }

@@ -76,6 +76,11 @@ impl Default for LogWriterConfig {
 pub struct InvalidLogConfig(&'static str);
 
 impl LogWriterConfig {
+    /// A commit of more than half of `max_unarchived_mib` would leave no reserve.
+    pub fn get_max_commit_bytes(&self) -> u64 {
+        (self.max_commit_mib << 20).min((self.max_unarchived_mib << 20) / 2)
+    }
+
     /// The value for the log's manifest, which must not be less than the lease period (R9).
     pub fn get_failure_timeout_ms(&self) -> u64 {
         self.failure_timeout_ms.max(self.lease_period_ms)

@@ -206,7 +206,7 @@ impl EntityConnection {
         }
         self.set_counters(counters);
         self.max_orphan_count.set(None);
-        self.full_text_deletions.replace(FullTextDeletions::new(files.cache.config.max_commit_bytes));
+        self.full_text_deletions.take();
         // SQLite has reset the first without recompiling statements. The second would affect internal queries.
         let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
         self.apply_settings(settings.with(Setting::ReverseUnorderedSelects, false))?;

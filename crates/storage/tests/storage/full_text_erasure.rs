@@ -93,6 +93,102 @@ fn a_deletion_commits_if_a_merge_would_exceed_a_limit() {
     }
 }
 
+/// Has a commit limit of 8 MiB, an index of 3 MB, and 10 MB in the table `files`.
+fn create_entity_with_files() -> TestEntity {
+    let config = StorageConfig { max_commit_bytes: 8 << 20, ..StorageConfig::default() };
+    let entity = create_entity(&Storage::new(config, None).unwrap(), "fts5(body)", 30_000);
+    entity.execute("CREATE TABLE files (version DEFAULT 2, content)").unwrap();
+    for _ in 0..2 {
+        entity.execute(&format_file_insert(1250)).unwrap();
+    }
+    entity
+}
+
+fn format_file_insert(page_count: usize) -> String {
+    format!(
+        "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT {page_count})
+         INSERT INTO files (content) SELECT randomblob(4000) FROM series"
+    )
+}
+
+const DELETE_500_NOTES: &str = "DELETE FROM notes WHERE rowid % 60 = 0";
+
+#[test]
+fn a_deletion_after_a_large_write_commits() {
+    let entity = create_entity_with_files();
+    entity.execute(&format!("{}; {DELETE_500_NOTES}", format_file_insert(1950))).unwrap();
+    assert_eq!(entity.query_integer("SELECT count(*) FROM notes ('common')"), 29_500);
+}
+
+#[test]
+#[should_panic(expected = "CommitTooLarge")]
+fn a_large_write_after_a_deletion_commits() {
+    let entity = create_entity_with_files();
+    entity.execute(&format!("{DELETE_500_NOTES}; {}", format_file_insert(1950))).unwrap();
+}
+
+#[test]
+fn a_deletion_fits_the_commit_limit_of_the_log() {
+    let config = StorageConfig { max_log_commit_bytes: 1 << 20, ..StorageConfig::default() };
+    let entity = create_entity(&Storage::new(config, None).unwrap(), "fts5(body)", 30_000);
+    entity.execute("DELETE FROM notes WHERE rowid = 0").unwrap();
+    assert!(!has_marker(&entity, "notes"));
+    let session = entity.begin();
+    session.execute_batch("DELETE FROM notes WHERE rowid <= 3000").unwrap();
+    let commit = session.prepare_commit().unwrap().unwrap();
+    assert!(commit.deltas.len() < 1 << 20, "{} bytes", commit.deltas.len());
+}
+
+#[test]
+fn a_deletion_after_small_changes_to_many_pages_erases_the_terms() {
+    for sql in ["DELETE FROM files", "UPDATE files SET version = 3"] {
+        let entity = create_entity_with_files();
+        entity.execute(&format!("{sql}; {DELETE_500_NOTES}")).unwrap();
+        assert!(!has_marker(&entity, "notes"), "{sql}");
+    }
+}
+
+#[test]
+fn a_deletion_during_an_incremental_merge_erases_the_terms() {
+    // Row `n` has the term `term<n>x<n>`. Prefix compression leaves its end whole, and a key in `notes_idx` is its start.
+    const COUNT_DELETED_TERMS: &str = "SELECT count(*) FROM deleted
+        WHERE EXISTS (SELECT 1 FROM notes_data WHERE instr(block, CAST('x' || n AS BLOB)))
+        OR CAST('0term' || n AS BLOB) IN (SELECT substr(term, 1, 9) FROM notes_idx)";
+    // The segments have disjoint ranges of terms, which the merge consumes in turn, or overlapping ones.
+    for segment_expression in ["n / 250 - 4", "n % 4"] {
+        let entity = TestEntity::with_sql(
+            &create_storage(8 << 20),
+            "CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE deleted (n);
+             INSERT INTO notes (notes, rank) VALUES ('pgsz', 200), ('automerge', 0)",
+        );
+        for segment_index in 0..4 {
+            let insert = format!(
+                "WITH RECURSIVE series(n) AS (SELECT 1000 UNION ALL SELECT n + 1 FROM series LIMIT 1000)
+                 INSERT INTO notes (rowid, body) SELECT n, 'term' || n || 'x' || n FROM series
+                 WHERE {segment_expression} = {segment_index}"
+            );
+            entity.execute(&insert).unwrap();
+        }
+        for row_id in 1000..1100 {
+            if row_id % 25 == 0 {
+                entity.execute("INSERT INTO notes (notes, rank) VALUES ('merge', 12)").unwrap();
+            }
+            let delete =
+                format!("DELETE FROM notes WHERE rowid = {row_id}; INSERT INTO deleted SELECT {row_id}");
+            entity.execute(&delete).unwrap();
+            assert_eq!(entity.query_integer(COUNT_DELETED_TERMS), 0, "{segment_expression}: row {row_id}");
+            assert_eq!(entity.query_integer("SELECT count(*) FROM notes ('term*')"), 1999 - row_id);
+            if row_id % 25 == 0 {
+                let select = "SELECT count(*) FROM notes_content CROSS JOIN notes (notes_content.c0)";
+                assert_eq!(entity.query_integer(select), 1999 - row_id);
+                entity.assert_integrity();
+            }
+        }
+        entity.execute("INSERT INTO notes (notes, rank) VALUES ('merge', 1000)").unwrap();
+        entity.assert_integrity();
+    }
+}
+
 #[test]
 fn a_deletion_commits_if_its_table_is_gone_or_unreadable() {
     let setup = "CREATE TABLE source AS VALUES ('first'), ('second');

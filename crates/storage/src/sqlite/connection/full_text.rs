@@ -4,10 +4,8 @@
 //! terms, and is the only method for FTS3, FTS4 and `contentless_delete`. Each is bounded by the commit limit, so that
 //! a deletion that would exceed it leaves SQLite's delete markers instead of failing.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
-use std::ptr;
 use std::rc::Rc;
 
 use pindb_protocol::PAGE_BYTES;
@@ -22,6 +20,8 @@ use crate::sqlite::{MainFile, Statement, quote_identifier};
 const MAX_TERM_COST_BYTES: u64 = PAGE_BYTES as u64;
 /// The size of an index that is merged for even one term.
 const MIN_MERGE_LIMIT_BYTES: u64 = 1 << 20;
+/// The changed pages that SQLite's cache can hold, of which the transaction does not know.
+const MAX_UNWRITTEN_BYTES: u64 = (CONNECTION_CACHE_PAGES * PAGE_BYTES) as u64;
 
 #[derive(Default)]
 struct IndexDeletions {
@@ -34,26 +34,8 @@ struct IndexDeletions {
 pub(super) struct FullTextDeletions {
     /// The key is the root page of the shadow table with the index's leaves, which `ALTER TABLE` does not change.
     indexes: BTreeMap<u32, IndexDeletions>,
-    /// The number of terms that the transaction may still erase in place.
-    term_budget: u64,
-}
-
-impl FullTextDeletions {
-    pub fn new(max_commit_bytes: u64) -> Self {
-        Self { indexes: BTreeMap::new(), term_budget: max_commit_bytes / 2 / MAX_TERM_COST_BYTES }
-    }
-
-    /// Returns whether the row's terms are to be erased in place.
-    fn record_row(&mut self, root_page: u32, term_count: u64, index_bytes: u64) -> bool {
-        let index = self.indexes.entry(root_page).or_default();
-        index.term_count += term_count;
-        index.needs_merge |=
-            term_count > self.term_budget || index.term_count * MAX_TERM_COST_BYTES / 2 >= index_bytes;
-        if !index.needs_merge {
-            self.term_budget -= term_count;
-        }
-        !index.needs_merge
-    }
+    /// The most that the terms which are erased in place add to the commit.
+    in_place_cost_bytes: u64,
 }
 
 unsafe extern "C" fn handle_deletion(
@@ -62,16 +44,33 @@ unsafe extern "C" fn handle_deletion(
     term_count: u64,
     index_bytes: u64,
 ) -> c_int {
-    // SAFETY: `install_deletion_hook` passed a field of the connection that runs the statement.
-    let deletions = unsafe { &*context.cast::<RefCell<FullTextDeletions>>() };
-    deletions.borrow_mut().record_row(root_page, term_count, index_bytes).into()
+    // SAFETY: `install_deletion_hook` passed the connection that runs the statement.
+    let connection = unsafe { &*context.cast::<EntityConnection>() };
+    connection.record_deleted_row(root_page, term_count, index_bytes).into()
 }
 
 impl EntityConnection {
     pub(super) fn install_deletion_hook(self: &Rc<Self>) {
-        let context = ptr::from_ref(&self.full_text_deletions).cast_mut().cast();
+        let context = Rc::as_ptr(self).cast_mut().cast();
         // SAFETY: The connection is open. `context` points into its `Rc`, which each running statement keeps alive.
         unsafe { sqlite3_full_text_delete_hook(self.inner.sqlite.handle(), handle_deletion, context) };
+    }
+
+    /// Returns whether the row's terms are to be erased in place.
+    fn record_deleted_row(&self, root_page: u32, term_count: u64, index_bytes: u64) -> bool {
+        let deletions = &mut *self.full_text_deletions.borrow_mut();
+        let index = deletions.indexes.entry(root_page).or_default();
+        index.term_count += term_count;
+        // FTS5 may not have written the earlier rows' erasures yet, so they need headroom too.
+        let cost_bytes = deletions.in_place_cost_bytes + term_count * MAX_TERM_COST_BYTES;
+        index.needs_merge = index.needs_merge
+            || index.term_count * MAX_TERM_COST_BYTES / 2 >= index_bytes
+            || cost_bytes > self.get_commit_limit_bytes() / 2
+            || cost_bytes > self.estimate_commit_headroom_bytes(cost_bytes);
+        if !index.needs_merge {
+            deletions.in_place_cost_bytes = cost_bytes;
+        }
+        !index.needs_merge
     }
 
     /// Precedes the commit, and merges each index whose deleted terms were not all erased in place.
@@ -100,8 +99,10 @@ impl EntityConnection {
         let Some((leaf_table, table)) = names else { return Ok(()) };
         let (leaf_table, table) = (quote_identifier(&leaf_table), quote_identifier(&table));
 
-        let mut remaining_bytes =
-            (MIN_MERGE_LIMIT_BYTES + term_count * MAX_TERM_COST_BYTES).min(self.get_headroom_bytes() / 2);
+        let max_index_bytes = MIN_MERGE_LIMIT_BYTES + term_count * MAX_TERM_COST_BYTES;
+        let headroom_bytes =
+            self.estimate_commit_headroom_bytes(max_index_bytes * 2).min(self.get_database_headroom_bytes());
+        let mut remaining_bytes = max_index_bytes.min(headroom_bytes / 2);
         let select = format!("SELECT ifnull(length(block), 0) FROM {leaf_table}");
         let Some(mut select) = self.prepare_if_valid(&select)? else { return Ok(()) };
         for leaf_bytes in select.query_map([], |row| row.get::<_, u32>(0))? {
@@ -134,9 +135,21 @@ impl EntityConnection {
         }
     }
 
-    /// The bytes that the transaction can still write within the limits on a commit and on a database.
-    fn get_headroom_bytes(&self) -> u64 {
+    fn get_commit_limit_bytes(&self) -> u64 {
+        self.inner.get_files().cache.config.get_effective_commit_limit_bytes()
+    }
+
+    fn estimate_commit_headroom_bytes(&self, required_bytes: u64) -> u64 {
+        let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() else { return 0 };
+        // A reserve of the whole cache would prevent every erasure under a limit of 1 MiB.
+        let reserved_bytes = MAX_UNWRITTEN_BYTES.min(self.get_commit_limit_bytes() / 2);
+        transaction
+            .estimate_commit_headroom_bytes(required_bytes + reserved_bytes)
+            .saturating_sub(reserved_bytes)
+    }
+
+    fn get_database_headroom_bytes(&self) -> u64 {
         let MainFile::Entity(transaction) = &*self.inner.get_files().main.borrow() else { return 0 };
-        transaction.get_headroom_bytes().saturating_sub((CONNECTION_CACHE_PAGES * PAGE_BYTES) as u64)
+        transaction.get_database_headroom_bytes().saturating_sub(MAX_UNWRITTEN_BYTES)
     }
 }
