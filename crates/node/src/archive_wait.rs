@@ -47,17 +47,15 @@ pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyh
     let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
     // A running cluster also gives no reply during an election, behind a firewall, or with another secret or an earlier
     // version. Its healthy hosts archive their commits before this deadline.
-    let reply_deadline = Instant::now() + segment_interval + FIRST_REPLY_TIMEOUT;
-    while !logs.ages.is_empty() {
+    let reply_timeout = segment_interval + FIRST_REPLY_TIMEOUT;
+    logs.repeat_polls(reply_timeout, segment_interval + UPLOAD_TIMEOUT, async |logs, timeout| {
         let tasks = TaskScope::new();
-        let result = logs.poll_cluster(config, &tasks, segment_interval + UPLOAD_TIMEOUT).await;
+        let result = logs.poll_cluster(config, &tasks, timeout).await;
         tasks.cancel();
-        if result == Ok(true) || Instant::now() >= reply_deadline {
-            result.context("cannot find the coordinators")?;
-            break;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+        result
+    })
+    .await
+    .context("cannot find the coordinators")?;
     Ok(logs.check_completion().await? && has_all_logs)
 }
 
@@ -88,6 +86,30 @@ struct PendingLogs<'a> {
 }
 
 impl PendingLogs<'_> {
+    /// Calls `poll_cluster` until no log is pending, since an election changes the coordinators. Stops after
+    /// `reply_timeout` without any reply, and otherwise `upload_timeout` after the start of the first call that got one.
+    async fn repeat_polls(
+        &mut self,
+        reply_timeout: Duration,
+        upload_timeout: Duration,
+        poll_cluster: impl AsyncFn(&mut Self, Duration) -> Result<bool, ArchiveError>,
+    ) -> Result<(), ArchiveError> {
+        let (reply_deadline, mut upload_deadline) = (Instant::now() + reply_timeout, None);
+        while !self.ages.is_empty() {
+            let poll_time = Instant::now();
+            let deadline = upload_deadline.unwrap_or(poll_time + upload_timeout);
+            let result = poll_cluster(self, deadline.saturating_duration_since(poll_time)).await;
+            if result == Ok(true) {
+                upload_deadline = Some(deadline);
+            }
+            if self.ages.is_empty() || Instant::now() >= upload_deadline.unwrap_or(reply_deadline) {
+                return result.map(drop);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Polls the coordinators that the bucket names at present. Returns whether any of them replied.
     async fn poll_cluster(
         &mut self,
@@ -117,8 +139,8 @@ impl PendingLogs<'_> {
         Ok(self.poll_coordinators(&node_ids, query_lags, timeout).await)
     }
 
-    /// Ends once no log is pending, no coordinator has answered its first query, or `timeout` has passed. Returns whether
-    /// any coordinator replied.
+    /// Ends once no log is pending, the latest query of every coordinator has failed, or `timeout` has passed. Returns
+    /// whether any coordinator replied.
     async fn poll_coordinators(
         &mut self,
         node_ids: &[NodeId],
@@ -134,11 +156,12 @@ impl PendingLogs<'_> {
         }));
         let (mut failed_ids, mut has_reply) = (BTreeSet::new(), false);
         while !self.ages.is_empty()
-            && (has_reply || failed_ids.len() < node_ids.len())
+            && failed_ids.len() < node_ids.len()
             && let Some((node_id, query_time, reply)) = replies.next().await
         {
             if let Some(lags) = reply {
                 has_reply = true;
+                failed_ids.remove(node_id);
                 self.record_lags(&lags, query_time);
                 self.remove_closed_logs(&lags).await;
             } else {
@@ -225,6 +248,8 @@ mod tests {
     use super::*;
 
     const LOG_ID: LogId = LogId(1);
+    /// The elapsed time at which the coordinator "successor" replaces "b".
+    const ELECTION_DELAY: Duration = Duration::from_secs(3);
 
     /// Waits for one log. `get_reply` receives a coordinator's id and the elapsed time. Also returns the duration.
     async fn wait_for_log(
@@ -236,7 +261,12 @@ mod tests {
         let start_time = Instant::now();
         let mut logs = PendingLogs { archive: &archive, start_time, ages: [(LOG_ID, None)].into() };
         let query_lags = async |node_id: &NodeId| get_reply(node_id, start_time.elapsed());
-        logs.poll_coordinators(&["a".into(), "b".into()], query_lags, UPLOAD_TIMEOUT).await;
+        logs.repeat_polls(Duration::ZERO, UPLOAD_TIMEOUT, async |logs, timeout| {
+            let node_id = if start_time.elapsed() < ELECTION_DELAY { "b" } else { "successor" };
+            Ok(logs.poll_coordinators(&["a".into(), node_id.into()], &query_lags, timeout).await)
+        })
+        .await
+        .unwrap();
         (logs.check_completion().await.ok(), start_time.elapsed().as_secs())
     }
 
@@ -251,6 +281,19 @@ mod tests {
         assert_eq!(wait_for_log(get_reply).await, (Some(true), 5));
         assert_eq!(wait_for_log(|_, _| Some(Vec::new())).await, (Some(false), UPLOAD_TIMEOUT.as_secs()));
         assert_eq!(wait_for_log(|_, _| None).await, (Some(false), 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_successor_of_a_stopped_coordinator_is_polled_until_the_same_deadline() {
+        for (upload_seconds, expected) in [(10, (Some(true), 10)), (21, (None, UPLOAD_TIMEOUT.as_secs()))] {
+            let get_reply = |node_id: &NodeId, elapsed: Duration| {
+                let running_id = if elapsed.is_zero() { "b" } else { "successor" };
+                let is_archived = elapsed.as_secs() >= upload_seconds;
+                let age = if is_archived { Duration::ZERO } else { elapsed + POLL_INTERVAL };
+                (*node_id == running_id.into()).then(|| vec![(LOG_ID, age)])
+            };
+            assert_eq!(wait_for_log(get_reply).await, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]
