@@ -120,6 +120,12 @@ impl ObjectStoreConfig {
                 self.bucket
             )));
         }
+        if matches!(self.bucket.as_str(), "." | "..") {
+            return Err(ArchiveError::Invalid(format!(
+                "the bucket name {:?} is invalid, since a URL treats it as a relative path",
+                self.bucket
+            )));
+        }
         let client_options = ClientOptions::new()
             .with_allow_http(true)
             .with_dns_resolver(Arc::new(EndpointResolver))

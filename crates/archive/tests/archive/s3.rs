@@ -65,7 +65,9 @@ fn a_bucket_name_that_would_change_the_request_path_is_refused() {
             ..ObjectStoreConfig::default()
         })
     };
-    for bucket in ["pindb/", "/pindb", "pindb/live", "s3://pindb", "pindb?", "pindb#", "pindb\\", "pindb "] {
+    for bucket in
+        ["pindb/", "/pindb", "pindb/live", "s3://pindb", "pindb?", "pindb#", "pindb\\", "pindb ", ".", ".."]
+    {
         let message = connect_bucket(bucket).unwrap_err().to_string();
         assert!(message.contains(&format!("{bucket:?}")), "{message}");
     }
