@@ -120,10 +120,11 @@ export function getSession(): Session {
 export function addBackgroundWork(result: unknown): void {
   if (currentSession === undefined || !(result instanceof Promise) || !host.isPending(result)) return;
   const session = getSession();
-  // A constructor's work may be an endless loop, and the next instance starts it again.
-  if (session.instance === undefined) return;
+  const { handler } = getContext();
+  // A constructor's handler has no `callId`. Its work may be an endless loop, and the next instance starts it again.
+  if (session.instance === undefined || handler.callId === undefined) return;
   if (session.backgroundWork === undefined) host.setBackgroundWork(true);
-  (session.backgroundWork ??= []).push([result, getContext().handler]);
+  (session.backgroundWork ??= []).push([result, handler]);
 }
 
 function isUnfinished([promise, handler]: BackgroundWork): boolean {

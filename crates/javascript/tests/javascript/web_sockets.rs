@@ -124,14 +124,28 @@ async fn deploy_and_move_wait_for_handlers_whose_events_are_answered() {
 
 #[tokio::test]
 async fn deploy_does_not_wait_for_a_loop_that_the_constructor_starts() {
-    let members = "constructor(ctx, env) { super(ctx, env); ctx.waitUntil(this.runLoop()); }
-        async runLoop() { for (;;) await scheduler.wait(100); }";
-    let (host, application) = (start_durable_object(members), load_class(members, &Default::default()));
-    call_method(&host, "a", "readLog").await.unwrap();
-    host.runtime.set_application(application);
-    let timeout_ms = pindb_runtime::HostConfig::default().deploy_drain_timeout_ms - 1000;
-    let call = call_method(&host, "a", "readLog");
-    tokio::time::timeout(std::time::Duration::from_millis(timeout_ms), call).await.unwrap().unwrap();
+    for statement in [
+        "startLoop()",
+        "ctx.blockConcurrencyWhile(async () => startLoop())",
+        "ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); startLoop(); })",
+        "ctx.blockConcurrencyWhile(async () => {}).then(startLoop)",
+    ] {
+        let members = format!(
+            "constructor(ctx, env) {{
+               super(ctx, env);
+               const startLoop = () => ctx.waitUntil(this.runLoop());
+               {statement};
+             }}
+             async runLoop() {{ for (;;) await scheduler.wait(100); }}"
+        );
+        let (host, application) = (start_durable_object(&members), load_class(&members, &Default::default()));
+        call_method(&host, "a", "readLog").await.unwrap();
+        host.runtime.set_application(application);
+        let timeout_ms = pindb_runtime::HostConfig::default().deploy_drain_timeout_ms - 1000;
+        let call = call_method(&host, "a", "readLog");
+        let result = tokio::time::timeout(std::time::Duration::from_millis(timeout_ms), call).await;
+        result.expect(statement).unwrap();
+    }
 }
 
 #[tokio::test]
