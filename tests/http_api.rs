@@ -236,6 +236,28 @@ async fn a_keyed_call_that_an_owner_without_a_quorum_refuses_is_unknown() {
 }
 
 #[tokio::test]
+async fn a_keyed_restore_that_its_owner_refuses_is_unknown() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let create_request = |suffix: &str| {
+        cluster.build_request(
+            "node-1",
+            Method::POST,
+            &format!("/v1/entities/Notebook/site:site-1:a/{suffix}"),
+        )
+    };
+    let create_restore =
+        || create_request("restore").header("idempotency-key", "key").json(&json!({ "sequence": 1 }));
+    assert_eq!(send_request(create_request("call/addNote").json(&["a"])).await.0, 200);
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    let check_outcome = async |scope: &str, expected_outcome: &str| {
+        let (status, body) = send_request(create_restore().header("pindb-outcome", scope)).await;
+        assert!(status == 503 && body["error"]["code"] == "unavailable", "{body}");
+        assert_eq!(body["error"]["outcome"], expected_outcome);
+    };
+    tokio::join!(check_outcome("key", "unknown"), check_outcome("request", "not_applied"));
+}
+
+#[tokio::test]
 async fn a_keyed_replacement_without_an_owner_is_unknown() {
     let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
     for node in cluster.file.nodes.iter().filter(|node| node.id != "node-2") {

@@ -167,7 +167,14 @@ fn find_sequence_before_deletion(host: &Host, metadata: &EntityMetadata) -> Opti
 async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
     let _permit = slot.partition.restore_permits.acquire().await;
     let source = &slot.partition.owned.source;
-    let mut result = source.restore_entity_at(&slot.key, sequence).await;
+    // The archive has the same error for a future sequence as for an expired one.
+    let mut result = if source.get_metadata(&slot.key).unwrap_or_default().sequence < sequence {
+        Err(RestoreError::Unavailable(format!(
+            "sequence {sequence} of the deleted entity is not archived yet"
+        )))
+    } else {
+        source.restore_entity_at(&slot.key, sequence).await
+    };
     // Failed replacements, and the removals of their pages, may have followed the deletion.
     while let Ok(restored) = &result
         && let Some(sequence) = find_sequence_before_deletion(slot.get_host(), &restored.metadata)

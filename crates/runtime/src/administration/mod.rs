@@ -81,13 +81,10 @@ impl EntityState {
             }
         }
         deleted.lacks_deleted_keys = self.stored.as_ref().is_none_or(|previous| previous.lacks_deleted_keys);
-        if let Some(previous) = self.stored.take() {
+        let mut previous = self.stored.take();
+        if let Some(previous) = &mut previous {
             previous.database.fail_snapshots();
-            deleted.unstored_results = previous.unstored_results;
-            if exists && let Err(error) = deleted.keep_deleted_keys(slot.get_host(), &previous.database) {
-                tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
-                deleted.lacks_deleted_keys = true;
-            }
+            deleted.unstored_results = previous.unstored_results.take();
         }
         self.stored = Some(deleted);
         if exists {
@@ -95,5 +92,13 @@ impl EntityState {
         }
         let response = self.create_json_response(&json!({ "deleted": exists }));
         slot.send_output(response.sequence, has_pages, Output::Response(responder, Ok(response)));
+        // The response precedes the scan, which may wait for the object store.
+        let deleted = self.get_stored();
+        if let Some(previous) = previous.filter(|_| exists)
+            && let Err(error) = deleted.keep_deleted_keys(slot.get_host(), &previous.database)
+        {
+            tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
+            deleted.lacks_deleted_keys = true;
+        }
     }
 }

@@ -2,11 +2,9 @@
 //! results describe the old database, so they are erased.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use pindb_protocol::Sequence;
 use pindb_storage::Database;
-use tokio::time::Instant;
 
 use super::erasure::PENDING_ERASURE;
 use super::{ERASED, Progress, ResultRow, UnstoredResults};
@@ -17,8 +15,6 @@ use crate::store::{Store, StoredEntity};
 
 /// Keeps each transaction of a copy below the size limit of a commit.
 const ROWS_PER_TRANSACTION: usize = 20_000;
-/// How long the requests to a deleted entity wait for pages that are not on this host.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum KeyOrder {
     OldestFirst,
@@ -89,11 +85,11 @@ impl StoredEntity {
     /// Keeps the newest keys of `deleted_database` until this entity's first commit. An error leaves those that
     /// were read before it.
     pub fn keep_deleted_keys(&mut self, host: &Host, deleted_database: &Database) -> Result<(), CallError> {
-        let (mut rows, deadline) = (Vec::new(), Instant::now() + READ_TIMEOUT);
+        let mut rows = Vec::new();
         let result =
             visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, |row| {
                 rows.push(row);
-                Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT && Instant::now() < deadline)
+                Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
             });
         rows.reverse();
         self.keep_results(host, rows);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -23,13 +24,21 @@ struct SourceState {
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
+    prefetch_delay: Duration,
     has_pages_on_demand: bool,
+    page_read_hook: Arc<Mutex<Option<PageReadHook>>>,
 }
 
-struct ImagePages(Bytes);
+type PageReadHook = Arc<dyn Fn() -> Result<(), RestoreError> + Send + Sync>;
+
+struct ImagePages(Bytes, Arc<Mutex<Option<PageReadHook>>>);
 
 impl PageSource for ImagePages {
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
+        let hook = self.1.lock().clone();
+        if let Some(Err(error)) = hook.map(|hook| hook()) {
+            return ready(Err(error)).boxed();
+        }
         let page = self.0.chunks(PAGE_BYTES).nth(page_index as usize);
         ready(Ok(Vec::from_iter(page.map(|page| (page_index, self.0.slice_ref(page)))))).boxed()
     }
@@ -41,7 +50,7 @@ impl SourceState {
         let (metadata, image) = self.entities.get(key).cloned().unwrap_or_default();
         verify_image(&image, metadata.checksum).expect("the image must have the recorded checksum");
         let pages = match self.has_pages_on_demand {
-            true => RestoredPages::OnDemand(Arc::new(ImagePages(image.into()))),
+            true => RestoredPages::OnDemand(Arc::new(ImagePages(image.into(), self.page_read_hook.clone()))),
             false => RestoredPages::Complete(image.into()),
         };
         Ok(RestoredEntity { key: key.clone(), metadata, pages })
@@ -83,6 +92,16 @@ impl MemorySource {
     /// Makes every restore return its pages on demand, as the archive does for a large database.
     pub fn enable_pages_on_demand(&self) {
         self.0.lock().has_pages_on_demand = true;
+    }
+
+    /// Runs `hook` before each on-demand page read, which it can delay or fail.
+    pub fn set_page_read_hook(&self, hook: impl Fn() -> Result<(), RestoreError> + Send + Sync + 'static) {
+        *self.0.lock().page_read_hook.lock() = Some(Arc::new(hook));
+    }
+
+    /// Delays the background reads of databases and their pages by `delay`.
+    pub fn set_prefetch_delay(&self, delay: Duration) {
+        self.0.lock().prefetch_delay = delay;
     }
 
     /// The number of single entities that were requested.
@@ -134,6 +153,10 @@ impl PartitionSource for MemorySource {
                 .ok_or_else(|| RestoreError::Invalid(format!("sequence {sequence} is not retained")))
         });
         ready(result).boxed()
+    }
+
+    fn get_prefetch_delay(&self) -> Duration {
+        self.0.lock().prefetch_delay
     }
 
     fn prefetch_entities(

@@ -1,6 +1,10 @@
 //! The idempotency keys of a deleted entity whose history cannot be read.
 
+use std::sync::{Arc, Once, OnceLock};
+use std::time::Duration;
+
 use pindb_protocol::RestoreError;
+use pindb_runtime::testing::TestHost;
 
 use crate::fixtures::*;
 
@@ -25,4 +29,83 @@ async fn only_a_permanent_read_error_discards_the_keys_of_a_deleted_entity() {
             result.unwrap();
         }
     }
+}
+
+fn create_keyed_write(index: usize) -> Request {
+    with_key(create_call("add", json!([1])), &format!("key-{index}"))
+}
+
+/// Returns a host whose entity is active, and has its oldest keys in pages that only the archive has.
+async fn start_host_with_remote_keys() -> TestHost {
+    let mut host = start_host();
+    for index in 0..500 {
+        host.runtime.execute(create_keyed_write(index)).await.unwrap();
+    }
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.fail_over();
+    host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
+    host
+}
+
+async fn delete_entity(host: &TestHost) {
+    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+}
+
+async fn assert_oldest_key_is_kept(host: &TestHost) {
+    let result = host.runtime.execute(create_keyed_write(0)).await;
+    assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn a_slow_scan_keeps_the_keys_of_a_deleted_entity() {
+    let mut host = start_host_with_remote_keys().await;
+    let delay_next_page_read = |host: &TestHost| {
+        let delay = Once::new();
+        host.source.set_page_read_hook(move || {
+            delay.call_once(|| std::thread::sleep(Duration::from_millis(1100)));
+            Ok(())
+        });
+    };
+    delay_next_page_read(&host);
+    delete_entity(&host).await;
+    assert_oldest_key_is_kept(&host).await;
+    host.fail_over();
+    delay_next_page_read(&host);
+    assert_oldest_key_is_kept(&host).await;
+}
+
+#[tokio::test]
+async fn a_deletion_is_answered_while_its_key_read_is_blocked() {
+    let (host, release) = (start_host_with_remote_keys().await, Arc::new(OnceLock::new()));
+    let read_result = Arc::clone(&release);
+    host.source.set_page_read_hook(move || Result::clone(read_result.wait()));
+    let result = tokio::time::timeout(Duration::from_secs(20), delete_entity(&host)).await;
+    release.set(Ok(())).unwrap();
+    result.unwrap();
+    assert_oldest_key_is_kept(&host).await;
+}
+
+#[tokio::test]
+async fn a_deletion_whose_key_read_fails_gets_the_keys_once_the_history_is_archived() {
+    let host = start_host_with_remote_keys().await;
+    host.source.set_page_read_hook(|| Err(RestoreError::Unavailable("injected".into())));
+    delete_entity(&host).await;
+    let result = host.runtime.execute(create_keyed_write(0)).await;
+    assert_error(result, ErrorCode::Unavailable, Outcome::NotApplied);
+    host.source.set_page_read_hook(|| Ok(()));
+    host.archive_log();
+    assert_oldest_key_is_kept(&host).await;
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the retry was applied again")]
+async fn damaged_history_does_not_admit_a_retry_after_a_deletion() {
+    let mut host = start_host();
+    host.runtime.execute(create_keyed_write(0)).await.unwrap();
+    delete_entity(&host).await;
+    host.fail_over();
+    host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
+    assert!(host.runtime.execute(create_keyed_write(0)).await.is_err(), "the retry was applied again");
 }
