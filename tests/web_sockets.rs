@@ -21,6 +21,10 @@ export class Room extends Entity {
   }
 
   webSocketMessage(socket, message) {
+    if (message === "4") {
+      socket.send("s");
+      return scheduler.wait(3000).then(() => this.webSocketMessage(socket, "1"));
+    }
     if (message === "3") return scheduler.wait(3_600_000);
     if (message === "2") throw new Error("failure");
     for (let index = 0; index < 2000; index++) socket.send("x");
@@ -94,6 +98,23 @@ async fn find_owner_and_forwarder(cluster: &TestCluster) -> (String, &'static st
     let owner = cluster.wait_for_full_ensemble(&cluster.get_entity("Room", "a")).await.owner;
     let forwarder = if owner == "node-1" { "node-2" } else { "node-1" };
     (owner, forwarder)
+}
+
+#[tokio::test]
+async fn replies_precede_the_close_frame_of_a_forwarding_node_that_shuts_down() {
+    let cluster = start_cluster().await;
+    let (_, forwarder) = find_owner_and_forwarder(&cluster).await;
+    let mut socket = request_upgrade(&cluster, forwarder, 101).await.upgrade().await.unwrap();
+    socket.write_all(b"\x81\x81\0\0\0\x004").await.unwrap();
+    let mut frame = [0; 3];
+    socket.read_exact(&mut frame).await.unwrap();
+    assert_eq!(&frame, b"\x81\x01s");
+    cluster.send_signal(forwarder, Signal::TERM);
+    for _ in 0..2000 {
+        socket.read_exact(&mut frame).await.unwrap();
+        assert_eq!(&frame, b"\x81\x01x");
+    }
+    assert_eq!(read_close_code(&mut socket).await, 1012);
 }
 
 #[tokio::test]

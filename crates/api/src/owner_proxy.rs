@@ -160,7 +160,14 @@ impl OwnerProxy {
             };
             let client = MeteredStream::for_web_socket(TokioIo::new(client), node.memory.clone());
             let shutdown = node.connection_limits.shutdown.child_token();
-            web_socket::forward_frames(client, TokioIo::new(owner), &shutdown, replacement).await;
+            web_socket::forward_frames(
+                client,
+                TokioIo::new(owner),
+                &shutdown,
+                web_socket::DRAIN_TIMEOUT,
+                replacement,
+            )
+            .await;
             drop(permit);
         });
         Ok(head.into_response())

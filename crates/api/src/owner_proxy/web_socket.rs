@@ -4,11 +4,13 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use pindb_runtime::RECONNECT_CLOSE_CODE;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tungstenite::protocol::frame::coding::{Control, OpCode};
+use tungstenite::protocol::frame::{CloseFrame, Frame};
 
 use crate::http_server::MeteredStream;
 use crate::web_socket_codec::{
@@ -20,25 +22,32 @@ use crate::web_socket_codec::{
 const OWNER_SILENCE_TIMEOUT: Duration = PING_INTERVAL.saturating_mul(2);
 /// Closing a connection with unread data resets it, so the client first gets this long to read the close frame.
 const LINGER_TIME: Duration = Duration::from_secs(5);
+/// Half of the default `cluster.shutdown_timeout_ms`, so that the client gets a close frame before the process exits.
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Runs until either side has ended, the client has stopped reading, or `replacement` of the owner completes.
+/// Runs until either side has ended, the client has stopped reading, or `replacement` of the owner completes. After
+/// `shutdown`, the owner has `drain_timeout` to answer the forwarded messages and close the socket.
 pub(super) async fn forward_frames(
     client: MeteredStream<impl AsyncRead + AsyncWrite + Unpin>,
     owner: impl AsyncRead + AsyncWrite,
     shutdown: &CancellationToken,
+    drain_timeout: Duration,
     replacement: impl Future<Output = ()>,
 ) {
     let connection = client.connection.clone();
     let ((mut client_reader, client_writer), (owner_reader, mut owner_writer)) =
         (tokio::io::split(client), tokio::io::split(owner));
     let mut copy_input = pin!(futures::FutureExt::fuse(async {
-        if tokio::io::copy(&mut client_reader, &mut owner_writer).await.is_err() {
-            _ = tokio::io::copy(&mut client_reader, &mut tokio::io::sink()).await;
-        }
+        _ = copy_client_frames(&mut client_reader, &mut owner_writer, shutdown).await;
         _ = owner_writer.shutdown().await;
+        _ = tokio::io::copy(&mut client_reader, &mut tokio::io::sink()).await;
     }));
+    let drain_end = async {
+        shutdown.cancelled().await;
+        tokio::time::sleep(drain_timeout).await;
+    };
     let exchange = async {
-        let mut copy_output = pin!(copy_owner_frames(owner_reader, client_writer, shutdown, replacement));
+        let mut copy_output = pin!(copy_owner_frames(owner_reader, client_writer, drain_end, replacement));
         tokio::select! {
             _ = &mut copy_output => drop(timeout(LINGER_TIME, &mut copy_input).await),
             () = &mut copy_input => drop(timeout(STALL_TIMEOUT, &mut copy_output).await),
@@ -47,23 +56,60 @@ pub(super) async fn forward_frames(
     connection.run_until_stalled(STALL_TIMEOUT, exchange).await;
 }
 
+/// At the first frame boundary after `shutdown`, sends a close frame. The owner replies to it after the earlier messages.
+async fn copy_client_frames(
+    client: impl AsyncRead + Unpin,
+    mut owner: impl AsyncWrite + Unpin,
+    shutdown: &CancellationToken,
+) -> io::Result<()> {
+    let (mut client, mut has_sent_close) = (BufReader::new(client), false);
+    loop {
+        let (header, mut remaining_bytes) = tokio::select! {
+            biased;
+            () = shutdown.cancelled(), if !has_sent_close => break,
+            result = read_frame_header(&mut client) => result?,
+        };
+        has_sent_close |= header.opcode == OpCode::Control(Control::Close);
+        let mut unsent_header = Bytes::from(encode_frame_header(&header, remaining_bytes));
+        loop {
+            let byte_count = remaining_bytes.min(client.buffer().len() as u64) as usize;
+            owner.write_all_buf(&mut Buf::chain(&mut unsent_header, &client.buffer()[..byte_count])).await?;
+            owner.flush().await?;
+            client.consume(byte_count);
+            remaining_bytes -= byte_count as u64;
+            if remaining_bytes == 0 {
+                break;
+            }
+            if client.fill_buf().await?.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+    let mut frame =
+        Frame::close(Some(CloseFrame { code: RECONNECT_CLOSE_CODE.into(), reason: SHUTDOWN_REASON.into() }));
+    frame.header_mut().mask = Some([0; 4]);
+    let mut frame_bytes = Vec::new();
+    frame.format(&mut frame_bytes).map_err(io::Error::other)?;
+    owner.write_all(&frame_bytes).await
+}
+
 /// Follows the frame boundaries, so that it can end the stream with a close frame of its own.
 async fn copy_owner_frames(
     owner: impl AsyncRead + Unpin,
     client: impl AsyncWrite + Unpin,
-    shutdown: &CancellationToken,
+    drain_end: impl Future<Output = ()>,
     replacement: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (mut owner, mut client, mut replacement) =
         (BufReader::new(owner), BufWriter::new(client), pin!(replacement));
-    let mut has_sent_close = false;
+    let (mut drain_end, mut has_sent_close) = (pin!(drain_end), false);
     let reason = loop {
         if owner.buffer().is_empty() {
             client.flush().await?;
         }
         let (header, mut remaining_bytes) = tokio::select! {
             biased;
-            () = shutdown.cancelled() => break SHUTDOWN_REASON,
+            () = &mut drain_end => break SHUTDOWN_REASON,
             result = timeout(OWNER_SILENCE_TIMEOUT, read_frame_header(&mut owner)) => match result {
                 Ok(Ok(header)) => header,
                 Ok(Err(_)) | Err(_) => break "the connection to the entity's owner was lost",
@@ -110,8 +156,9 @@ mod tests {
         let ((client, client_end), (owner, owner_end)) =
             (tokio::io::duplex(1024), tokio::io::duplex(1 << 20));
         let stream = MeteredStream::for_web_socket(client_end, MemoryBudget::new(1 << 20));
-        let forward =
-            async move { forward_frames(stream, owner_end, &shutdown, std::future::pending()).await };
+        let forward = async move {
+            forward_frames(stream, owner_end, &shutdown, Duration::from_secs(1), std::future::pending()).await
+        };
         (client, owner, tokio::spawn(forward))
     }
 

@@ -182,6 +182,8 @@ async fn exchange_messages(
 enum LastEvent {
     Message,
     Close,
+    /// The close frame of a forwarding node, whose client still reads messages.
+    ForwarderShutdown,
     Failure,
 }
 
@@ -217,7 +219,10 @@ async fn receive_messages(
             match events.next().await.expect("a close frame or a failure precedes the end") {
                 ClientEvent::Message(message, charge) => (message, charge),
                 ClientEvent::Close(closure) => {
-                    *last_event = LastEvent::Close;
+                    let is_from_forwarder =
+                        closure.code == RECONNECT_CLOSE_CODE && closure.reason == SHUTDOWN_REASON;
+                    *last_event =
+                        if is_from_forwarder { LastEvent::ForwarderShutdown } else { LastEvent::Close };
                     return closure;
                 }
                 ClientEvent::Failure(closure) => {
