@@ -5,4 +5,5 @@
 - **Cause:** The fix of `block_admits_work_started_outside_callback` also defers the blocking call's timers.
 - **Fix:** The changelog has the upgrade step. Admitting only the one-shot timers of an `Entity`'s blocking call was tried: that call's writes then ran
   inside the callback, which can overwrite them, and the test below failed. The manual of 0.3.0 says that all other events are held back.
-- **Test:** `event_block_defers_the_operations_of_code_outside_its_callback` requires the deferral.
+- **Test:** `event_block_defers_the_operations_of_code_outside_its_callback` requires the deferral. The expected-failure case is
+  `block_holds_back_own_timeout`.

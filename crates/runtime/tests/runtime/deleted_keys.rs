@@ -58,6 +58,7 @@ async fn assert_oldest_key_is_kept(host: &TestHost) {
 }
 
 #[tokio::test]
+#[expect(clippy::disallowed_methods, reason = "a page fault blocks its thread")]
 async fn a_slow_scan_keeps_the_keys_of_a_deleted_entity() {
     let mut host = start_host_with_remote_keys().await;
     let delay_next_page_read = |host: &TestHost| {
