@@ -39,8 +39,13 @@ export interface Handler {
   hasUntrackedFunctions?: boolean;
   /** Whether one of its turns may have changed a field, or has also run another handler. */
   mayHaveSharedState?: boolean;
-  /** Whether one of its turns is known to have changed a field. */
+  /** Whether one of its turns is known to have changed a field, unless it is known to have undone its changes. */
   hasChangedFields?: boolean;
+  /**
+   * The hashes before the first and after the latest of its turns that may have changed a field. `initial` is 0 if
+   * that turn had no hash, or if other handlers may have changed fields since.
+   */
+  fieldHashes?: { initial: number; latest: number };
   /** By name. It is set once the handler has begun any step. */
   nestedSteps?: Map<string, NestedStep>;
 }

@@ -4,7 +4,14 @@
 import "./globals.ts";
 
 import { env, getClass } from "./classes.ts";
-import { createContext, enterSession, type Responder, setContext, turnHandlers } from "./context.ts";
+import {
+  createContext,
+  currentTurnId,
+  enterSession,
+  type Responder,
+  setContext,
+  turnHandlers,
+} from "./context.ts";
 import { abortInstance } from "./errors.ts";
 import { continueHandler, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
@@ -180,7 +187,8 @@ export function handleWebSocketClose(
   code: number,
   reason: string,
 ): boolean {
-  return runEvent(callId, (instance) =>
-    loadModule("web-socket").deliverClose(instance, socketId, code, reason),
-  );
+  return runEvent(callId, (instance) => {
+    getSession().cancellationTurnId = currentTurnId;
+    return loadModule("web-socket").deliverClose(instance, socketId, code, reason);
+  });
 }

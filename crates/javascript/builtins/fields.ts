@@ -1,6 +1,7 @@
 // Detects the turns that change an instance's fields, and undoes the changes of primitive values.
 
 import { env } from "./classes.ts";
+import { type Handler, turnHandlers } from "./context.ts";
 import { host } from "./host.ts";
 import type { Instance, PrimitiveFields, Session } from "./session.ts";
 import { EntityState } from "./state.ts";
@@ -47,6 +48,24 @@ export function detectFieldChanges(session: Session): boolean {
       session.primitiveFields = listPrimitiveFields(session.instance as Instance);
   }
   return !previousHash || session.fieldHash !== previousHash;
+}
+
+/** Returns false only if `handler` has changed no field, or has undone its changes, as by releasing a lock. */
+export function mayHaveChangedFields({ fieldHashes }: Handler): boolean {
+  return (
+    fieldHashes !== undefined && (fieldHashes.initial === 0 || fieldHashes.initial !== fieldHashes.latest)
+  );
+}
+
+/** Attributes the change from `previousHash` to `currentHash` to the turn's handlers. A missing hash is 0. */
+export function attributeFieldChange(previousHash: number, currentHash: number): void {
+  for (const handler of turnHandlers) {
+    if (currentHash === 0 && handler.responseTurnId !== undefined) continue;
+    const hashes = (handler.fieldHashes ??= { initial: previousHash, latest: previousHash });
+    if (turnHandlers.length > 1 || previousHash === 0 || hashes.latest !== previousHash) hashes.initial = 0;
+    hashes.latest = currentHash;
+    if (previousHash !== 0 && currentHash !== 0) handler.hasChangedFields = mayHaveChangedFields(handler);
+  }
 }
 
 /**

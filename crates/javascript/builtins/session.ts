@@ -62,7 +62,7 @@ export interface Session {
   fieldHash?: number;
   /** The values that belong to `fieldHash`, if that is not 0. */
   primitiveFields?: PrimitiveFields;
-  /** The latest turn that has cancelled an operation. */
+  /** The latest turn that has cancelled an operation or delivered the close of a WebSocket. No rollback undoes these. */
   cancellationTurnId?: number;
   /** The number of turns until the next attempt to hash the fields. */
   skippedHashCount?: number;

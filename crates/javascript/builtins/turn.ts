@@ -13,7 +13,12 @@ import {
   trackDirectCall,
   turnHandlers,
 } from "./context.ts";
-import { detectFieldChanges, restorePrimitiveFields } from "./fields.ts";
+import {
+  attributeFieldChange,
+  detectFieldChanges,
+  mayHaveChangedFields,
+  restorePrimitiveFields,
+} from "./fields.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   cancelRefusedTurn,
@@ -202,6 +207,11 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
   const hasWrites = attributeWrites() > 0;
   const refusal = host.commitTurn();
   if (refusal === undefined) return;
+  // The `finally` blocks of an unanswered call will not run.
+  const mayHoldLock = turnHandlers.some(
+    (handler) =>
+      handler.callId !== undefined && handler.responseTurnId === undefined && mayHaveChangedFields(handler),
+  );
   const failures = cancelRefusedTurn(refusal);
   const isTransient = host.isRefusalTransient();
   // A promise or function of a call that outlives its operations may be work for another handler (X4).
@@ -220,7 +230,7 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
       session.entityClass.isDurableObject &&
       turnHandlers.some((handler) => handler.mayHaveSharedState);
   if (needsReset) host.resetAfterRefusal();
-  else if (hasStaleFields) host.reportStaleFields();
+  else if (hasStaleFields || mayHoldLock) host.reportStaleFields();
   for (const handler of failures.responses.keys())
     if (isTransient && !needsReset && !hasLiveFunctions(handler))
       host.reportDiscardedCall(handler.callId as number);
@@ -239,8 +249,7 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   const hasChangedFields = detectFieldChanges(session);
   if (hasChangedFields || turnHandlers.length > 1)
     for (const handler of turnHandlers) handler.mayHaveSharedState = true;
-  if (hasChangedFields && fieldHash && session.fieldHash)
-    for (const handler of turnHandlers) handler.hasChangedFields = true;
+  if (hasChangedFields) attributeFieldChange(fieldHash ?? 0, session.fieldHash ?? 0);
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
     if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);

@@ -58,9 +58,10 @@ pub trait Entity: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RemainingCode {
     Absent,
-    /// No search was possible.
+    /// The heap was too large for a search, or the search failed.
     Possible,
-    /// A function remains that may be the call's, or that can reach the instance's fields.
+    /// A function remains that may be the call's, or that can reach the instance's fields. An isolate that another
+    /// entity is using also gives this result.
     Probable,
     Found,
 }

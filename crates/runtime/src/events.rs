@@ -40,12 +40,15 @@ fn select_final_progress(
     had_effect: bool,
     remaining_code: RemainingCode,
 ) -> Option<Progress> {
-    let has_remaining_code = matches!(remaining_code, RemainingCode::Probable | RemainingCode::Found);
+    let has_remaining_code = remaining_code != RemainingCode::Absent;
     match error.code {
         ErrorCode::ApplicationError if had_effect || has_remaining_code => {
             Some(Progress::Failed(error.message.clone()))
         }
-        ErrorCode::Unavailable | ErrorCode::LimitExceeded if has_remaining_code && !had_effect => {
+        // In a large heap, nearly every waiting call has `Possible`, and its retry would always fail.
+        ErrorCode::Unavailable | ErrorCode::LimitExceeded
+            if matches!(remaining_code, RemainingCode::Probable | RemainingCode::Found) && !had_effect =>
+        {
             Some(Progress::Started)
         }
         // These refusals are frequent, so only a function that is known to be the call's prevents its retry.

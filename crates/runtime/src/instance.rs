@@ -15,7 +15,7 @@ use crate::job::{Job, WebSocketJob};
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::{CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
+use crate::{Answer, CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
 
 /// How long events wait for an instance with stale fields that has no entity call or task in progress.
 const STALE_FIELDS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -187,7 +187,13 @@ impl Activity {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.calls.is_empty() && self.operations.is_empty() && !self.is_waiting_for_reservation
+        self.is_idle_after(&[])
+    }
+
+    /// Whether the instance is idle once the calls of `answers` have ended.
+    pub fn is_idle_after(&self, answers: &[Answer]) -> bool {
+        let answered_count = answers.iter().filter(|answer| self.calls.contains_key(&answer.call_id)).count();
+        self.calls.len() == answered_count && self.operations.is_empty() && !self.is_waiting_for_reservation
     }
 }
 

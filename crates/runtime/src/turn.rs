@@ -245,15 +245,25 @@ impl<'a> ActiveTurn<'a> {
         // The stored result of one call is no effect of the others.
         let has_changes = self.has_outputs() || self.store.has_changes();
         let initial_effect_count = self.activity.effect_count;
-        answers.iter().try_for_each(|answer| self.record_result(answer, has_changes))?;
+        // The fields of an instance that lives on may keep a refused call's changes. A temporary refusal stays retryable.
+        let may_keep_changes = self.refusal.is_some()
+            && self.get_transient_refusal().is_none()
+            && !self.activity.is_idle_after(answers);
+        answers.iter().try_for_each(|answer| self.record_result(answer, has_changes, may_keep_changes))?;
         let sequence = self.end_transaction()?;
         let has_committed_changes = has_changes && self.activity.effect_count != initial_effect_count;
         answers.iter().for_each(|answer| self.send_answer(answer, sequence, has_committed_changes));
         Ok(())
     }
 
-    /// Adds the end of a call to the open transaction. `has_changes` says whether application code has written in it.
-    fn record_result(&mut self, answer: &Answer, has_changes: bool) -> Result<(), CallError> {
+    /// Adds the end of a call to the open transaction. `has_changes` says whether application code has written in it,
+    /// and `may_keep_changes` whether the instance outlives a permanent refusal of this turn.
+    fn record_result(
+        &mut self,
+        answer: &Answer,
+        has_changes: bool,
+        may_keep_changes: bool,
+    ) -> Result<(), CallError> {
         let Some(call) = self.activity.calls.get_mut(&answer.call_id) else { return Ok(()) };
         self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
         let had_effect = call.may_have_had_effect(self.activity.effect_count);
@@ -267,7 +277,8 @@ impl<'a> ActiveTurn<'a> {
         let may_keep_result = call.fingerprint.is_some() && self.new_call_id != Some(answer.call_id);
         let has_effect_in_memory =
             answer.result.is_ok() && !call.is_read_only && (answer.has_queued_work || may_keep_result);
-        call.has_other_effect = Some(had_effect || has_unfinished_work || has_effect_in_memory);
+        call.has_other_effect =
+            Some(had_effect || has_unfinished_work || has_effect_in_memory || may_keep_changes);
         if has_unfinished_work || has_effect_in_memory {
             claim_call(Some(call))?;
         }
@@ -284,7 +295,8 @@ impl<'a> ActiveTurn<'a> {
             && answer.result.is_err()
             && !(is_durable && had_effect)
         {
-            let Some(fingerprint) = fingerprint.filter(|_| has_unfinished_work && !had_effect && !is_durable)
+            let Some(fingerprint) = fingerprint
+                .filter(|_| (has_unfinished_work || may_keep_changes) && !had_effect && !is_durable)
             else {
                 return Ok(());
             };
@@ -339,8 +351,6 @@ impl<'a> ActiveTurn<'a> {
         let Some(call) = self.activity.calls.remove(&answer.call_id) else { return };
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
-            // The fields of an instance that lives on may keep the call's changes. A temporary refusal stays retryable.
-            || (self.refusal.is_some() && self.get_transient_refusal().is_none() && !self.activity.is_idle())
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
         let is_suspended = call.is_suspended();

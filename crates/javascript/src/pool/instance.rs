@@ -305,7 +305,7 @@ impl Entity for Instance {
             if !self.take_isolate(entry, Instant::now())
                 && pool.isolate_released.wait_until(&mut table, deadline).timed_out()
             {
-                return call_ids.iter().map(|call_id| (*call_id, RemainingCode::Possible)).collect();
+                return call_ids.iter().map(|call_id| (*call_id, RemainingCode::Probable)).collect();
             }
         }
         drop(table);

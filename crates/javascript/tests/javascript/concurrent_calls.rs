@@ -69,6 +69,23 @@ async fn synchronous_failure_beside_a_waiting_call_is_not_applied_unless_fields_
     }
 }
 
+/// An expected failure: the last statement shows the known issue `rolled_back_field_fails_waiting_calls`.
+#[tokio::test]
+#[should_panic(expected = "this.append(this.count = 1)\n  left: [Some(NotApplied), Some(Unknown), None]")]
+async fn synchronous_failure_beside_a_waiting_call_does_not_fail_that_call() {
+    for (statement, expected) in [
+        ("this.readLog()", NotApplied),
+        ("this.append(1)", Unknown),
+        ("this.append(this.count = 1)", Unknown),
+    ] {
+        let host =
+            start_class(&format!("{HELPERS} async run() {{ {statement}; throw new Error('failure'); }}"));
+        let outcomes = run_methods(&host, &["waitForSecond", "run", "resolveSecond"]).await;
+        assert_eq!(outcomes, [None, Some(expected), None], "{statement}");
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["second"]));
+    }
+}
+
 #[tokio::test]
 async fn failure_that_leaves_work_with_a_live_instance_has_an_unknown_outcome() {
     for statement in [

@@ -315,15 +315,26 @@ async fn resets_by_other_calls_do_not_count_as_resumptions() {
 
 #[tokio::test]
 async fn a_cancelled_step_of_a_durable_object_commits_once() {
+    assert_cancelled_step_commits_once("globalThis.wake").await;
+}
+
+/// An expected failure, because of the known issue `rolled_back_field_fails_waiting_calls`.
+#[tokio::test]
+#[should_panic(expected = "another call's turn was rolled back after it may have changed fields")]
+async fn a_cancelled_step_whose_turn_changes_a_field_keeps_the_waiting_call() {
+    assert_cancelled_step_commits_once("this.wake").await;
+}
+
+async fn assert_cancelled_step_commits_once(wake_variable: &str) {
     for wait in ["", "await scheduler.wait(1);"] {
         let members = format_members(&format!(
             "{wait}
              const {{ promise, resolve }} = Promise.withResolvers();
-             await Promise.all([promise, this.step('a', () => {{ this.append('debit'); (globalThis.wake ?? ((f) => f()))(resolve); }})]);
+             await Promise.all([promise, this.step('a', () => {{ this.append('debit'); ({wake_variable} ?? ((f) => f()))(resolve); }})]);
              await this.step('b', () => this.append('credit')); }}
              async consume() {{
-               const resolve = await new Promise((wake) => globalThis.wake = wake);
-               globalThis.wake = undefined;
+               const resolve = await new Promise((wake) => {wake_variable} = wake);
+               {wake_variable} = undefined;
                this.ctx.storage.transactionSync(() => {{ resolve(); throw new Error(); }});"
         ));
         for host in [start_class(&members), start_durable_object(&members)] {
@@ -334,7 +345,7 @@ async fn a_cancelled_step_of_a_durable_object_commits_once() {
                 call_method(&host, "a", "consume"),
                 async { _ = retry_call(&host).await.unwrap() }
             );
-            assert!(paused.is_ok() && consumed.is_err());
+            assert!(paused.is_ok() && consumed.is_err(), "{paused:?}");
             assert_eq!(wait_for_log(&host, 0).await, ["debit", "credit"]);
         }
     }

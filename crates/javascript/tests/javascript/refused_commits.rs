@@ -283,7 +283,8 @@ async fn retry_after_a_constraint_violation_does_not_read_the_fields_of_its_firs
     _ = tokio::join!(biased; call_method(&host, "a", "transfer"), async {
         assert_eq!(host.execute_json(create_keyed_request("run")).await.unwrap_err().code, ErrorCode::SqlError);
         host.run_sql("Test", "a", "INSERT INTO parents VALUES (1)").await.unwrap();
-        host.execute_json(create_keyed_request("run")).await.unwrap();
+        assert_eq!(host.execute_json(create_keyed_request("run")).await.unwrap_err().code, ErrorCode::SqlError);
+        call_method(&host, "a", "run").await.unwrap();
         call_method(&host, "a", "finish").await.unwrap();
     });
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap()[1], 1);
@@ -299,4 +300,57 @@ async fn refusal_resets_a_durable_object_whose_call_has_changed_a_field_in_an_ea
     call_method(&host, "a", "startTimer").await.unwrap();
     assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::SqlError);
     assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn retry_of_a_permanent_refusal_in_the_first_turn_gets_the_same_error() {
+    for (statement, code) in REFUSED_STATEMENTS {
+        let members = format!(
+            "{COUNTER} static runCount = 0; getRunCount() {{ return Test.runCount; }}
+             async run() {{ Test.runCount++; {statement}; }}"
+        );
+        for host in [start_class(&members), start_durable_object(&members)] {
+            create_tables(&host).await;
+            call_method(&host, "a", "startTimer").await.unwrap();
+            for _ in 0..2 {
+                let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
+                assert_eq!((error.code, error.outcome), (code, Outcome::Unknown), "{statement}");
+            }
+            assert_eq!(call_method(&host, "a", "getRunCount").await.unwrap(), 1, "{statement}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn permanent_refusal_stores_the_key_if_the_heap_is_too_large_for_a_search() {
+    let host = start_durable_object(&format!(
+        "static buffer = new Uint8Array(10 << 20);
+         run() {{ globalThis.task = () => this.append(1); {}; }}",
+        REFUSED_STATEMENTS[0].0
+    ));
+    create_tables(&host).await;
+    for _ in 0..2 {
+        let error = host.execute_json(create_keyed_request("run")).await.unwrap_err();
+        assert_eq!((error.code, error.outcome), (ErrorCode::SqlError, Outcome::Unknown));
+        host.run_sql("Test", "a", "REPLACE INTO parents VALUES (1)").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn later_call_does_not_find_the_lock_of_a_call_that_a_permanent_refusal_has_cancelled() {
+    let host = start_class(&format!(
+        "{MEMBERS} isLocked = false; getLockState() {{ return this.isLocked; }}
+         waitForLock() {{ this.finish(); return new Promise(() => {{}}); }}
+         async run() {{
+           this.isLocked = true;
+           try {{ await this.signal.promise; await scheduler.wait(1); {}; }} finally {{ this.isLocked = false; }}
+         }}",
+        REFUSED_STATEMENTS[2].0
+    ));
+    create_tables(&host).await;
+    let check_lock = async {
+        assert_eq!(call_method(&host, "a", "run").await.unwrap_err().code, ErrorCode::SqlError);
+        assert_eq!(call_method(&host, "a", "getLockState").await.unwrap(), false);
+    };
+    _ = tokio::join!(biased; check_lock, call_method(&host, "a", "waitForLock"));
 }

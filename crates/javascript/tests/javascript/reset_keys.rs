@@ -96,3 +96,26 @@ async fn reset_gives_each_waiting_call_its_own_outcome() {
         assert_eq!(retry.is_ok(), expected[1] == NotApplied, "{statement}");
     }
 }
+
+/// An expected failure, because of the known issue `reset_forgets_key_of_queued_call`.
+#[tokio::test]
+#[should_panic(expected = "the retry ran with heap_mib=10")]
+async fn reset_in_a_large_heap_stores_the_key() {
+    for heap_mib in [0, 10] {
+        let host = start_class(&format!(
+            "static buffer = new Uint8Array({heap_mib} << 20); values = [];
+             run() {{ globalThis.task = () => this.append(1); return this.isReady || scheduler.wait(1e6); }}
+             fail() {{ this.append(this.values.push(1)); throw new Error('failure'); }}
+             setReady() {{ this.isReady = true; setTimeout(() => {{}}, 1e6); }}"
+        ));
+        let (result, _, _) = tokio::join!(
+            biased;
+            host.execute_json(create_keyed_request("run")),
+            call_method(&host, "a", "fail"),
+            call_method(&host, "a", "setReady"),
+        );
+        assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+        let retry = host.execute_json(create_keyed_request("run")).await;
+        assert!(retry.is_err(), "the retry ran with heap_mib={heap_mib}");
+    }
+}

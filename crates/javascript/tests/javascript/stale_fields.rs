@@ -1,5 +1,6 @@
 //! No later call observes what a turn that was rolled back has left in its instance's fields.
 
+use pindb_protocol::EntityKey;
 use pindb_runtime::{ErrorCode, Outcome};
 use serde_json::json;
 
@@ -126,4 +127,57 @@ async fn instance_with_stale_fields_accepts_the_callback_of_its_entity_call() {
     let calls = ["book", "run", "getValues"].map(|method| call_method(&host, "a", method));
     let results = futures::future::join_all(calls).await;
     assert_eq!((&results[0], &results[2]), (&Ok(json!(null)), &Ok(json!([]))));
+}
+
+#[tokio::test]
+async fn failed_write_of_a_call_that_undoes_its_changes_keeps_the_waiting_calls() {
+    let host = start_class(&format!(
+        "{MEMBERS} #isBusy = false; readValue() {{ return this.#isBusy; }}
+         async run() {{
+           this.#isBusy = true;
+           try {{ await scheduler.wait(1); this.sql.exec('INSERT INTO log (rowid) VALUES (1)'); }}
+           finally {{ this.#isBusy = false; }}
+         }}"
+    ));
+    host.call_method("Test", "a", "append", json!([1])).await.unwrap();
+    let (waited, ()) = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "UNIQUE");
+        assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), false);
+    });
+    waited.unwrap();
+}
+
+#[tokio::test]
+async fn rollback_does_not_restore_the_fields_from_before_the_close_of_a_web_socket() {
+    let host = start_class(
+        "socketCount = 0;
+         fetch() {
+           const [client, server] = Object.values(new WebSocketPair());
+           this.ctx.acceptWebSocket(server);
+           this.socketCount++;
+           setTimeout(() => {}, 1e6);
+           return new Response(null, { status: 101, webSocket: client });
+         }
+         webSocketClose() { globalThis.isClosed = true; this.append(--this.socketCount); throw new Error('failure'); }
+         getCountAfterClose() { return globalThis.isClosed ? this.socketCount : null; }",
+    );
+    let key = EntityKey::new("Test", "a").unwrap();
+    drop(host.runtime.open_web_socket(&key, "/".into(), Vec::new()).await.unwrap());
+    loop {
+        match call_method(&host, "a", "getCountAfterClose").await.unwrap().as_u64() {
+            Some(socket_count) => break assert_eq!(socket_count, 0),
+            None => tokio::task::yield_now().await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn later_call_does_not_read_a_promise_that_a_rolled_back_turn_has_resolved() {
+    let host = start_class(&format!(
+        "{MEMBERS} isPaid = false; payment = Promise.withResolvers();
+         readValue() {{ return Promise.race([this.payment.promise, 'pending']); }}
+         run() {{ this.isPaid = true; this.payment.resolve(); this.append(1); throw new Error('failure'); }}"
+    ));
+    let calls = ["waitForSignal", "run", "getValue"].map(|method| call_method(&host, "a", method));
+    assert_eq!(futures::future::join_all(calls).await[2], Ok(json!("pending")));
 }
