@@ -27,6 +27,7 @@ pub(crate) const CONCURRENT_CHECKPOINTS: u32 = 3;
 const CONCURRENT_RANGE_READS: usize = 128;
 const CONCURRENT_REQUESTS: usize = 64;
 const CONCURRENT_READS_AHEAD: usize = 48;
+const CONCURRENT_LARGE_DUPLICATES: usize = 2;
 const PREFETCH_GROUP_COUNT: usize = 16;
 
 /// Cheap to clone. Its methods are defined in the modules that implement them.
@@ -83,6 +84,8 @@ pub(crate) struct SharedState {
     pub prefetch_permits: Arc<Semaphore>,
     /// Limits the extents in flight that no restore has asked for yet.
     pub read_ahead_permits: Semaphore,
+    /// Limits the large ranges that are read beside their slow extents, since both share the bandwidth.
+    pub large_duplicate_permits: Semaphore,
     /// No prefetch starts before this monotonic time.
     prefetch_start_time: parking_lot::Mutex<Duration>,
     background_start_time: parking_lot::Mutex<Duration>,
@@ -136,6 +139,7 @@ impl Archive {
             decode_permits: Arc::new(Semaphore::new(DECODE_THREAD_COUNT)),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCH_GROUP_COUNT)),
             read_ahead_permits: Semaphore::new(CONCURRENT_READS_AHEAD),
+            large_duplicate_permits: Semaphore::new(CONCURRENT_LARGE_DUPLICATES),
             prefetch_start_time: Default::default(),
             background_start_time: Default::default(),
             checkpoint_permits: Semaphore::new(CONCURRENT_CHECKPOINTS as usize),

@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -111,6 +111,9 @@ impl ObjectStore for StoreConnection {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.simulator.record_step(self.node_index, Step::Get(path.as_ref()), path.as_ref().as_bytes());
+        if matches!(&options.range, Some(GetRange::Bounded(range)) if range.end - range.start > 1 << 20) {
+            self.simulator.nodes_with_large_reads.lock().insert(self.node_index);
+        }
         if options.range.is_some()
             && self.faults.lock().nodes_with_hung_range_reads.contains(&self.node_index)
         {

@@ -1,6 +1,6 @@
 //! What all parts of one run share: its randomness, checkers, counters and breakpoints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -45,6 +45,8 @@ pub struct Simulator {
     pub(crate) replication: Mutex<ReplicationChecker>,
     pub(crate) violation: watch::Sender<Option<Violation>>,
     pub(crate) counters: Mutex<BTreeMap<&'static str, u64>>,
+    /// The nodes that have requested a range of over 1 MiB from the object store.
+    pub nodes_with_large_reads: Mutex<BTreeSet<usize>>,
     /// A hash of every step, with its time and content.
     pub(crate) trace_digest: Mutex<u64>,
     /// Every process that was started, oldest first.
@@ -65,6 +67,7 @@ impl Simulator {
             replication: Mutex::default(),
             violation: watch::Sender::new(None),
             counters: Mutex::default(),
+            nodes_with_large_reads: Mutex::default(),
             trace_digest: Mutex::default(),
             processes: Mutex::default(),
             breakpoints: Mutex::default(),

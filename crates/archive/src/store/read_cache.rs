@@ -21,6 +21,8 @@ use crate::format::paths::SEGMENT_DIRECTORY;
 const EXTENT_BYTES: u64 = 2 << 20;
 /// The multiple of the median latency of a GET for which a call waits for extents alone.
 const EXTENT_WAIT_FACTOR: u64 = 3;
+/// A duplicate of a smaller range, such as one block, needs none of the `large_duplicate_permits`.
+const MIN_LARGE_DUPLICATE_BYTES: u64 = 256 << 10;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(6);
 
 /// Consecutive parts of an object, each with its offset.
@@ -120,6 +122,7 @@ impl Archive {
             Some(read?.map(move |content| Ok((extent.start, content?))))
         };
         let reads: Option<Vec<_>> = region.find_extents(range.clone()).map(find_read).collect();
+        let is_large = range.end - range.start >= MIN_LARGE_DUPLICATE_BYTES;
         let read_directly = async {
             let archive = if mode == ReadMode::Prefetch { &self.to_background() } else { self };
             Ok(vec![(range.start, archive.get_object_range(&region.path, range).await?)])
@@ -130,10 +133,15 @@ impl Archive {
         }
         let delay = self.get_client().get_latency.get_hedge_delay(EXTENT_WAIT_FACTOR);
         let read_duplicate = async {
-            tokio::time::sleep(delay).await;
-            while !self.try_pay_for_duplicate() {
+            // A queue for the permits would start one duplicate after another just as their extents arrive.
+            let _permit = loop {
                 tokio::time::sleep(delay).await;
-            }
+                if let Ok(permit) = self.shared.large_duplicate_permits.try_acquire_many(is_large.into())
+                    && self.try_pay_for_duplicate()
+                {
+                    break permit;
+                }
+            };
             read_directly.await
         };
         tokio::select! {

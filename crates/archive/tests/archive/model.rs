@@ -36,12 +36,19 @@ pub struct Commit {
 pub struct Model {
     pub random: StdRng,
     pub entities: BTreeMap<EntityKey, ModelEntity>,
+    /// Whether new pages are filled with random bytes, so that they cannot be compressed.
+    pub has_full_pages: bool,
     has_events: bool,
 }
 
 impl Model {
     pub fn new(seed: u64) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), entities: BTreeMap::new(), has_events: false }
+        Self {
+            random: StdRng::seed_from_u64(seed),
+            entities: BTreeMap::new(),
+            has_full_pages: false,
+            has_events: false,
+        }
     }
 
     pub fn with_events(seed: u64) -> Self {
@@ -55,7 +62,7 @@ impl Model {
         let mut pages = entity.pages.clone();
         pages.resize_with(page_count, || {
             let mut page = ZERO_PAGE;
-            let length = self.random.random_range(0..4) * 100;
+            let length = if self.has_full_pages { PAGE_BYTES } else { self.random.random_range(0..4) * 100 };
             self.random.fill(&mut page[..length]);
             page
         });

@@ -267,3 +267,28 @@ async fn restart_standby(fixture: &mut Fixture) -> u64 {
     tokio::time::sleep(Duration::from_millis(1)).await;
     fixture.store.state.lock().get_bytes
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_downloads_a_large_tail_about_once_on_a_slow_link() {
+    let mut fixture = Fixture::new(0).await;
+    fixture.catch_up().await.unwrap();
+    let Fixture { store, owner, model, standby, .. } = &mut fixture;
+    model.has_full_pages = true;
+    let mut segments = Vec::new();
+    for index in 0..16 {
+        owner.append_commit(model, &create_key(index), 480);
+        let batches = std::mem::take(&mut owner.tail);
+        segments.push(owner.archive.upload_segment(owner.log_id, &batches).await.unwrap());
+    }
+    let tail_bytes: u64 = segments.iter().map(|segment| segment.object_bytes).sum();
+    let log = owner.archive.get_known_log_manifest(owner.log_id).unwrap();
+    let predicted_log = LogChange::AddSegments(segments).apply(&log).unwrap();
+    *store.state.lock() = StoreState { bytes_per_second: Some(4 << 20), ..StoreState::default() };
+    standby.download_tail(&predicted_log).await.unwrap();
+    let downloaded_bytes = store.state.lock().get_bytes;
+    let expected_range = tail_bytes * 9 / 10..tail_bytes * 3 / 2;
+    assert!(
+        expected_range.contains(&downloaded_bytes),
+        "downloaded {downloaded_bytes} of {tail_bytes} bytes"
+    );
+}

@@ -14,7 +14,6 @@ use tokio::sync::OnceCell;
 use super::owned_log::{OwnedLog, ServedPartition};
 use super::pending_record::{RECORD_TIMEOUT, start_record_raise};
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
-use super::warm_up::read_partition;
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
 use crate::failover::close_if_silent;
@@ -25,6 +24,9 @@ use crate::routing_table;
 
 /// How long the calls that waited for a failover, and the first calls to the other entities, keep a successor busy.
 pub(crate) const FIRST_CALL_PERIOD: Duration = Duration::from_millis(2500);
+/// A claim that has taken this long reads no data before it succeeds. Other hosts' sweeps compete with a slow claim,
+/// and each would download the same partition.
+const SPECULATIVE_READ_PERIOD: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_LOCK_RETRIES: u32 = 100;
 
@@ -245,6 +247,7 @@ impl ClaimBatch {
         partition: PartitionId,
     ) -> Result<Option<(PartitionManifest, bool)>, ArchiveError> {
         let cluster = &self.cluster;
+        let data_read_deadline = cluster.membership.get_time() + SPECULATIVE_READ_PERIOD;
         loop {
             let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
             let previous_log_end = match &manifest.ownership {
@@ -265,7 +268,7 @@ impl ClaimBatch {
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
             let checked_start = manifest.checkpoint.replay_start;
-            self.start_segment_reads(manifest);
+            self.start_segment_reads(manifest, data_read_deadline);
             match cluster.archive.change_partition_manifest(partition, claim).await {
                 Ok(manifest) => {
                     let is_checked = checked_start <= manifest.checkpoint.replay_start;
@@ -299,14 +302,19 @@ impl ClaimBatch {
     }
 
     /// Reads the partition while the claim's put is in flight, unless this host has it as its standby.
-    fn start_segment_reads(&self, manifest: PartitionManifest) {
-        if !self.cluster.followers.is_seeded(manifest.partition) {
-            self.owned.tasks.spawn(read_partition(
-                self.cluster.archive.clone(),
-                manifest,
-                self.get_known_logs(),
-            ));
+    /// If the indexes arrive after `data_read_deadline`, nothing else is read.
+    fn start_segment_reads(&self, manifest: PartitionManifest, data_read_deadline: Duration) {
+        if self.cluster.followers.is_seeded(manifest.partition) {
+            return;
         }
+        let (cluster, known_logs) = (self.cluster.clone(), self.get_known_logs());
+        self.owned.tasks.spawn(async move {
+            if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await
+                && cluster.membership.get_time() < data_read_deadline
+            {
+                read_data.await;
+            }
+        });
     }
 
     /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.

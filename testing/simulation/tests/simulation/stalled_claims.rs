@@ -1,6 +1,6 @@
 //! Hosts that stay alive, but cannot finish taking over a partition.
 
-use pindb_simulation::{Settings, Step};
+use pindb_simulation::{Operation, Settings, Step};
 
 use crate::support::*;
 
@@ -36,6 +36,27 @@ fn idle_successor_that_never_learns_the_outcome_of_its_claim_is_replaced() {
         sleep_ms(40_000).await;
         let other_node = world.get_process(world.list_nodes_except(&[claimant.node_index])[0]);
         assert!(other_node.get_cluster().unwrap().is_ready());
+    });
+}
+
+#[test]
+fn hosts_that_compete_for_a_partition_on_a_slow_store_do_not_all_download_it() {
+    let mut settings = Settings::default();
+    settings.cluster.standby_hosts = 0;
+    check_scenario(settings, async |world, target| {
+        *world.traffic.lock() = None;
+        sleep_ms(5000).await;
+        target.call_owner(Operation::Write { byte_count: 3 << 20 }).await.unwrap();
+        target.archive_log().await;
+        sleep_ms(30_000).await;
+        world.simulator.nodes_with_large_reads.lock().clear();
+        world.store_faults.lock().jitter_ms = 6000;
+        world.destroy_node(target.owner.node_index);
+        sleep_ms(90_000).await;
+        world.store_faults.lock().jitter_ms = 0;
+        world.write_until_confirmed(&target.key).await;
+        let successor = Target::find(&target.world).owner.node_index;
+        assert_eq!(*world.simulator.nodes_with_large_reads.lock(), [successor].into());
     });
 }
 
