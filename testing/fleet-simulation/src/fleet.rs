@@ -12,9 +12,7 @@ use pindb_cluster::{
     create_accepted_peers, record_boot,
 };
 use pindb_executor::{Environment, SeededEnvironment, TaskScope};
-use pindb_protocol::{
-    BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, Sequence, SiteId,
-};
+use pindb_protocol::{BootId, EntityKey, NodeId, NodeInstance, PartitionHost, ProtocolVersion, SiteId};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{LogConfig, RelayConfig, RelayService};
 use pindb_transport::{MemoryNetwork, NodeContext, PeerAddress};
@@ -343,10 +341,6 @@ impl Fleet {
 
     pub fn count_acknowledged_writes(&self) -> u64 {
         self.registry.lock().acknowledged_write_count
-    }
-
-    pub fn get_acknowledged_sequence(&self, key: &EntityKey) -> Sequence {
-        self.registry.lock().get_entity(key).acknowledged_sequence
     }
 
     /// Whether the entity is served, and the running node `observer` routes it to its owner from memory.

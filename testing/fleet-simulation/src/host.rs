@@ -21,7 +21,7 @@ pub(crate) struct EntityState {
     pub calls_per_second: f64,
     /// The index of the node that serves the entity.
     pub owner: Option<usize>,
-    pub acknowledged_sequence: Sequence,
+    acknowledged_sequence: Sequence,
     appended_sequence: Sequence,
     epoch: Epoch,
     log: Option<Arc<dyn CommitLog>>,

@@ -12,7 +12,6 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
-use super::pending_record::{RECORD_TIMEOUT, start_record_raise};
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
@@ -183,25 +182,14 @@ impl ClaimBatch {
         }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
         let claim = retry_until_success(membership, "claim a partition", || async {
-            let Some((manifest, is_checked)) = self.record_claim(partition).await? else { return Ok(None) };
-            let is_move = self.release.is_some_and(|release| release.epoch.next() == manifest.epoch);
-            let is_recorded = tokio::select! {
-                biased;
-                result = cluster.archive.raise_epoch_record(&manifest) => match result {
-                    Err(ArchiveError::Unavailable(_)) if is_move && is_checked => false,
-                    result => result.map(|()| true)?,
-                },
-                () = tokio::time::sleep(RECORD_TIMEOUT), if is_move && is_checked => false,
-            };
-            Ok::<_, ArchiveError>(Some((manifest, is_recorded)))
+            let manifest = self.record_claim(partition).await?;
+            if let Some(manifest) = &manifest {
+                cluster.archive.raise_epoch_record(manifest).await?;
+            }
+            Ok::<_, ArchiveError>(manifest)
         });
-        let Some((manifest, is_recorded)) = monitor_claim(owned, claim).await else {
+        let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
-        };
-        let log = if is_recorded {
-            owned.log.clone()
-        } else {
-            start_record_raise(cluster, owned, manifest.clone())
         };
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
@@ -209,9 +197,7 @@ impl ClaimBatch {
         if !self.is_log_still_open().await {
             return source.stop();
         }
-        if owned
-            .serve_partition(ServedPartition { partition, epoch: manifest.epoch, source, claim_time }, log)
-        {
+        if owned.serve_partition(ServedPartition { partition, epoch: manifest.epoch, source, claim_time }) {
             self.announce_route(partition, manifest.epoch);
             let (claim_duration, open_duration) =
                 (claim_time - start_time, membership.get_time() - claim_time);
@@ -241,11 +227,7 @@ impl ClaimBatch {
     }
 
     /// Returns the manifest once it names this host's log, or `None` if the partition cannot be claimed now.
-    /// The flag is whether the manifest is known to reach a version that was checked against the epoch record.
-    async fn record_claim(
-        &self,
-        partition: PartitionId,
-    ) -> Result<Option<(PartitionManifest, bool)>, ArchiveError> {
+    async fn record_claim(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
         let cluster = &self.cluster;
         let data_read_deadline = cluster.membership.get_time() + SPECULATIVE_READ_PERIOD;
         loop {
@@ -256,7 +238,7 @@ impl ClaimBatch {
                     return create_children(cluster, &manifest, children).await.map(|()| None);
                 }
                 Ownership::Owned { log_id, .. } if *log_id == self.owned.log_id() => {
-                    return Ok(Some((manifest, false)));
+                    return Ok(Some(manifest));
                 }
                 Ownership::Owned { node_id, log_id } => {
                     let Some(end_index) = self.find_range_end(*log_id, manifest.epoch).await else {
@@ -267,13 +249,9 @@ impl ClaimBatch {
                 }
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
-            let checked_start = manifest.checkpoint.replay_start;
             self.start_segment_reads(manifest, data_read_deadline);
             match cluster.archive.change_partition_manifest(partition, claim).await {
-                Ok(manifest) => {
-                    let is_checked = checked_start <= manifest.checkpoint.replay_start;
-                    return Ok(Some((manifest, is_checked)));
-                }
+                Ok(manifest) => return Ok(Some(manifest)),
                 Err(UpdateError::Rejected(_)) => {}
                 Err(UpdateError::Archive(error)) => return Err(error),
             }

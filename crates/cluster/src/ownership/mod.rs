@@ -4,7 +4,6 @@ pub(crate) mod claim;
 pub(crate) mod log_lifecycle;
 mod move_preparation;
 pub(crate) mod owned_log;
-mod pending_record;
 pub(crate) mod reclaim;
 pub(crate) mod release;
 mod stalled_claim;

@@ -103,15 +103,15 @@ impl OwnedLog {
         seeded.map(|((_, standby), _)| standby.clone()).chain(previous_owner).collect()
     }
 
-    /// Ends a claim that succeeded. `log` appends to this log. Returns `false` if that has ended meanwhile.
-    pub fn serve_partition(&self, served: ServedPartition, log: Arc<dyn CommitLog>) -> bool {
+    /// Ends a claim that succeeded. Returns `false` if the log has ended meanwhile.
+    pub fn serve_partition(&self, served: ServedPartition) -> bool {
         let mut partitions = self.partitions.lock();
         if self.tasks.is_cancelled() {
             served.source.stop();
             return false;
         }
         let ServedPartition { partition, epoch, source, .. } = served.clone();
-        self.host.open_partition(OwnedPartition { partition, epoch, log, source });
+        self.host.open_partition(OwnedPartition { partition, epoch, log: self.log.clone(), source });
         partitions.insert(partition, PartitionState::Serving(served));
         true
     }

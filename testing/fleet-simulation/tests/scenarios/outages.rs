@@ -47,20 +47,16 @@ fn a_partition_is_split_only_once_puts_succeed() {
 }
 
 #[test]
-fn a_moved_partition_is_served_without_commits_until_its_epoch_record_is_raised() {
+fn a_moved_partition_is_not_served_until_its_epoch_record_is_raised() {
     run_scenario(6, 6, async |fleet| {
         fleet.crash_node(5);
         assert_within(fleet, 5, "the failover", is_converged).await;
         fleet.set_epoch_puts_failing(true);
         fleet.start_node(5).await;
-        assert_within(fleet, 40, "the return", is_every_entity_at_home).await;
-        let keys = list_owned_keys(fleet, 5);
-        let list_sequences =
-            |fleet: &Fleet| Vec::from_iter(keys.iter().map(|key| fleet.get_acknowledged_sequence(key)));
-        let sequences = list_sequences(fleet);
-        sleep(Duration::from_secs(3)).await;
-        assert_eq!(list_sequences(fleet), sequences);
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(list_owned_keys(fleet, 5), []);
+        assert!(fleet.list_entities().iter().any(|(_, owner)| owner.is_none()), "no move has begun");
         fleet.set_epoch_puts_failing(false);
-        assert_within(fleet, 3, "a commit", |fleet| list_sequences(fleet) != sequences).await;
+        assert_within(fleet, 40, "the return", is_every_entity_at_home).await;
     });
 }
