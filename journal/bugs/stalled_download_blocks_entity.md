@@ -8,5 +8,5 @@
   entity, and one of 40 MB with page faults, now answer within 6 s of the fault's end.
 - **Tried:** With only a limit of one duplicate at a time, `failover_never_completes_with_slow_store` failed in 3 of 4 runs: on a slow link nearly every
   part can get a duplicate. A duplicate that is not faster now delays the next by 10 s, and that case passed in 3 of 3 runs. Without any duplicates it
-  failed in 2 of 6, when the nodes downloaded over 400 MB after the recovery. That failure has no fix yet.
+  failed in 2 of 6, when the nodes downloaded over 400 MB after the recovery. That is [another bug](failover_downloads_tail_repeatedly.md).
 - **Test:** `downloads_continue_on_another_connection_if_theirs_stalls`, `a_slow_download_does_not_mix_versions_of_an_object`.

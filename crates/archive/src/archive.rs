@@ -35,6 +35,8 @@ const PREFETCH_GROUP_COUNT: usize = 16;
 pub struct Archive {
     pub(crate) shared: Arc<SharedState>,
     pub(crate) is_background: bool,
+    /// Whether a client's request waits for this handle's background reads, so that throttling must not pace them.
+    pub(crate) has_waiting_client: bool,
 }
 
 /// A pool of connections to the object store, with the threads that serve them.
@@ -152,13 +154,18 @@ impl Archive {
             environment,
             tasks,
         };
-        Self { shared: Arc::new(shared), is_background: false }
+        Self { shared: Arc::new(shared), is_background: false, has_waiting_client: false }
     }
 
     /// The same archive, whose GETs, PUTs and spawned operations run at a low CPU priority.
     #[must_use]
     pub fn to_background(&self) -> Self {
-        Self { shared: self.shared.clone(), is_background: true }
+        Self { is_background: true, ..self.clone() }
+    }
+
+    /// Whether this handle's reads slow down while the object store throttles requests.
+    pub(crate) fn is_subject_to_pacing(&self) -> bool {
+        self.is_background && !self.has_waiting_client
     }
 
     pub(crate) fn get_client(&self) -> &StoreClient {

@@ -81,7 +81,7 @@ pub struct ChangeFeed {
 impl ChangeFeed {
     pub fn new(archive: &Archive, directory: Arc<dyn PartitionDirectory>) -> Arc<Self> {
         Arc::new(Self {
-            archive: archive.to_background(),
+            archive: Archive { has_waiting_client: true, ..archive.to_background() },
             directory,
             page_permits: Semaphore::new(CONCURRENT_PAGES),
             manifest_permits: Semaphore::new(CONCURRENT_MANIFEST_READS),

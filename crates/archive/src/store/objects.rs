@@ -183,7 +183,7 @@ impl Archive {
 
     /// Only the wait for the response's headers is hedged, so no body is transferred twice.
     async fn execute_get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, UpdateVersion)> {
-        if self.is_background {
+        if self.is_subject_to_pacing() {
             self.shared.throttling.pace_background_read().await;
         }
         let client = self.get_client();

@@ -46,7 +46,7 @@ struct CacheEntry {
 
 impl CacheEntry {
     fn share_read(&self, archive: &Archive) -> SharedRead {
-        if !archive.is_background {
+        if !archive.is_subject_to_pacing() {
             self.foreground_demand.notify_one();
         }
         self.read.clone()
@@ -212,13 +212,13 @@ impl Archive {
         let read_in_foreground = async {
             foreground_demand.notified().await;
             self.shared.throttling.wait_until_reads_are_paced().await;
-            let foreground = Self { shared: self.shared.clone(), is_background: false };
+            let foreground = Self { is_background: false, ..self.clone() };
             Box::pin(foreground.get_object_range(&region.path, region.start..region.end)).await
         };
         tokio::select! {
             biased;
             result = self.get_object_range(&region.path, region.start..region.end) => result,
-            result = read_in_foreground, if self.is_background => result,
+            result = read_in_foreground, if self.is_subject_to_pacing() => result,
         }
     }
 }

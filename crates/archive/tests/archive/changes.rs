@@ -397,3 +397,26 @@ async fn a_first_cursor_passes_a_long_commit_that_began_before_the_retention_win
     consumer.read_to_end(10).await.unwrap();
     assert!(consumer.histories.keys().eq([&create_key(2)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_feed_is_read_within_the_default_timeout_on_a_throttled_store() {
+    let (store, mut model) = (FaultyStore::new(0), Model::with_events(0));
+    let cluster =
+        TestCluster::new(store.clone(), ArchiveConfig { merge_segment_count: 0, ..Default::default() }, 0);
+    let mut host = cluster.start_first_host(1).await;
+    for index in 0..60 {
+        host.append_commit(&mut model, &create_key(index), 2);
+        host.archive_tail().await;
+    }
+    drop(host);
+    store.state.lock().max_latency_ms = 20;
+    store.state.lock().throttled_fraction = 0.4;
+    let archive = cluster.create_archive();
+    while !archive.is_read_limit_exhausted() {
+        _ = archive.probe_reads(&"host".into()).await;
+    }
+    let feed = ChangeFeed::new(&archive, Arc::<Routes>::default());
+    let mut consumer = Consumer { feed, ..Consumer::new(&cluster, Arc::default(), "0/1") };
+    tokio::time::timeout(Duration::from_secs(30), consumer.read_to_end(1000)).await.unwrap().unwrap();
+    assert!(consumer.histories == collect_histories(&model), "the feed differs from the commits");
+}
