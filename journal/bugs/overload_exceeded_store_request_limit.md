@@ -9,3 +9,6 @@
   Relays other than the first read the manifest once a quorum suspects the writer (13,400). A recovery expedites requests from its first put on
   (12,100). Two guesses changed nothing and were dropped: caching closed logs, and skipping probes while `is_congested`, which polls that time out do not set.
 - **Test:** that scenario, unchanged.
+- **Still open:** The count varies between runs of one seed. It was later 11,800 to 15,500, above the limit in 2 of 13 runs, and about 3,200 of
+  the requests in the worst run read progress records. Skipping those reads in `recover_log_if_silent` and in a writer's poll of its own log
+  changed the mean only from 13,200 to 13,000, and was dropped. Skipping them on the relays was not tried.
