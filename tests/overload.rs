@@ -330,6 +330,34 @@ async fn clients_without_a_token_take_nothing_from_the_request_share() {
 }
 
 #[tokio::test]
+async fn a_hrana_request_whose_steps_exceed_the_memory_budget_is_refused_unparsed() {
+    const STEP: &str = r#"{"stmt":{"sql":""}},"#;
+    const STEP_COUNT: usize = 750_000;
+    let cluster = start_cluster("--set node.memory_mib=768").await;
+    let pipeline = r#"{"requests":[{"type":"batch","batch":$BATCH},{"type":"close"}]}"#;
+    for (route, template) in
+        [("v2/pipeline", pipeline), ("v3/pipeline", pipeline), ("v3/cursor", r#"{"batch":$BATCH}"#)]
+    {
+        let path = format!("/v1/entities/Ledger/site:site-1:cold/{route}");
+        let (steps, padding) = (STEP.repeat(STEP_COUNT), " ".repeat(STEP.len() * STEP_COUNT));
+        // Only the parser detects the suffix "!". The padded bodies show that the size alone causes no refusal.
+        for (prefix, suffix, expected_text) in [
+            (&steps, "!", "node.memory_mib"),
+            (&steps, "", "node.memory_mib"),
+            (&padding, "!", "invalid JSON body"),
+            (&padding, "", r#""value":"42""#),
+        ] {
+            let batch = format!(r#"{{"steps":[{prefix}{{"stmt":{{"sql":"SELECT 6 * 7"}}}}]}}"#);
+            let body = template.replace("$BATCH", &batch) + suffix;
+            let response = cluster.build_request(OWNER, Method::POST, &path).body(body).send().await.unwrap();
+            let text = response.text().await.unwrap();
+            assert!(text.contains(expected_text), "{route}: expected {expected_text} in {text}");
+            assert_eq!(text.contains(r#""code":"overloaded""#), *prefix == steps, "{route}: {text}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn silent_http2_connections_do_not_keep_new_clients_out() {
     let cluster = start_cluster("--set http.max_connections=32 --set http.idle_timeout_ms=3600000").await;
     let mut streams = Vec::new();

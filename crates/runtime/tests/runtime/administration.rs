@@ -521,10 +521,21 @@ async fn an_export_fails_if_its_preparation_passes_the_deadline() {
         WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 5000)
         INSERT INTO search SELECT replace(hex(randomblob(1000)), 'A', ' ') FROM series";
     host.run_sql("Counter", "a", sql).await.unwrap();
-    let mut request = create_export_request("a");
-    request.timeout_ms = Some(10);
-    let export = host.runtime.export_database(&request).await;
-    assert_refused(export.map(|export| export.size_bytes), ErrorCode::DeadlineExceeded);
+    // An export reserves its first chunk after the snapshot is confirmed, in the poll that starts the preparation.
+    let is_chunk_reserved = || host.memory.get_used_bytes() >= pindb_storage::Export::MAX_CHUNK_BYTES;
+    wait_until(async || !is_chunk_reserved()).await;
+    let timeout_ms = 60_000;
+    let request = with_timeout(create_export_request("a"), timeout_ms);
+    let mut export = std::pin::pin!(host.runtime.export_database(&request));
+    wait_until(async || {
+        assert!(futures::poll!(&mut export).is_pending(), "the export ended before its deadline");
+        is_chunk_reserved()
+    })
+    .await;
+    tokio::time::pause();
+    tokio::time::advance(std::time::Duration::from_millis(timeout_ms + 1)).await;
+    tokio::time::resume();
+    assert_refused(export.await.map(|export| export.size_bytes), ErrorCode::DeadlineExceeded);
     assert!(!export_file(&host, "a").await.is_empty());
 }
 

@@ -119,7 +119,12 @@ fn generate_visit() -> impl Strategy<Value = Visit> {
 }
 
 /// Returns whether the transaction is still open.
-fn compare_statement(session: &Session, reference: &Connection, sql: &str) -> bool {
+fn compare_statement(session: &Session, reference: &Connection, sql: &str, mode: SecureDelete) -> bool {
+    // `total_changes` includes the rows that FTS5 writes to its shadow tables, which any later statement can flush.
+    let should_compare_totals = mode == SecureDelete::Disabled
+        || query_connection(reference, "SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")
+            .unwrap()
+            .is_empty();
     let totals = (session.get_total_changes(), reference.total_changes());
     let expected = query_connection(reference, sql).map_err(StorageError::from);
     assert_eq!(query_session(session, sql).map_err(StorageError::from), expected, "{sql}");
@@ -129,7 +134,9 @@ fn compare_statement(session: &Session, reference: &Connection, sql: &str) -> bo
         return false;
     }
     assert_eq!(session.get_failure(), None);
-    assert_eq!(session.get_total_changes() - totals.0, reference.total_changes() - totals.1, "{sql}");
+    if should_compare_totals {
+        assert_eq!(session.get_total_changes() - totals.0, reference.total_changes() - totals.1, "{sql}");
+    }
     if expected.is_ok() && ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword)) {
         assert_eq!(
             query_session(session, "SELECT changes()"),
@@ -137,24 +144,25 @@ fn compare_statement(session: &Session, reference: &Connection, sql: &str) -> bo
             "{sql}"
         );
     }
-    if expected.is_ok()
+    if mode == SecureDelete::Disabled
+        && expected.is_ok()
         && let Some((table, _)) =
             sql.strip_prefix("CREATE VIRTUAL TABLE ").and_then(|tail| tail.split_once(' '))
     {
         // With an explicit `secure-delete`, the shadow tables are those of plain SQLite.
         let sql = format!("INSERT INTO {table} ({table}, rank) VALUES ('secure-delete', 0)");
-        return compare_statement(session, reference, &sql);
+        return compare_statement(session, reference, &sql, mode);
     }
     true
 }
 
-fn compare_step(session: &Session, reference: &Connection, step: &Step) -> bool {
+fn compare_step(session: &Session, reference: &Connection, step: &Step, mode: SecureDelete) -> bool {
     match step {
-        Step::Sql(sql) => return compare_statement(session, reference, sql),
+        Step::Sql(sql) => return compare_statement(session, reference, sql, mode),
         Step::Savepoint { statements, is_released } => {
             session.begin_savepoint().unwrap();
             reference.execute_batch("SAVEPOINT s").unwrap();
-            if !statements.iter().all(|sql| compare_statement(session, reference, sql)) {
+            if !statements.iter().all(|sql| compare_statement(session, reference, sql, mode)) {
                 return false;
             }
             if *is_released { session.release_savepoint() } else { session.rollback_savepoint() }.unwrap();
@@ -172,10 +180,11 @@ fn compare_transaction(
     reference: &Connection,
     steps: &[Step],
     ending: Ending,
+    mode: SecureDelete,
 ) {
     session.begin().unwrap();
     reference.execute_batch("BEGIN").unwrap();
-    if !steps.iter().all(|step| compare_step(session, reference, step)) {
+    if !steps.iter().all(|step| compare_step(session, reference, step, mode)) {
         return assert_eq!(session.prepare_commit(), Err(StorageError::TransactionAborted));
     }
     match ending {
@@ -193,6 +202,35 @@ fn compare_transaction(
     }
 }
 
+fn compare_visits(cache_bytes: u64, visits: &[Visit], mode: SecureDelete) -> Result<(), TestCaseError> {
+    let storage = create_storage(cache_bytes);
+    let mut entities = [(); ENTITY_COUNT].map(|()| (TestEntity::with_sql(&storage, SCHEMA), open_image(&[])));
+    for (_, reference) in &entities {
+        reference.execute_batch(SCHEMA).unwrap();
+    }
+    for visit in visits {
+        let (entity, reference) = &mut entities[visit.entity_index];
+        if let Some(is_on_demand) = visit.restore {
+            entity.restore(is_on_demand);
+            let image = reference.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
+            *reference = open_image(&image);
+        }
+        let session = entity.open();
+        for (steps, ending) in &visit.transactions {
+            compare_transaction(entity, &session, reference, steps, *ending, mode);
+        }
+    }
+    for (entity, reference) in &entities {
+        let expected = dump_comparable_rows(mode, |sql| query_connection(reference, sql));
+        prop_assert_eq!(&dump_comparable_rows(mode, |sql| query_session(&entity.begin(), sql)), &expected);
+        let image = entity.replica.image.lock().clone();
+        prop_assert!(entity.export() == image);
+        let replayed = open_image(&image);
+        prop_assert!(dump_comparable_rows(mode, |sql| query_connection(&replayed, sql)) == expected);
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_time: 30_000, ..ProptestConfig::default() })]
 
@@ -201,30 +239,8 @@ proptest! {
         cache_bytes in prop::sample::select(&[0_u64, 256 << 10, 64 << 20][..]),
         visits in prop::collection::vec(generate_visit(), 1..60),
     ) {
-        let storage = create_storage(cache_bytes);
-        let mut entities = [(); ENTITY_COUNT].map(|()| (TestEntity::with_sql(&storage, SCHEMA), open_image(&[])));
-        for (_, reference) in &entities {
-            reference.execute_batch(SCHEMA).unwrap();
-        }
-        for visit in &visits {
-            let (entity, reference) = &mut entities[visit.entity_index];
-            if let Some(is_on_demand) = visit.restore {
-                entity.restore(is_on_demand);
-                let image = reference.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
-                *reference = open_image(&image);
-            }
-            let session = entity.open();
-            for (steps, ending) in &visit.transactions {
-                compare_transaction(entity, &session, reference, steps, *ending);
-            }
-        }
-        for (entity, reference) in &entities {
-            let expected = dump_database(|sql| query_connection(reference, sql));
-            prop_assert_eq!(&dump_database(|sql| query_session(&entity.begin(), sql)), &expected);
-            let image = entity.replica.image.lock().clone();
-            prop_assert!(entity.export() == image);
-            let replayed = open_image(&image);
-            prop_assert!(dump_database(|sql| query_connection(&replayed, sql)) == expected);
+        for mode in [SecureDelete::Disabled, SecureDelete::Default] {
+            compare_visits(cache_bytes, &visits, mode)?;
         }
     }
 }

@@ -247,3 +247,19 @@ fn a_deletion_fails_an_export_that_reads_a_purged_copy() {
     entity.database.fail_snapshots();
     assert_eq!(export.read_chunk(), Err(pindb_storage::StorageError::DatabaseReplaced));
 }
+
+#[test]
+fn should_stop_interrupts_the_purge_of_an_export() {
+    let sql = "CREATE VIRTUAL TABLE search USING fts5 (body);
+        WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 2000)
+        INSERT INTO search SELECT replace(hex(randomblob(1000)), 'A', ' ') FROM series";
+    let entity = TestEntity::with_sql(&create_storage(64 << 20), sql);
+    let mut call_count = 0;
+    let result = entity.open().create_export().unwrap().prepare_file_until(move || {
+        call_count += 1;
+        call_count > 2
+    });
+    let error = result.map(drop).unwrap_err();
+    assert!(error.to_string().contains("interrupted"), "{error}");
+    assert_eq!(query_text(&read_export(&entity, ""), "SELECT count(*) || '' FROM search"), "2000");
+}

@@ -168,19 +168,44 @@ pub fn query_connection(connection: &Connection, sql: &str) -> rusqlite::Result<
 
 /// The schema, then the rows of every table.
 pub fn dump_database(query: impl Fn(&str) -> rusqlite::Result<Rows>) -> Vec<Rows> {
+    dump_comparable_rows(SecureDelete::Disabled, query)
+}
+
+/// The `secure-delete` option with which a test creates its FTS5 tables.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SecureDelete {
+    /// The option is 0, so the shadow tables equal those of plain SQLite.
+    Disabled,
+    /// The option is unset, so commits erase deleted terms and encode the index differently from plain SQLite.
+    Default,
+}
+
+/// With [`SecureDelete::Default`], omits the encoding of each FTS5 index: the shadow tables `_data` and `_idx`, their
+/// statistics, and the format version in `_config`. The integrity check still compares the index with the content.
+pub fn dump_comparable_rows(mode: SecureDelete, query: impl Fn(&str) -> rusqlite::Result<Rows>) -> Vec<Rows> {
+    let is_default = mode == SecureDelete::Default;
+    let format_filter =
+        |column| format!("NOT ({is_default} AND ({column} GLOB '*_data' OR {column} GLOB '*_idx'))");
+    let (table_filter, statistics_filter) = (format_filter("name"), format_filter("tbl"));
     assert_eq!(query("PRAGMA integrity_check").unwrap(), [[Value::Text("ok".into())]]);
     let mut dump = vec![query("SELECT type, name, sql FROM sqlite_schema ORDER BY name").unwrap()];
-    let tables = "SELECT format('SELECT %s * FROM \"%w\" NOT INDEXED', iif(wr, '', '_rowid_,'), name) FROM pragma_table_list
-                  WHERE type != 'view' AND name NOT IN ('sqlite_schema', 'sqlite_temp_schema', 'sqlite_stat1', 'sqlite_stat4')
-                  ORDER BY name";
-    for row in query(tables).unwrap() {
+    let tables = format!(
+        "SELECT format('SELECT %s * FROM \"%w\" NOT INDEXED %s', iif(wr, '', '_rowid_,'), name,
+             iif({is_default} AND type = 'shadow' AND name GLOB '*_config', 'WHERE k != ''version''', ''))
+         FROM pragma_table_list
+         WHERE type != 'view' AND name NOT IN ('sqlite_schema', 'sqlite_temp_schema', 'sqlite_stat1', 'sqlite_stat4')
+             AND {table_filter}
+         ORDER BY name"
+    );
+    for row in query(&tables).unwrap() {
         let Value::Text(select) = &row[0] else { panic!("expected text, found {row:?}") };
         dump.push(query(select).unwrap());
     }
     // ANALYZE assigns rowids in the order of a hash table, which differs between any two connections' histories.
     for table in ["sqlite_stat1", "sqlite_stat4"] {
         if dump[0].iter().any(|row| row[1] == Value::Text(table.into())) {
-            dump.push(query(&format!("SELECT * FROM {table} ORDER BY tbl, idx, rowid")).unwrap());
+            let select = format!("SELECT * FROM {table} WHERE {statistics_filter} ORDER BY tbl, idx, rowid");
+            dump.push(query(&select).unwrap());
         }
     }
     dump.push(query("PRAGMA user_version").unwrap());
