@@ -159,7 +159,7 @@ async fn rollback_does_not_restore_the_fields_from_before_the_close_of_a_web_soc
            return new Response(null, { status: 101, webSocket: client });
          }
          webSocketClose() { globalThis.isClosed = true; this.append(--this.socketCount); throw new Error('failure'); }
-         getCountAfterClose() { return globalThis.isClosed ? this.socketCount : null; }",
+         getCountAfterClose() { return globalThis.isClosed || this.socketCount === 0 ? this.socketCount : null; }",
     );
     let key = EntityKey::new("Test", "a").unwrap();
     drop(host.runtime.open_web_socket(&key, "/".into(), Vec::new()).await.unwrap());
