@@ -54,6 +54,21 @@ Another model that had written none of these changes read them, up to 9528e28. I
 | The case `refused_call_runs_from_module_queue` | The call no longer awaits. | As strict: it reproduces the part that is still open. `a_function_that_outlives_a_reset_makes_a_failure_unknown` covers a refusal after an await. |
 | The cases `awaiting_constructor_creates_entity` and `waiting_calls_reordered_by_failover` | Deleted, since their bugs are fixed | Allowed for an expected failure, and each fix has a test. That of the order is only a unit test. |
 
+## Changes after 3571bec
+
+Each was read by a model that tested the change and had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Storage's differential.rs and full_text_search.rs | They set FTS5's `secure-delete` to 0. | Weaker, repaired: the same seeds also run in the default mode, without comparing shadow tables and `total_changes()`. |
+| Three tests in erasure.rs | Their leftover terms come from imports, or from `secure-delete=0`. | As strict. |
+| The tests that replaced the cases of SQL memory and of the export's deadline | New | Weaker, repaired: a pipeline's refusal is tested, and the deadline passes during the preparation. No test measures the memory. |
+| `synchronous_failure_beside_a_waiting_call_is_not_applied`, `a_cancelled_step_of_a_durable_object_commits_once` | One expected the waiting call to fail, and the other moved a field to `globalThis`. | Weaker, repaired: the former versions are back, as expected failures where they show `rolled_back_field_fails_waiting_calls`. |
+| `costs_stay_bounded_after_hours_of_segments` | 361 progress records in the first hour | As strict: the count is exact, and includes the log's creation. |
+| transient_damage.rs, `an_export_and_a_backup_wait_for_acknowledged_writes` | Parameters and helpers | As strict. |
+| The two tests of the order of waiting calls | They check the order itself. | As strict. |
+| The case `store_outage_during_move_stops_reads` | It writes during the move. | Another workload, so the former one is back as a second case. |
+
 ## Earlier changes
 
 | Commit | Verdict |

@@ -9,6 +9,9 @@
   Relays other than the first read the manifest once a quorum suspects the writer (13,400). A recovery expedites requests from its first put on
   (12,100). Two guesses changed nothing and were dropped: caching closed logs, and skipping probes while `is_congested`, which polls that time out do not set.
 - **Test:** that scenario, unchanged.
-- **Still open:** The count varies between runs of one seed. It was later 11,800 to 15,500, above the limit in 2 of 13 runs, and about 3,200 of
+- **A second cause:** The count varies between runs of one seed. It was later 11,800 to 15,500, above the limit in 2 of 13 runs, and about 3,200 of
   the requests in the worst run read progress records. Skipping those reads in `recover_log_if_silent` and in a writer's poll of its own log
-  changed the mean only from 13,200 to 13,000, and was dropped. Skipping them on the relays was not tried.
+  changed the mean only from 13,200 to 13,000, and was dropped.
+- **Its fix:** Polls by relays, recoveries and writers read the record at most every 5 s, and otherwise compare with the latest version that their
+  process has seen. Requests in the scenario's traces fell from a mean of 12,800 (9 runs, at most 13,728) to 11,400 (18 runs, at most 13,004).
+  A poll can notice a rollback up to 5 s later. `a_poll_of_a_log_manifest_makes_one_request_and_detects_rollbacks` tests it.
