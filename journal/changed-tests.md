@@ -68,6 +68,9 @@ Each was read by a model that tested the change and had not written it.
 | transient_damage.rs, `an_export_and_a_backup_wait_for_acknowledged_writes` | Parameters and helpers | As strict. |
 | The two tests of the order of waiting calls | They check the order itself. | As strict. |
 | The case `store_outage_during_move_stops_reads` | It writes during the move. | Another workload, so the former one is back as a second case. |
+| `retry_after_a_constraint_violation_does_not_read_the_fields_of_its_first_attempt` | The retry gets the stored error, and a new call follows. | As strict. |
+| The audit | `host.idempotency_max_commits` is raised, after 38 keys were applied twice. | The test was wrong: each key was at least 850 s and 100,602 commits old, and so past its documented lifetime. No assertion changes. Unit tests cover the expiry. |
+| The tests of a copy's `origin` and of reads before the epoch record | Removed with their reverted fixes | Each bug has an expected failure again. |
 
 ## Earlier changes
 

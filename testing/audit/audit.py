@@ -33,6 +33,8 @@ SETTINGS = [
     "archive.checkpoint_segment_count=8",
     "archive.checkpoint_replay_kib=2048",
     "archive.garbage_collection_interval_seconds=30",
+    # The workload repeats keys of any age, and a busy entity passes the default of 100,000 commits.
+    "host.idempotency_max_commits=1000000000",
 ]
 # These let one Python process overload a host, and that host move partitions. An earlier version may refuse the keys.
 OVERLOAD_SETTINGS = ["host.worker_threads=4", "cluster.saturation_percent=90"]
