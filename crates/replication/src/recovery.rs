@@ -80,7 +80,7 @@ pub async fn recover_log_if_silent(
 }
 
 async fn read_manifest(archive: &Archive, log_id: LogId) -> Result<LogManifest, RecoveryError> {
-    archive.read_log_manifest(log_id).await?.ok_or(RecoveryError::NotFound)
+    archive.poll_log_manifest(log_id).await?.ok_or(RecoveryError::NotFound)
 }
 
 async fn wait_until_closed(archive: &Archive, log_id: LogId) -> LogManifest {

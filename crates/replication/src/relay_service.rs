@@ -213,7 +213,7 @@ impl Relay {
     }
 
     async fn read_manifest(self: Arc<Self>, log_id: LogId) {
-        let mut manifest = self.archive.read_log_manifest(log_id).await.ok().flatten();
+        let mut manifest = self.archive.poll_log_manifest(log_id).await.ok().flatten();
         let needs_put = manifest.as_ref().is_some_and(|manifest| !manifest.is_closed())
             && self.core.lock().is_writer_without_store(log_id);
         if needs_put && self.archive.probe_puts(&self.context.instance.node_id).await.is_err() {

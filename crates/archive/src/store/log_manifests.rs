@@ -18,6 +18,7 @@ use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::format_log_path;
 
 const UNUSED_ENTRY_LIFETIME: Duration = Duration::from_secs(30);
+const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each entry has the time of its last update.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(crate) struct KnownLog {
     is_local: AtomicBool,
     /// The end of the latest segment of `MIN_LARGE_SEGMENT_BYTES` that this process has uploaded as the log's writer.
     pub large_segment_end: Mutex<BatchIndex>,
+    /// Until this monotonic time, a poll does not read the progress record again.
+    next_check_time: Mutex<Duration>,
     pub changed: Notify,
 }
 
@@ -57,9 +60,26 @@ impl Archive {
 
     /// Returns `None` for a log that was never created. Fails if the manifest was deleted or rolled back.
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
+        let next_check_time = self.get_monotonic_time() + RECORD_CHECK_INTERVAL;
         let Some(manifest) = self.read_checked_log_manifest(log_id).await? else { return Ok(None) };
-        self.register_log_manifest(&manifest);
+        *self.register_log_manifest(&manifest).next_check_time.lock() = next_check_time;
         Ok(Some(manifest.body))
+    }
+
+    /// Like [`Self::read_log_manifest`], but within `RECORD_CHECK_INTERVAL` of that, the lower bound is the latest version
+    /// that this process has seen instead of the progress record. This halves the requests of polls.
+    pub async fn poll_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
+        if let Some(log) = self.get_known_log(log_id)
+            && self.get_monotonic_time() < *log.next_check_time.lock()
+        {
+            let min_version = log.latest.lock().version;
+            let manifest = self.read_versioned(&format_log_path(log_id)).await?;
+            if let Some(manifest) = manifest.filter(|manifest| manifest.version >= min_version) {
+                self.register_log_manifest(&manifest);
+                return Ok(Some(manifest.body));
+            }
+        }
+        self.read_log_manifest(log_id).await
     }
 
     /// Applies `change` as `update_manifest` does. Open partitions then read the new segments.
@@ -131,6 +151,7 @@ impl Archive {
                     latest,
                     is_local: AtomicBool::new(false),
                     large_segment_end: Mutex::default(),
+                    next_check_time: Mutex::default(),
                     changed: Notify::new(),
                 }),
             )

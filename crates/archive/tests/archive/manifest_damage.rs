@@ -159,3 +159,30 @@ async fn a_log_manifest_from_before_a_checkpoint_or_release_is_accepted_only_in_
         assert_ne!(verify_bucket(true).await.problems, [""; 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_of_a_log_manifest_makes_one_request_and_detects_rollbacks() {
+    for has_seen_later_version in [true, false] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let (archive, path) = (cluster.create_archive(), format!("logs/{}", host.log_id).into());
+        let earlier_version = store.read_object(&path).await;
+        for expected_get_count in [2, 1, 1] {
+            store.state.lock().get_count = 0;
+            archive.poll_log_manifest(host.log_id).await.unwrap();
+            assert_eq!(store.state.lock().get_count, expected_get_count);
+        }
+        host.append_commit(&mut model, &create_key(0), 1);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+        if has_seen_later_version {
+            archive.poll_log_manifest(host.log_id).await.unwrap();
+        } else {
+            sleep_seconds(4).await;
+        }
+        store.objects.put(&path, earlier_version.into()).await.unwrap();
+        let error = archive.poll_log_manifest(host.log_id).await.unwrap_err();
+        assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
+    }
+}

@@ -191,7 +191,7 @@ async fn wait_until_closed(cluster: &Cluster, log_id: LogId) -> LogManifest {
     loop {
         tokio::time::sleep(CLOSED_LOG_POLL_INTERVAL).await;
         if !cluster.membership.is_congested()
-            && let Ok(Some(log)) = cluster.archive.read_log_manifest(log_id).await
+            && let Ok(Some(log)) = cluster.archive.poll_log_manifest(log_id).await
             && log.is_closed()
         {
             return log;
