@@ -32,6 +32,8 @@ pub(crate) struct KnownLog {
     pub large_segment_end: Mutex<BatchIndex>,
     /// Until this monotonic time, a poll does not read the progress record again.
     next_check_time: Mutex<Duration>,
+    /// Whether a poll has omitted the progress record since its last read.
+    has_unchecked_poll: AtomicBool,
     pub changed: Notify,
 }
 
@@ -62,7 +64,9 @@ impl Archive {
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
         let next_check_time = self.get_monotonic_time() + RECORD_CHECK_INTERVAL;
         let Some(manifest) = self.read_checked_log_manifest(log_id).await? else { return Ok(None) };
-        *self.register_log_manifest(&manifest).next_check_time.lock() = next_check_time;
+        let log = self.register_log_manifest(&manifest);
+        *log.next_check_time.lock() = next_check_time;
+        log.has_unchecked_poll.store(false, Ordering::Relaxed);
         Ok(Some(manifest.body))
     }
 
@@ -75,6 +79,7 @@ impl Archive {
             let min_version = log.latest.lock().version;
             let manifest = self.read_versioned(&format_log_path(log_id)).await?;
             if let Some(manifest) = manifest.filter(|manifest| manifest.version >= min_version) {
+                log.has_unchecked_poll.store(true, Ordering::Relaxed);
                 self.register_log_manifest(&manifest);
                 return Ok(Some(manifest.body));
             }
@@ -90,7 +95,9 @@ impl Archive {
     ) -> Result<LogManifest, UpdateError<LogRejection>> {
         let path = format_log_path(log_id);
         let known_log = self.get_known_log(log_id);
-        if known_log.is_none() {
+        // Closing an earlier version could pass the record, which would hide the rollback from every later read.
+        let is_closure = matches!(change, LogChange::Close { .. });
+        if known_log.as_ref().is_none_or(|log| is_closure && log.has_unchecked_poll.load(Ordering::Relaxed)) {
             self.require_log_manifest(log_id).await?;
         }
         // The writer's own last version is a closer bound than the record, and costs no request.
@@ -152,6 +159,7 @@ impl Archive {
                     is_local: AtomicBool::new(false),
                     large_segment_end: Mutex::default(),
                     next_check_time: Mutex::default(),
+                    has_unchecked_poll: AtomicBool::new(false),
                     changed: Notify::new(),
                 }),
             )

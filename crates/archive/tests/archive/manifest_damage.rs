@@ -186,3 +186,22 @@ async fn a_poll_of_a_log_manifest_makes_one_request_and_detects_rollbacks() {
         assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_a_poll_has_missed_is_detected_before_the_log_is_closed() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let (archive, path) = (cluster.create_archive(), format!("logs/{}", host.log_id).into());
+    let earlier_version = store.read_object(&path).await;
+    archive.poll_log_manifest(host.log_id).await.unwrap();
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    sleep_seconds(1).await;
+    store.objects.put(&path, earlier_version.into()).await.unwrap();
+    archive.poll_log_manifest(host.log_id).await.unwrap();
+    let closure =
+        LogChange::Close { generation: Generation(1), segments: Vec::new(), end_index: Default::default() };
+    let error = archive.change_log_manifest(host.log_id, closure).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
+}
