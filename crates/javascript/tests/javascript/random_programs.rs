@@ -176,6 +176,9 @@ async fn retry_call(
             let is_consistent = match (first_result, &retry.1) {
                 (Ok(first), Ok(repeated)) => first == repeated,
                 (Ok(_), Err(_)) => code == Some(ErrorCode::DeadlineExceeded),
+                // The first attempt may have expired without an effect. If the retry is `not_applied`, `check_results`
+                // requires that neither attempt has left a write.
+                (Err(first), _) if first.code == ErrorCode::DeadlineExceeded => true,
                 (Err(_), _) => is_not_applied(first_result) || !is_not_applied(&retry.1),
             };
             assert!(
