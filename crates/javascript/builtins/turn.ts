@@ -207,10 +207,12 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
   const hasWrites = attributeWrites() > 0;
   const refusal = host.commitTurn();
   if (refusal === undefined) return;
-  // The `finally` blocks of an unanswered call will not run.
+  // The `finally` blocks of an unanswered call, and of the work that an earlier call has left, will not run.
   const mayHoldLock = turnHandlers.some(
     (handler) =>
-      handler.callId !== undefined && handler.responseTurnId === undefined && mayHaveChangedFields(handler),
+      handler.callId !== undefined &&
+      handler.responseTurnId !== currentTurnId &&
+      mayHaveChangedFields(handler),
   );
   const failures = cancelRefusedTurn(refusal);
   const isTransient = host.isRefusalTransient();

@@ -71,7 +71,7 @@ unsafe extern "C" {
 
     /// Returns a 53-bit hash of all that `root` refers to, except module-level variables and prototypes, and the objects
     /// that are in the array `excluded` or directly inherit from one of those. Of a promise it covers only the result,
-    /// and the state if the promise has never had a reaction.
+    /// and the state if the promise was settled without a reaction.
     /// Returns 0 if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
     /// A prototype is covered only if it was created after the first reset, while function tracking was not paused.
     pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> u64;

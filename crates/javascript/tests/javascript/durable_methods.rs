@@ -59,7 +59,7 @@ async fn get_listed_alarm(host: &TestHost) -> Option<u64> {
 }
 
 /// Reads through SQL, which starts no application code.
-async fn wait_for_log(host: &TestHost, row_count: usize) -> Vec<Value> {
+pub async fn wait_for_log(host: &TestHost, row_count: usize) -> Vec<Value> {
     for _ in 0..6000 {
         let rows = host.run_sql("Test", "a", "SELECT value FROM log ORDER BY rowid").await.unwrap();
         let values: Vec<_> = rows.as_array().unwrap().iter().map(|row| row[0].clone()).collect();

@@ -150,6 +150,9 @@ async fn durable_object_is_reset_when_its_writes_are_refused() {
                     assert_eq!((error.code, error.outcome), (code, Outcome::NotApplied), "{label}");
                     assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0, "{label}");
                     tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                    if transfer == "transferDurably" {
+                        crate::durable_methods::wait_for_log(&host, 2).await;
+                    }
                     call_method(&host, "a", "finish").await.unwrap();
                 }
             );
@@ -353,4 +356,29 @@ async fn later_call_does_not_find_the_lock_of_a_call_that_a_permanent_refusal_ha
         assert_eq!(call_method(&host, "a", "getLockState").await.unwrap(), false);
     };
     _ = tokio::join!(biased; check_lock, call_method(&host, "a", "waitForLock"));
+}
+
+#[tokio::test]
+async fn later_call_does_not_find_the_lock_of_background_work_that_a_refusal_has_cancelled() {
+    let host = start_class(&format!(
+        "{MEMBERS} isLocked = false;
+         getLockState() {{ return globalThis.hasWritten || !this.isLocked ? this.isLocked : null; }}
+         run() {{ setTimeout(() => {{}}, 1e6); }}
+         startWork() {{ this.ctx.waitUntil(this.#writeRow()); }}
+         async #writeRow() {{
+           this.isLocked = true;
+           try {{ await scheduler.wait(1); globalThis.hasWritten = true; {}; await scheduler.wait(1); }}
+           finally {{ this.isLocked = false; }}
+         }}",
+        REFUSED_STATEMENTS[0].0
+    ));
+    create_tables(&host).await;
+    call_method(&host, "a", "run").await.unwrap();
+    call_method(&host, "a", "startWork").await.unwrap();
+    loop {
+        match call_method(&host, "a", "getLockState").await.unwrap().as_bool() {
+            Some(is_locked) => break assert!(!is_locked),
+            None => tokio::task::yield_now().await,
+        }
+    }
 }

@@ -181,3 +181,16 @@ async fn later_call_does_not_read_a_promise_that_a_rolled_back_turn_has_resolved
     let calls = ["waitForSignal", "run", "getValue"].map(|method| call_method(&host, "a", method));
     assert_eq!(futures::future::join_all(calls).await[2], Ok(json!("pending")));
 }
+
+#[tokio::test]
+async fn first_await_of_a_settled_promise_is_no_change_of_a_field() {
+    let host = start_class(&format!(
+        "{MEMBERS} ready = Promise.resolve(); readValue() {{ return 1; }}
+         async run() {{ await this.ready; this.append(1); throw new Error('failure'); }}"
+    ));
+    let (waited, ()) = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        assert_contains(&call_method(&host, "a", "run").await.unwrap_err().message, "failure");
+        assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), 1);
+    });
+    waited.unwrap();
+}
