@@ -13,7 +13,8 @@
   the requests in the worst run read progress records. Skipping those reads in `recover_log_if_silent` and in a writer's poll of its own log
   changed the mean only from 13,200 to 13,000, and was dropped.
 - **Its fix:** Polls by relays, recoveries and writers read the record at most every 5 s, and otherwise compare with the latest version that their
-  process has seen. Requests in the scenario's traces fell from a mean of 12,800 (9 runs, at most 13,728) to 11,400 (18 runs, at most 13,004).
+  process has seen. Requests in the scenario's traces fell from a mean of 12,800 (9 runs, at most 13,728) to 11,800 (18 runs, at most 13,285).
   A poll can notice a rollback up to 5 s later. A model that read the change showed that a recovery could then close an earlier version, so a close
-  after such a poll reads the record first. The tests are `a_poll_of_a_log_manifest_makes_one_request_and_detects_rollbacks` and
+  after such a poll reads the record first. That delayed a failover by one read, so an ensemble's first relay always reads the record.
+  The tests are `a_poll_of_a_log_manifest_makes_one_request_and_detects_rollbacks` and
   `a_rollback_that_a_poll_has_missed_is_detected_before_the_log_is_closed`.

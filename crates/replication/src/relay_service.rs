@@ -213,7 +213,15 @@ impl Relay {
     }
 
     async fn read_manifest(self: Arc<Self>, log_id: LogId) {
-        let mut manifest = self.archive.poll_log_manifest(log_id).await.ok().flatten();
+        let find_own_index =
+            |manifest: &LogManifest| manifest.ensemble.find_node(&self.context.instance.node_id);
+        let own_index = self.manifests.lock().get(&log_id).and_then(find_own_index);
+        // The first member usually closes the log, which would need a further read after a poll.
+        let result = match own_index {
+            Some(0) => self.archive.read_log_manifest(log_id).await,
+            _ => self.archive.poll_log_manifest(log_id).await,
+        };
+        let mut manifest = result.ok().flatten();
         let needs_put = manifest.as_ref().is_some_and(|manifest| !manifest.is_closed())
             && self.core.lock().is_writer_without_store(log_id);
         if needs_put && self.archive.probe_puts(&self.context.instance.node_id).await.is_err() {
