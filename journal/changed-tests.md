@@ -69,6 +69,8 @@ Each was read by a model that tested the change and had not written it.
 | The two tests of the order of waiting calls | They check the order itself. | As strict. |
 | The case `store_outage_during_move_stops_reads` | It writes during the move. | Another workload, so the former one is back as a second case. |
 | `retry_after_a_constraint_violation_does_not_read_the_fields_of_its_first_attempt` | The retry gets the stored error, and a new call follows. | As strict. |
+| `random_programs` | After a first attempt that timed out, the retry may be `not_applied`. | The test was wrong: 0.3.0 does that too, without a write. As strict, since a write of either attempt still fails it. |
+| `durable_object_is_reset_when_its_writes_are_refused` | It waits for the resumed call instead of 10 ms. | The test was wrong. Its assertions are unchanged, but it no longer implies that the resumption is immediate. |
 | The audit | `host.idempotency_max_commits` is raised, after 38 keys were applied twice. | The test was wrong: each key was at least 850 s and 100,602 commits old, and so past its documented lifetime. No assertion changes. Unit tests cover the expiry. |
 | The tests of a copy's `origin` and of reads before the epoch record | Removed with their reverted fixes | Each bug has an expected failure again. |
 
