@@ -308,8 +308,12 @@ impl EntityState {
                 let has_expired = matches!(result, Err(RestoreError::Invalid(_)));
                 if let Err(error) = self.install_deleted_keys(slot.get_host(), result) {
                     tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys of a deleted entity");
-                    if error.code == ErrorCode::Unavailable && !has_expired {
-                        self.refuse_jobs_without_keys(&error);
+                    match error.code {
+                        _ if has_expired => {}
+                        ErrorCode::Unavailable | ErrorCode::Overloaded => {
+                            self.refuse_jobs_without_keys(&error)
+                        }
+                        _ => self.get_stored().record_lost_keys(slot.get_host()),
                     }
                 }
             }

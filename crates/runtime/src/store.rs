@@ -38,6 +38,8 @@ pub(crate) struct StoredEntity {
     pub unstored_results: Option<Box<UnstoredResults>>,
     /// Whether the latest commit may be a deletion whose idempotency keys only the archive has.
     pub lacks_deleted_keys: bool,
+    /// False once the entity is known to have no unexpired row from [`Self::record_lost_keys`].
+    pub may_have_lost_keys: bool,
     /// False once the database is known to have no results that `deleteAll()` has yet to erase.
     pub may_have_pending_erasure: bool,
     /// The task of the latest `start_page_release`.
@@ -52,6 +54,7 @@ impl StoredEntity {
             migration_digest: None,
             unstored_results: None,
             lacks_deleted_keys: false,
+            may_have_lost_keys: true,
             may_have_pending_erasure: metadata.exists(),
             page_release: None,
         }

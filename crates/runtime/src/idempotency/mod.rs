@@ -5,6 +5,7 @@
 mod erasure;
 mod expiry;
 mod key_index;
+mod lost_keys;
 mod read_results;
 mod request_hash;
 mod reset_results;
@@ -151,41 +152,48 @@ impl Fingerprint {
         self.check_same_request(&row.fingerprint).map(|()| row.into_result())
     }
 
-    fn find_unstored_result(
-        &self,
-        host: &Host,
-        stored: &StoredEntity,
-    ) -> Result<Option<CallResult>, CallError> {
-        let row = stored.unstored_results.as_ref().and_then(|results| results.find_row(self.key_hash));
-        row.map(|row| self.answer_retry(host, row.clone())).transpose()
+    fn find_unstored_row(&self, stored: &StoredEntity) -> Option<ResultRow> {
+        stored.unstored_results.as_ref()?.find_row(self.key_hash).cloned()
     }
 
-    /// Returns the answer for a retry, or `None` if the key is new.
-    pub(crate) fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
+    fn find_row(&self, store: &mut Store<'_>) -> Result<Option<ResultRow>, CallError> {
         const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body FROM _pindb_results WHERE id = ?";
         if !store.stored.exists() {
-            return self.find_unstored_result(store.slot.get_host(), store.stored);
+            return Ok(self.find_unstored_row(store.stored));
         }
         let Some(row_id) = self.find_row_id(store)? else { return Ok(None) };
         let mut row = store.session.prepare_internal(SELECT)?.query_row([row_id], ResultRow::decode)?;
         if erasure::is_erasure_pending(store, row_id)? {
             row.erase_result();
         }
-        self.answer_retry(store.slot.get_host(), row).map(Some)
+        Ok(Some(row))
     }
 
-    /// Like [`Self::find_result`], without running migrations or application code.
+    /// Returns the answer for a request that is or may be a retry, or `None` if the key is new.
+    pub(crate) fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
+        // This comes first, so that `Transaction::key_bucket` is left with the bucket of the request's key.
+        let has_lost_keys = lost_keys::has_lost_keys(store)?;
+        let host = store.slot.get_host();
+        match self.find_row(store)? {
+            Some(row) => self.answer_retry(host, row).map(Some),
+            None => Ok(has_lost_keys.then(|| Err(lost_keys::create_lost_keys_error(host)))),
+        }
+    }
+
+    /// Returns the answer for a key that the entity has, without running migrations or application code.
     pub(crate) fn read_result(
         &self,
         slot: &Arc<Slot>,
         stored: &mut StoredEntity,
     ) -> Result<Option<CallResult>, CallError> {
-        if !stored.read_existence(slot)? {
-            return self.find_unstored_result(slot.get_host(), stored);
-        }
-        let class = slot.get_host().find_class(slot.key.class())?;
-        let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
-        self.find_result(&mut store).map_err(|error| store.abort(error))
+        let row = if stored.read_existence(slot)? {
+            let class = slot.get_host().find_class(slot.key.class())?;
+            let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
+            self.find_row(&mut store).map_err(|error| store.abort(error))?
+        } else {
+            self.find_unstored_row(stored)
+        };
+        row.map(|row| self.answer_retry(slot.get_host(), row)).transpose()
     }
 
     /// Adds the key's row to the open transaction.

@@ -63,6 +63,11 @@ impl ResultRow {
         Ok(Self { fingerprint, sequence, time, status, body: body.into() })
     }
 
+    /// Returns `None` if the time is not cluster time.
+    pub(super) fn get_time_ms(&self) -> Option<u64> {
+        if let Value::Real(seconds) = self.time { Some((seconds * 1000.0) as u64) } else { None }
+    }
+
     /// The result `null` holds no data, and stays.
     pub(super) fn erase_result(&mut self) {
         if !matches!(&*self.body, b"" | b"null") {

@@ -7,6 +7,7 @@ use pindb_protocol::Sequence;
 use pindb_storage::Database;
 
 use super::erasure::PENDING_ERASURE;
+use super::lost_keys::LOST_KEYS;
 use super::{ERASED, Progress, ResultRow, UnstoredResults};
 use crate::CallError;
 use crate::durable::list_call_fingerprints;
@@ -62,7 +63,9 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
     let resumed_key_hashes: BTreeSet<_> =
         list_call_fingerprints(store.begin()?)?.iter().map(|fingerprint| fingerprint.key_hash).collect();
     let mut copy_row = |row: ResultRow| {
-        if !resumed_key_hashes.contains(&row.fingerprint.key_hash)
+        // An import is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
+        if row.fingerprint != LOST_KEYS
+            && !resumed_key_hashes.contains(&row.fingerprint.key_hash)
             && row.fingerprint.find_row_id(store)?.is_none()
         {
             row.insert_into(&store.session, store.transaction.key_bucket.take())?;

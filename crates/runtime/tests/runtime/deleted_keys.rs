@@ -3,7 +3,7 @@
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
-use pindb_protocol::RestoreError;
+use pindb_protocol::{PartitionSource, RestoreError};
 use pindb_runtime::testing::TestHost;
 
 use crate::fixtures::*;
@@ -25,6 +25,8 @@ async fn only_a_permanent_read_error_discards_the_keys_of_a_deleted_entity() {
             assert_error(result, ErrorCode::Unavailable, Outcome::NotApplied);
             host.source.set_error(None);
             assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        } else if matches!(error, RestoreError::Corrupt(_)) {
+            assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
         } else {
             result.unwrap();
         }
@@ -99,14 +101,45 @@ async fn a_deletion_whose_key_read_fails_gets_the_keys_once_the_history_is_archi
     assert_oldest_key_is_kept(&host).await;
 }
 
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the retry was applied again")]
-async fn damaged_history_does_not_admit_a_retry_after_a_deletion() {
-    let mut host = start_host();
+/// Deletes an entity whose history is then damaged, and asserts that the retry of its write is refused.
+async fn lose_deleted_keys(host: &mut TestHost) {
     host.runtime.execute(create_keyed_write(0)).await.unwrap();
-    delete_entity(&host).await;
+    delete_entity(host).await;
     host.fail_over();
     host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
-    assert!(host.runtime.execute(create_keyed_write(0)).await.is_err(), "the retry was applied again");
+    assert_retry_is_refused(host).await;
+    host.source.set_error(None);
+}
+
+async fn assert_retry_is_refused(host: &TestHost) {
+    let result = host.runtime.execute(create_keyed_write(0)).await;
+    assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn an_import_ends_the_refusal_that_follows_damaged_keys() {
+    let (mut host, source_key) = (start_host(), create_key("source"));
+    host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
+    host.archive_log();
+    let restored = host.source.restore_entity(&source_key).await.unwrap();
+    lose_deleted_keys(&mut host).await;
+    host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
+    host.runtime.execute(create_keyed_write(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn damaged_history_does_not_admit_a_retry_after_a_deletion() {
+    let mut host = start_host();
+    lose_deleted_keys(&mut host).await;
+    host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
+    assert_retry_is_refused(&host).await;
+    host.fail_over();
+    assert_retry_is_refused(&host).await;
+    delete_entity(&host).await;
+    assert_retry_is_refused(&host).await;
+    host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
+    host.environment.set_wall_clock_offset_ms(480_000);
+    assert_retry_is_refused(&host).await;
+    host.environment.set_wall_clock_offset_ms(602_000);
+    host.runtime.execute(create_keyed_write(1)).await.unwrap();
 }
