@@ -9,7 +9,7 @@ import {
   type Handler,
   setContext,
 } from "./context.ts";
-import { cancelHandler, failTurn } from "./handler.ts";
+import { cancelHandler, failTurn, turnFailures } from "./handler.ts";
 import { host } from "./host.ts";
 import type { Session } from "./session.ts";
 import { undoChanges, undoLog } from "./undo-log.ts";
@@ -115,8 +115,12 @@ export function resumeEmptyQueueWaiter(): boolean {
 export function rejectOpenSavepoint(): void {
   const message = "the callback of storage.transaction() may await only storage operations";
   // The exception ends a `DurableObject`, whose fields may cache the writes that precede the savepoint.
-  if (currentSession?.entityClass.isDurableObject && openSavepoints[0].firstWriteIndex > 0)
-    throw new Error(message);
+  if (currentSession?.entityClass.isDurableObject && openSavepoints[0].firstWriteIndex > 0) {
+    // The callback of a cancelled handler does not finish either, although it awaits only storage.
+    const { handler } = openSavepoints[openSavepoints.length - 1].outerContext;
+    const cause = handler.isCancelled ? turnFailures?.causes.get(handler) : undefined;
+    throw new Error(cause?.replace(/^Error: /, "") ?? message);
+  }
   failTurn(
     openSavepoints.map(({ outerContext }) => outerContext.handler),
     `Error: ${message}`,

@@ -331,3 +331,20 @@ async fn transaction_can_await_a_later_transaction() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_transaction_whose_call_is_cancelled_reports_the_cancellation() {
+    let members = "async run() {
+        const { storage } = this.ctx, { promise, resolve } = Promise.withResolvers();
+        this.append(1);
+        promise.then(() => {});
+        await storage.transaction(async () => {
+          try { storage.transactionSync(() => { resolve(); throw new Error('failure'); }); } catch {}
+        });
+      }";
+    for host in [start_class(members), start_durable_object(members)] {
+        let error = call_method(&host, "a", "run").await.unwrap_err();
+        assert_contains(&error.message, "a transaction that was then rolled back had resumed it");
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
+    }
+}
