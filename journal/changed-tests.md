@@ -63,7 +63,7 @@ Each was read by a model that tested the change and had not written it.
 | Storage's differential.rs and full_text_search.rs | They set FTS5's `secure-delete` to 0. | Weaker, repaired: the same seeds also run in the default mode, without comparing shadow tables and `total_changes()`. |
 | Three tests in erasure.rs | Their leftover terms come from imports, or from `secure-delete=0`. | As strict. |
 | The tests that replaced the cases of SQL memory and of the export's deadline | New | Weaker, repaired: a pipeline's refusal is tested, and the deadline passes during the preparation. No test measures the memory. |
-| `synchronous_failure_beside_a_waiting_call_is_not_applied`, `a_cancelled_step_of_a_durable_object_commits_once` | One expected the waiting call to fail, and the other moved a field to `globalThis`. | Weaker, repaired: the former versions are back, as expected failures where they show `rolled_back_field_fails_waiting_calls`. |
+| `synchronous_failure_beside_a_waiting_call_is_not_applied`, `a_cancelled_step_of_a_durable_object_commits_once` | One expected the waiting call to fail, and the other moved a field to `globalThis`. | Weaker, repaired: the former versions are back, and pass. |
 | `costs_stay_bounded_after_hours_of_segments` | 361 progress records in the first hour | As strict: the count is exact, and includes the log's creation. |
 | transient_damage.rs, `an_export_and_a_backup_wait_for_acknowledged_writes` | Parameters and helpers | As strict. |
 | The two tests of the order of waiting calls | They check the order itself. | As strict. |

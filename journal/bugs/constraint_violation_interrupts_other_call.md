@@ -4,5 +4,5 @@
 - **Symptom:** A call set a flag, violated a `UNIQUE` constraint and cleared the flag in `finally`. The reset that followed failed a waiting transfer.
 - **Cause:** A handler's record of a change stayed set after it had undone the change.
 - **Fix:** The record is cleared if the handler's own turns lead back to the hash from before its first change.
-- **Still open:** The reset remains if the call began on an idle instance, shared a turn, or overlapped another call's change. That is part of `rolled_back_field_fails_waiting_calls`.
+- **Later:** [Deltas](../field-snapshots.md) also cover a call that began on an idle instance or overlapped the change of another field. A lock that passes to another call still causes the reset.
 - **Test:** `failed_write_of_a_call_that_undoes_its_changes_keeps_the_waiting_calls`.

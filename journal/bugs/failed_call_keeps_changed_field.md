@@ -4,6 +4,6 @@
 - **Symptom:** A change stayed visible if it preceded a constraint violation or an await, or was in the closure of a local class.
 - **Cause:** A failed write was no rollback, only the last turn was compared, and the hash skipped prototypes.
 - **Fix:** A handler records a change in any of its turns. A failed write counts as a rollback for the fields. The hash follows prototypes that a turn has created.
-- **Still open:** `unhashed_field_change_stays_visible`. Counting every earlier turn without a hash as a change was tried. It failed waiting calls in programs that change no field, which two tests of X3 showed. The alternative is a hash before each call of an idle instance, which was not built.
+- **Later:** [unhashed_field_change_stays_visible](unhashed_field_change_stays_visible.md).
 - **Costs:** A constraint violation that fails a call drops an idle `Entity`.
 - **Test:** `later_call_reads_no_change_from_an_earlier_turn_or_from_before_a_failed_write` and `later_call_reaches_a_new_instance_after_any_change_of_a_field`.

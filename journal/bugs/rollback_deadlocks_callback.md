@@ -5,4 +5,5 @@
 - **Cause:** The callback waited for a new instance, and the old one waited for the callback.
 - **Fix:** As after a deploy, the old instance accepts a call that it may be waiting for, but only after 1 s.
 - **Costs:** That call reads the old fields, and may be unrelated to the cycle.
-- **Test:** `instance_with_stale_fields_accepts_the_callback_of_its_entity_call`.
+- **Later:** [Undone](unhashed_field_change_stays_visible.md), because that read is a wrong answer. The rollback now restores these fields.
+- **Test:** `instance_with_restored_fields_accepts_the_callback_of_its_entity_call`.

@@ -4,6 +4,6 @@
 - **Symptom:** A failed payment had resolved the promise in a field, and a later call shipped the order.
 - **Cause:** The hash did not tell a pending promise from one with the result `undefined`.
 - **Fix:** It covers the state of a promise that no code has awaited.
-- **Still open:** A promise that code has already awaited, if the turn changes nothing else. Counting it would reset the instance whenever a rollback cancels a resumed call, against X3. That is part of `unhashed_field_change_stays_visible`.
+- **Later:** [unhashed_field_change_stays_visible](unhashed_field_change_stays_visible.md) covers a promise that code has already awaited.
 - **Costs:** The first `await` of a settled promise in a field counts as a change.
 - **Test:** `later_call_does_not_read_a_promise_that_a_rolled_back_turn_has_resolved`.

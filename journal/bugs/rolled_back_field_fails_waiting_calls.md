@@ -4,9 +4,10 @@
 - **Symptom:** After a call changed a field, wrote and threw, long polls got 503 (X3), and later calls waited.
 - **Cause:** Later events must not read the field, so they cannot wake the calls of the old instance.
 - **Fix:** Partial. A first turn that has only changed primitive values of public fields is undone, and the hash verifies that. Otherwise events wait only while the old instance can make progress.
-- **Still open:** Private fields and objects, which would need a deep copy before each turn.
+- **Second fix:** [Snapshots](../field-snapshots.md) restore private fields, objects and closures too, also after a refused commit. The table is from before that.
+- **Still open:** The case `irreversible_change_fails_waiting_calls`.
 - **Costs:** A busy turn that changes the hash copies the primitive fields; its time was not measured.
-- **Test:** `rollback_of_a_first_turn_restores_primitive_fields_and_keeps_the_waiting_calls`. The case now uses a private field.
+- **Test:** `rollback_of_a_first_turn_restores_primitive_fields_and_keeps_the_waiting_calls`, `random_fields.rs`, and the two tests of X3 that had been expected failures.
 
 The delay of the next call, in one run each on a local cluster. "503" is the waiting call's status. Version 0.3.0 took at most 0.02 s and failed no call, but
 always returned the rolled-back value.

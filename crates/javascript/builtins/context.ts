@@ -39,13 +39,14 @@ export interface Handler {
   hasUntrackedFunctions?: boolean;
   /** Whether one of its turns may have changed a field, or has also run another handler. */
   mayHaveSharedState?: boolean;
-  /** Whether one of its turns is known to have changed a field, unless it is known to have undone its changes. */
-  hasChangedFields?: boolean;
-  /**
-   * The hashes before the first and after the latest of its turns that may have changed a field. `initial` is 0 if
-   * that turn had no hash, or if other handlers may have changed fields since.
-   */
-  fieldHashes?: { initial: number; latest: number };
+  /** The sum of the deltas of its finished turns; see `fields.ts`. */
+  fieldDelta?: number;
+  /** `fieldDelta` after the latest of those turns that has written to storage. */
+  committedFieldDelta?: number;
+  /** Whether one of its writes has thrown, in any turn. */
+  hasFailedWrite?: boolean;
+  /** Whether its event is the close of a WebSocket, which no rollback undoes. */
+  isSocketClose?: boolean;
   /** By name. It is set once the handler has begun any step. */
   nestedSteps?: Map<string, NestedStep>;
 }

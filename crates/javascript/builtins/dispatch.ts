@@ -6,13 +6,14 @@ import "./globals.ts";
 import { env, getClass } from "./classes.ts";
 import {
   createContext,
-  currentTurnId,
   enterSession,
+  getContext,
   type Responder,
   setContext,
   turnHandlers,
 } from "./context.ts";
 import { abortInstance } from "./errors.ts";
+import { recordInitialFields } from "./fields.ts";
 import { continueHandler, runHandler } from "./handler.ts";
 import { host, loadModule } from "./host.ts";
 import { parseExactJson, queueResult } from "./json.ts";
@@ -28,6 +29,7 @@ import { beginTurn, finishTurn } from "./turn.ts";
 
 export { registerClasses, setVariables } from "./classes.ts";
 export { createDirectContext, enterSession } from "./context.ts";
+export { recordInitialFields } from "./fields.ts";
 export { formatGeneralValue } from "./json.ts";
 export { closeSession } from "./session.ts";
 export { clearTurn, findCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
@@ -63,9 +65,13 @@ function runEvent(
   }
   const hasRunConstructor = turnHandlers.length > 0;
   setContext(createContext(session, callId));
+  recordInitialFields(session, 1);
   // Only the session may refer to the instance when `findReachable` runs.
   const startHandler = (): void => {
-    if (session.isHandlerWaiting) session.isHandlerWaiting = false;
+    if (session.isHandlerWaiting) {
+      session.isHandlerWaiting = false;
+      recordInitialFields(session, 1);
+    }
     if (hasRunConstructor) host.endConstructor();
     runHandler(invoke, respond, session.instance, method, parameters);
   };
@@ -134,11 +140,17 @@ export function handleAlarm(callId: number, retryCount: number): boolean {
   });
 }
 
-export function handleOperationSuccess(operationId: number, value: unknown): boolean {
+function runCompletion(operationId: number, value: unknown, error: Error | undefined): boolean {
   const session = beginTurn();
   host.resetUnresolvedPromiseCount();
-  completeOperation(operationId, value, undefined);
+  completeOperation(operationId, value, error);
+  // No rollback may undo the completion, which is delivered only once.
+  recordInitialFields(session);
   return finishTurn(session, false);
+}
+
+export function handleOperationSuccess(operationId: number, value: unknown): boolean {
+  return runCompletion(operationId, value, undefined);
 }
 
 export function handleOperationFailure(
@@ -146,14 +158,8 @@ export function handleOperationFailure(
   description: string,
   propertiesJson: string,
 ): boolean {
-  const session = beginTurn();
-  host.resetUnresolvedPromiseCount();
-  completeOperation(
-    operationId,
-    undefined,
-    loadModule("remote-errors").createOperationError(description, propertiesJson),
-  );
-  return finishTurn(session, false);
+  const error = loadModule("remote-errors").createOperationError(description, propertiesJson);
+  return runCompletion(operationId, undefined, error);
 }
 
 export function handleWebSocketOpen(
@@ -188,7 +194,7 @@ export function handleWebSocketClose(
   reason: string,
 ): boolean {
   return runEvent(callId, (instance) => {
-    getSession().cancellationTurnId = currentTurnId;
+    getContext().handler.isSocketClose = true;
     return loadModule("web-socket").deliverClose(instance, socketId, code, reason);
   });
 }

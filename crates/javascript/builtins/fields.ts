@@ -1,91 +1,174 @@
-// Detects the turns that change an instance's fields, and undoes the changes of primitive values.
+// Detects the changes of an instance's fields, and undoes those of a turn that is rolled back.
+//
+// The hash of the fields is a sum with a term for each property. So a *delta*, the difference of two hashes, describes
+// a change regardless of the other properties, and the deltas of a change and of its reversal add up to 0. An unknown
+// hash or delta is NaN, which counts as a change. See journal/field-snapshots.md.
 
 import { env } from "./classes.ts";
-import { type Handler, turnHandlers } from "./context.ts";
-import { host } from "./host.ts";
-import type { Instance, PrimitiveFields, Session } from "./session.ts";
+import { getContext, type Handler, trackDirectCall, turnHandlers } from "./context.ts";
+import { host, type ObjectGraphSnapshot, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
+import type { FieldSnapshot, Instance, Session } from "./session.ts";
 import { EntityState } from "./state.ts";
 import { EntityStorage } from "./storage.ts";
 
+const OBJECT_CLASS_ID = host.getClassId({});
+const HASH_MODULUS = 2 ** 52;
 /** The number of turns without a further attempt, after the fields were too large to hash. */
 const SKIPPED_TURN_COUNT = 64;
-const OBJECT_CLASS_ID = host.getClassId({});
+/** Bounds the time that a turn spends on hashes if it catches the errors of many writes. */
+const MAX_HASHED_FAILURE_COUNT = 8;
+
+/** The number of writes that have failed in the current turn. */
+export let failedWriteCount = 0;
+
+/** The hashes before the current turn's code, and at its latest failed write. */
+let initialHash = NaN;
+let failedWriteHash = NaN;
+
+function listExcludedObjects(session: Session): object[] {
+  return [session, env, globalThis, EntityState.prototype, EntityStorage.prototype];
+}
 
 function hashFields(session: Session): number {
-  return host.hashObjectGraph(session.instance, [
-    session,
-    env,
-    globalThis,
-    EntityState.prototype,
-    EntityStorage.prototype,
-  ]);
+  return host.hashObjectGraph(session.instance, listExcludedObjects(session));
 }
 
-/** Runs no application code, so it skips accessors and proxies. */
-function listPrimitiveFields(instance: Instance): PrimitiveFields {
-  const fields: PrimitiveFields = new Map();
-  if (host.getClassId(instance) !== OBJECT_CLASS_ID) return fields;
-  for (const key of Reflect.ownKeys(instance)) {
-    const descriptor = Reflect.getOwnPropertyDescriptor(instance, key);
-    if (descriptor?.writable && Object(descriptor.value) !== descriptor.value)
-      fields.set(key, descriptor.value);
-  }
-  return fields;
+function snapshotFields(session: Session): [hash: number, snapshot: ObjectGraphSnapshot] {
+  return host.snapshotObjectGraph(session.instance, listExcludedObjects(session));
+}
+
+function addDeltas(first: number, second: number): number {
+  return (((first + second) % HASH_MODULUS) + HASH_MODULUS) % HASH_MODULUS;
 }
 
 /**
- * Follows the code of each tracked turn. Returns false only if the turn is known to have changed nothing that the
- * fields refer to. That is not known for a turn before or after which the instance is idle.
+ * Precedes the code of each turn, except the constructor. `newCallCount` is 1 if the turn's own call already counts as
+ * unanswered. An instance without other work needs no snapshot, because a rollback ends it.
  */
-export function detectFieldChanges(session: Session): boolean {
-  const previousHash = session.fieldHash;
-  if (previousHash) session.fieldHash = 0;
-  if (session.skippedHashCount) session.skippedHashCount--;
-  else if (session.unansweredCallCount > 0 || session.operations?.size) {
-    session.fieldHash = hashFields(session);
-    if (session.fieldHash === 0) session.skippedHashCount = SKIPPED_TURN_COUNT;
-    else if (session.fieldHash !== previousHash)
-      session.primitiveFields = listPrimitiveFields(session.instance as Instance);
+export function recordInitialFields(session: Session, newCallCount = 0): void {
+  if (session.skippedHashCount) {
+    session.skippedHashCount--;
+    initialHash = NaN;
+    return;
   }
-  return !previousHash || session.fieldHash !== previousHash;
+  if (session.unansweredCallCount > newCallCount || session.operations?.size) {
+    const [hash, graph] = snapshotFields(session);
+    session.turnSnapshot = { graph, hash, cancellationCount: session.cancellationCount };
+    initialHash = hash;
+  } else initialHash = hashFields(session);
+  if (Number.isNaN(initialHash)) session.skippedHashCount = SKIPPED_TURN_COUNT;
 }
 
-/** Returns false only if `handler` has changed no field, or has undone its changes, as by releasing a lock. */
-export function mayHaveChangedFields({ fieldHashes }: Handler): boolean {
-  return (
-    fieldHashes !== undefined && (fieldHashes.initial === 0 || fieldHashes.initial !== fieldHashes.latest)
-  );
+/** Precedes the exception of a write, and so the `catch` and `finally` blocks that it runs. */
+export function recordFailedWrite(): void {
+  if (!trackDirectCall()) return;
+  failedWriteCount++;
+  const { handler } = getContext();
+  handler.hasFailedWrite = true;
+  const isNeeded = handler.committedFieldDelta && turnHandlers.length === 1;
+  failedWriteHash =
+    isNeeded && failedWriteCount <= MAX_HASHED_FAILURE_COUNT ? hashFields(handler.session) : NaN;
 }
 
-/** Attributes the change from `previousHash` to `currentHash` to the turn's handlers. A missing hash is 0. */
-export function attributeFieldChange(previousHash: number, currentHash: number): void {
+export function clearFailedWrites(): void {
+  failedWriteCount = 0;
+  failedWriteHash = NaN;
+}
+
+/** Follows the turn's code. */
+export function computeTurnDelta(session: Session): number {
+  return Number.isNaN(initialHash) ? NaN : addDeltas(hashFields(session), -initialHash);
+}
+
+function sumDeltas(handlers: Handler[], turnDelta: number): number {
+  let sum = turnDelta;
+  for (const { fieldDelta } of handlers) if (fieldDelta !== undefined) sum = addDeltas(sum, fieldDelta);
+  return sum;
+}
+
+/** Whether an earlier turn of `handler` has left a change, such as a lock that it holds. */
+function hasEarlierChange({ fieldDelta = 0, committedFieldDelta = 0 }: Handler): boolean {
+  return fieldDelta !== 0 || committedFieldDelta !== 0;
+}
+
+/** Returns the session's next `callSnapshot`. */
+function selectCallSnapshot(
+  { callSnapshot, turnSnapshot }: Session,
+  turnDelta: number,
+): FieldSnapshot | undefined {
+  if (turnDelta !== 0) {
+    if (turnHandlers.length !== 1) return undefined;
+    const [handler] = turnHandlers;
+    if (!hasEarlierChange(handler)) callSnapshot = turnSnapshot && { ...turnSnapshot, handler };
+    else if (callSnapshot?.handler !== handler) return undefined;
+  }
+  const isUnanswered =
+    callSnapshot?.handler?.callId !== undefined && callSnapshot.handler.responseTurnId === undefined;
+  return isUnanswered && !host.hasStorageWrites() ? callSnapshot : undefined;
+}
+
+/** Ends a turn. Handlers that share a turn can pass a lock to each other, so their own deltas are unknown. */
+export function attributeTurnDelta(session: Session, turnDelta: number): void {
+  if (session.turnSnapshot || session.callSnapshot) {
+    session.callSnapshot = selectCallSnapshot(session, turnDelta);
+    session.turnSnapshot = undefined;
+  }
+  if (turnDelta === 0 && !turnHandlers.some(hasEarlierChange)) return;
+  const sum = sumDeltas(turnHandlers, turnDelta);
+  const hasWrites = host.hasStorageWrites();
   for (const handler of turnHandlers) {
-    if (currentHash === 0 && handler.responseTurnId !== undefined) continue;
-    const hashes = (handler.fieldHashes ??= { initial: previousHash, latest: previousHash });
-    if (turnHandlers.length > 1 || previousHash === 0 || hashes.latest !== previousHash) hashes.initial = 0;
-    hashes.latest = currentHash;
-    if (previousHash !== 0 && currentHash !== 0) handler.hasChangedFields = mayHaveChangedFields(handler);
+    handler.fieldDelta = turnHandlers.length === 1 || sum === 0 ? sum : NaN;
+    if (hasWrites) handler.committedFieldDelta = handler.fieldDelta;
   }
 }
 
 /**
- * Assigns `previousFields` to the instance, and returns true, if that undoes all changes since `previousHash`.
- * Otherwise it leaves the fields as they are, so that they stay consistent with each other.
+ * Whether the failed `handlers` have left no change, for example because they have released their lock. The reversal
+ * of a change that was committed with a write belongs to the failed write, unless it followed that write's exception.
  */
-export function restorePrimitiveFields(
-  session: Session,
-  previousFields: PrimitiveFields | undefined,
-  previousHash: number | undefined,
-): boolean {
-  const { instance, fieldHash, primitiveFields } = session;
-  if (!instance || !previousHash || !fieldHash || !previousFields || !primitiveFields) return false;
-  const keys = [...previousFields.keys()].filter((key) => primitiveFields.has(key));
-  for (const key of keys) Reflect.set(instance, key, previousFields.get(key));
-  if (hashFields(session) !== previousHash) {
-    for (const key of keys) Reflect.set(instance, key, primitiveFields.get(key));
-    return false;
+export function hasNoRemainingChange(handlers: Handler[], turnDelta: number): boolean {
+  if (sumDeltas(handlers, turnDelta) !== 0) return false;
+  for (const { fieldDelta = 0, committedFieldDelta = 0 } of handlers) {
+    const failedWriteDelta = addDeltas(fieldDelta, failedWriteHash - initialHash);
+    if (committedFieldDelta !== 0 && committedFieldDelta !== failedWriteDelta) return false;
   }
-  session.fieldHash = previousHash;
-  session.primitiveFields = previousFields;
   return true;
+}
+
+/** Undoes `this.wake = resolve` and returns true, if that is the only change that the failed `handlers` have made. */
+export function removeResolveFunction(session: Session, handlers: Handler[]): boolean {
+  const instance = session.instance as Instance;
+  const hasCommittedOtherChange = ({ fieldDelta, committedFieldDelta = 0 }: Handler): boolean =>
+    committedFieldDelta !== 0 && committedFieldDelta !== fieldDelta;
+  // A proxy would run application code.
+  if (host.getClassId(instance) !== OBJECT_CLASS_ID || handlers.some(hasCommittedOtherChange)) return false;
+  for (const key of Reflect.ownKeys(instance)) {
+    const value: unknown = Reflect.getOwnPropertyDescriptor(instance, key)?.value;
+    if (host.getClassId(value) !== RESOLVE_FUNCTION_CLASS_ID) continue;
+    Reflect.set(instance, key, undefined);
+    if (sumDeltas(handlers, computeTurnDelta(session)) === 0) return true;
+    Reflect.set(instance, key, value);
+  }
+  return false;
+}
+
+/**
+ * Undoes all changes of the turn's handlers and returns true. If that is not possible, it leaves the fields as they
+ * are, so that they stay consistent with each other.
+ */
+export function restoreFields(session: Session): boolean {
+  let snapshot = session.turnSnapshot;
+  for (const handler of turnHandlers.filter(hasEarlierChange)) {
+    snapshot = session.callSnapshot;
+    // The completion of an operation, or another instance, can change the fields between turns.
+    if (snapshot?.handler !== handler || sumDeltas([handler], snapshot.hash) !== initialHash) return false;
+  }
+  if (!snapshot || Number.isNaN(snapshot.hash) || snapshot.cancellationCount !== session.cancellationCount)
+    return false;
+  const [finalHash, finalSnapshot] = snapshotFields(session);
+  // The fields can reach a handler, as through a WebSocket before the end of its handshake.
+  if (Number.isNaN(finalHash) || !host.restoreObjectGraph(snapshot.graph, turnHandlers)) return false;
+  if (hashFields(session) === snapshot.hash) return true;
+  host.restoreObjectGraph(finalSnapshot, []);
+  return false;
 }

@@ -27,6 +27,10 @@ export interface Gate extends SectionQueue {
   handlers: Set<Handler>;
   /** The operations that have started since events were blocked. */
   operations: WeakSet<Operation>;
+  /** The pending promises that `blockEvents` has returned to an `Entity`. */
+  results: Set<Promise<unknown>>;
+  /** The timers that compete with one of `results` to settle a promise, as of the end of the latest turn. */
+  racingTimers?: Set<Operation>;
   /** Whether the latest turn left the unfinished callbacks without an operation. */
   isStalled?: boolean;
 }
@@ -38,14 +42,14 @@ export function isContextBlocked({ handler, section }: Context): boolean {
 }
 
 /**
- * A stalled callback may await what its own handler has started beside it, so that work is then admitted. The work
- * of other handlers never is.
+ * A stalled callback may await what its own handler has started beside it, so that work is then admitted. So is a
+ * timer that the handler races against a callback. The work of other handlers never is.
  */
 export function isOperationBlocked(operation: Operation): boolean {
   const { handler } = operation.context;
   const { gate } = handler.session;
   if (gate?.isStalled && gate.handlers.has(handler) && gate.operations.has(operation)) return false;
-  return isContextBlocked(operation.context);
+  return !gate?.racingTimers?.has(operation) && isContextBlocked(operation.context);
 }
 
 /** Returns `section` or its nearest ancestor, whichever has not finished. */
@@ -54,14 +58,44 @@ function findOpenSection(gate: Gate, section: Section | undefined): Section | un
   return section;
 }
 
+/** Returns `sources`, and the promises that they can settle directly or through others. */
+function findDependentPromises(sources: Iterable<object>): Set<object> {
+  const visited = new Set(sources);
+  for (const source of visited) for (const promise of host.getDependentPromises(source)) visited.add(promise);
+  return visited;
+}
+
+/** `Promise.all` adds no dependency here, so only a race makes a promise depend on both a timer and a callback. */
+function findRacingTimers({ timers = [] }: Session, gate: Gate): Set<Operation> {
+  for (const result of gate.results) if (!host.isPending(result)) gate.results.delete(result);
+  let dependents: Set<object> | undefined;
+  const racingTimers = timers.filter(
+    ({ callback, context, intervalMs }) =>
+      intervalMs === undefined &&
+      gate.sections.values().every(({ handler }) => handler === context.handler) &&
+      isContextBlocked(context) &&
+      !findDependentPromises([callback]).isDisjointFrom((dependents ??= findDependentPromises(gate.results))),
+  );
+  return new Set(racingTimers);
+}
+
 /** Ends each turn after which the events of `session` stay blocked. */
-export function deferBlockedOperations({ operations }: Session, gate: Gate): void {
+export function deferBlockedOperations(session: Session, gate: Gate): void {
+  const { operations } = session;
   gate.isStalled = operations?.values().every(({ context }) => isContextBlocked(context));
+  if (!session.entityClass.isDurableObject) gate.racingTimers = findRacingTimers(session, gate);
   for (const [operationId, operation] of operations ?? [])
     host.setOperationBlocked(operationId, isOperationBlocked(operation));
 }
 
-export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
+export function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
+  const result = runSection(callback);
+  const { entityClass, gate } = getSession();
+  if (!entityClass.isDurableObject) gate?.results.add(result);
+  return result;
+}
+
+async function runSection<T>(callback: () => T | Promise<T>): Promise<T> {
   const session = getSession();
   const context = getContext();
   host.setEventsBlocked(true);
@@ -69,6 +103,7 @@ export async function blockEvents<T>(callback: () => T | Promise<T>): Promise<T>
     sections: new Set(),
     opened: Promise.withResolvers(),
     handlers: new Set(),
+    results: new Set(),
     operations: new WeakSet(),
   });
   gate.handlers.add(context.handler);

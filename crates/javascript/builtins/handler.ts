@@ -26,8 +26,10 @@ export interface TurnFailures {
   hasCaller: boolean;
   /** Whether the turn's writes were rolled back, so that the instance's fields may be ahead of its database. */
   hasRolledBackWrites?: boolean;
-  /** Whether a call has failed, and so has each of the turn's writes, of which there is at least one. */
+  /** Whether a call has failed, and so has one of its writes or of the turn's. */
   hasFailedWrites?: boolean;
+  /** The handlers that the turn's rollback has cancelled without a failure of their own. */
+  interruptedHandlers?: Handler[];
 }
 
 /** The variants `Probable` and `Found` of the runtime's `RemainingCode`. */
@@ -214,6 +216,9 @@ function rollBackFailedTurn(failures: TurnFailures): void {
   const failedHandlers = new Set(causes.keys());
   host.rollBack();
   failures.hasRolledBackWrites = true;
+  failures.interruptedHandlers = turnHandlers.filter(
+    (handler) => handler.isCancelled || !failedHandlers.has(handler),
+  );
   cancelTurn(
     "Error: the call was cancelled, because it resumed in a turn that another handler's failure rolled back",
     (handler) => hasFailedCall && !failedHandlers.has(handler),
@@ -229,14 +234,17 @@ export function rollBackIfCancelledStepWrote(failures: TurnFailures): void {
 }
 
 /** X2. In the turn that ran the constructor, the constructor's writes count as those of the event's handler. */
-export function rollBackIfFailedHandlerWrote(failures: TurnFailures, hasRunConstructor: boolean): void {
+export function rollBackIfFailedHandlerWrote(
+  failures: TurnFailures,
+  hasRunConstructor: boolean,
+  failedWriteCount: number,
+): void {
   const hasWrites = attributeWrites() > 0;
+  for (const { hasFailedWrite } of failures.responses.keys())
+    if (hasFailedWrite === true || failedWriteCount > 0) failures.hasFailedWrites = true;
   if (hasWrites && !hasRunConstructor && !failures.causes.keys().some(hasWritten)) return;
   // Without writes this only ends the write transaction that a failed statement may have opened.
-  if (!hasWrites) {
-    failures.hasFailedWrites = failures.responses.size > 0 && host.hasAttemptedWrite();
-    return host.rollBackFailedWrites();
-  }
+  if (!hasWrites) return host.rollBackFailedWrites();
   rollBackFailedTurn(failures);
 }
 

@@ -6,6 +6,9 @@ export type SqlValue = ArrayBuffer | bigint | number | string | null;
 
 export type SqlRow = Record<string, SqlValue>;
 
+/** Only `restoreObjectGraph` may read it. */
+export type ObjectGraphSnapshot = { readonly brand: unique symbol };
+
 export interface Host {
   // modules.rs
   importModule(name: string): Record<string, unknown>;
@@ -42,8 +45,13 @@ export interface Host {
   runWithoutFunctionTracking<T>(callback: () => T): T;
   getNewFunctions(): object[];
   hasUntrackedFunctions(): boolean;
-  /** Returns 0 if what `root` refers to cannot be hashed. */
+  /** Returns NaN if what `root` refers to cannot be hashed. */
   hashObjectGraph(root: unknown, excluded: object[]): number;
+  snapshotObjectGraph(root: unknown, excluded: object[]): [hash: number, snapshot: ObjectGraphSnapshot];
+  /** Returns false, and changes nothing, if `snapshot` has one of `forbidden` or an object that cannot be restored. */
+  restoreObjectGraph(snapshot: ObjectGraphSnapshot, forbidden: object[]): boolean;
+  /** Returns the promises that the fulfillment of the promise `source`, or a call of the function `source`, can settle. */
+  getDependentPromises(source: object): Promise<unknown>[];
   /** Returns a flag for each of `targets`, and a last one for all untracked functions. */
   findReachable(targets: unknown[], excluded: object[], maxHeapBytes: number): boolean[];
   hasUnhandledRejections(): boolean;
@@ -59,8 +67,6 @@ export interface Host {
   isTransactionAborted(): boolean;
   rollBack(): void;
   rollBackFailedWrites(): void;
-  /** Whether the turn has started a statement that can write, even if that has failed. */
-  hasAttemptedWrite(): boolean;
   startSync(): number;
   beginSavepoint(): void;
   releaseSavepoint(): void;
@@ -80,6 +86,7 @@ export interface Host {
   createExec<Cursor>(
     cursorPrototype: Cursor,
     singleWriteCursor: Cursor,
+    onFailedWrite: () => void,
   ): (sql: string, ...bindings: unknown[]) => Cursor;
   getDatabaseSize: (this: object) => number;
 
@@ -138,6 +145,8 @@ export interface Host {
 
   // writes.rs
   getWriteCount(): number;
+  /** Whether one of those is not a message or a request. */
+  hasStorageWrites(): boolean;
 
   // web_socket.rs
   hasWebSockets(): boolean;
@@ -188,6 +197,8 @@ export interface Host {
 
 export const host = Reflect.get(globalThis, "__pindbHost") as Host;
 Reflect.deleteProperty(globalThis, "__pindbHost");
+
+export const RESOLVE_FUNCTION_CLASS_ID = host.getClassId(Promise.withResolvers().resolve);
 
 /** The modules that an isolate loads on first use, which keeps an unused API from costing memory. */
 export interface LazyModules {

@@ -1,6 +1,7 @@
 // `ctx.storage.kv`: structured clones in a table that the first `put` creates.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
+import { recordFailedWrite } from "./fields.ts";
 import { host } from "./host.ts";
 import type { SqlStorage } from "./sql.ts";
 import { convertToOptions } from "./web-idl.ts";
@@ -35,8 +36,7 @@ export class KeyValueStorage {
   }
 
   put(key: string, value: unknown): void {
-    if (value === undefined) throw new TypeError(`put() cannot store undefined under the key "${key}"`);
-    const json = serializeValue(value);
+    const json = serializeEntry(key, value);
     const insertEntry = (): unknown =>
       this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", `${key}`, json);
     if (runIfTableExists(insertEntry) !== undefined) return;
@@ -78,6 +78,16 @@ export class KeyValueStorage {
       this.#sql.exec(`SELECT key, value FROM __kv WHERE ${clauses}`, ...bindings).toArray(),
     );
     return (rows ?? []).map((row) => [row.key as string, deserializeValue(row.value as string)]);
+  }
+}
+
+function serializeEntry(key: string, value: unknown): string {
+  try {
+    if (value === undefined) throw new TypeError(`put() cannot store undefined under the key "${key}"`);
+    return serializeValue(value);
+  } catch (error) {
+    recordFailedWrite();
+    throw error;
   }
 }
 

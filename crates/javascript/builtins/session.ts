@@ -11,7 +11,7 @@ import {
   trackDirectCall,
 } from "./context.ts";
 import type { Gate } from "./gate.ts";
-import { host, loadModule } from "./host.ts";
+import { host, loadModule, type ObjectGraphSnapshot } from "./host.ts";
 import type { Timer } from "./timers.ts";
 import type { WebSocketRegistry } from "./web-socket.ts";
 
@@ -26,8 +26,14 @@ export interface EntityClass {
 
 export type FunctionRecord = Pick<Handler, "createdFunctions" | "hasUntrackedFunctions">;
 
-/** The values of the public fields that do not hold an object. */
-export type PrimitiveFields = Map<PropertyKey, unknown>;
+export interface FieldSnapshot {
+  graph: ObjectGraphSnapshot;
+  hash: number;
+  /** The session's `cancellationCount` at the time. */
+  cancellationCount: number | undefined;
+  /** Set once the snapshot outlives its turn: the call that has made all changes since. */
+  handler?: Handler;
+}
 
 type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
 
@@ -58,12 +64,12 @@ export interface Session {
   answeredCallIds?: number[];
   /** The functions of the turn that has been aborted. */
   abortedTurn?: FunctionRecord;
-  /** The hash of the fields after the latest turn, or 0 if it is not known. */
-  fieldHash?: number;
-  /** The values that belong to `fieldHash`, if that is not 0. */
-  primitiveFields?: PrimitiveFields;
-  /** The latest turn that has cancelled an operation or delivered the close of a WebSocket. No rollback undoes these. */
-  cancellationTurnId?: number;
+  /** The fields from before the current turn, if that found the instance busy. */
+  turnSnapshot?: FieldSnapshot;
+  /** An earlier `turnSnapshot`, for as long as one unanswered call has made all changes, and storage has none. */
+  callSnapshot?: FieldSnapshot;
+  /** The number of operations that were cancelled in a turn without their handler. No rollback undoes that. */
+  cancellationCount?: number;
   /** The number of turns until the next attempt to hash the fields. */
   skippedHashCount?: number;
   /** Set while events are blocked. */
@@ -92,6 +98,7 @@ export interface Operation {
 export function closeSession(session: Session): void {
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
   session.instance = session.backgroundWork = undefined;
+  if (session.turnSnapshot || session.callSnapshot) session.turnSnapshot = session.callSnapshot = undefined;
   if (session.operations?.size || session.postponedJobs) discardWork(session);
 }
 
@@ -171,8 +178,9 @@ export function completeOperation(operationId: number, value: unknown, error: Er
 
 export function cancelOperation(operationId: number): void {
   const session = getSession();
+  const handler = session.operations?.get(operationId)?.context.handler;
   if (!session.operations?.delete(operationId)) return;
-  session.cancellationTurnId = currentTurnId;
+  if (handler?.turnId !== currentTurnId) session.cancellationCount = (session.cancellationCount ?? 0) + 1;
   host.cancelOperation(operationId);
 }
 

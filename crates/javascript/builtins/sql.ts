@@ -1,5 +1,6 @@
 // `ctx.storage.sql`. A statement runs to its end in `exec`, and the cursor iterates over the buffered rows.
 
+import { recordFailedWrite } from "./fields.ts";
 import { host, type SqlRow, type SqlValue } from "./host.ts";
 
 /** `src/host/cursor.rs` creates the instances. */
@@ -40,7 +41,11 @@ export class SqlStorage {
   declare exec: (sql: string, ...bindings: unknown[]) => SqlCursor;
 }
 
-const exec = host.createExec(SqlCursor.prototype, host.createSingleWriteCursor(SqlCursor.prototype));
+const exec = host.createExec(
+  SqlCursor.prototype,
+  host.createSingleWriteCursor(SqlCursor.prototype),
+  recordFailedWrite,
+);
 Object.defineProperties(SqlStorage.prototype, {
   databaseSize: { get: host.getDatabaseSize, configurable: true },
   exec: describeMethod(Object.defineProperty(exec, "length", { value: 1 })),

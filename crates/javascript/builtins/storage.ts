@@ -1,6 +1,7 @@
 // `ctx.storage`. The async methods take effect before they return, in the caller's transaction.
 
 import { getContext } from "./context.ts";
+import { recordFailedWrite } from "./fields.ts";
 import { host, loadModule } from "./host.ts";
 import type { KeyValueStorage, ListOptions } from "./key-value.ts";
 import { type Session, waitForOperation } from "./session.ts";
@@ -120,12 +121,14 @@ export class EntityStorage {
   setAlarm(time: number | Date): Promise<void> {
     const timeMs = +time;
     if (!(timeMs > 0 && timeMs <= Number.MAX_SAFE_INTEGER)) {
+      recordFailedWrite();
       throw new TypeError(
         `setAlarm() takes a Date or a positive Unix time in milliseconds, not ${String(time)}`,
       );
     }
     const { entityClass, instance } = this.#session;
     if (!("alarm" in (instance ?? entityClass.construct.prototype))) {
+      recordFailedWrite();
       throw new TypeError(`setAlarm() requires that ${entityClass.name} has an alarm() method`);
     }
     EntityStorage.#checkOpen(this);

@@ -2,7 +2,7 @@
 
 import { currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
 import { isOperationBlocked } from "./gate.ts";
-import { host } from "./host.ts";
+import { host, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
 import { cancelOperation, getSession, type Operation, rejectOnAbort, watchOperation } from "./session.ts";
 
 type Callback = (...parameters: unknown[]) => unknown;
@@ -21,7 +21,6 @@ export interface Timer extends Operation {
 }
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
-const RESOLVE_FUNCTION_CLASS_ID = host.getClassId(Promise.withResolvers().resolve);
 
 /** The pending timers of all sessions. */
 const timersById = new Map<number, Timer>();

@@ -9,15 +9,19 @@ import {
   currentTurnId,
   endHandlerTracking,
   enqueueJob,
+  type Handler,
   setContext,
   trackDirectCall,
   turnHandlers,
 } from "./context.ts";
 import {
-  attributeFieldChange,
-  detectFieldChanges,
-  mayHaveChangedFields,
-  restorePrimitiveFields,
+  attributeTurnDelta,
+  clearFailedWrites,
+  computeTurnDelta,
+  failedWriteCount,
+  hasNoRemainingChange,
+  removeResolveFunction,
+  restoreFields,
 } from "./fields.ts";
 import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
@@ -25,7 +29,6 @@ import {
   endFailureTracking,
   findRecordsOutsideInstance,
   hasLiveFunctions,
-  mayHaveQueuedWork,
   needsInstanceEnd,
   newHandler,
   queueFailures,
@@ -65,6 +68,7 @@ export function beginTurn(): Session {
 export function clearTurn(): void {
   clearSavepoints();
   undoLog.length = 0;
+  clearFailedWrites();
   endHandlerTracking();
   endFailureTracking();
 }
@@ -177,45 +181,62 @@ function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boole
   return false;
 }
 
-/** Whether one of the failed calls is known to have changed a field, in any of its turns. */
-function hasFailedCallChangedFields({ responses }: TurnFailures): boolean {
-  return responses.keys().some((handler) => handler.hasChangedFields);
+/** Whether the turn may have started code of `handler` that has yet to run, and that relies on the turn's changes. */
+function mayContinue(handler: Handler): boolean {
+  if (handler.isCancelled) return false;
+  for (const { context } of handler.session.operations?.values() ?? [])
+    if (context.handler === handler) return true;
+  return host.getUnresolvedPromiseCount() > 0 || host.hasNewFunctions(0);
 }
 
-/** Whether the fields may reflect writes that did not commit. */
-function mayHaveStaleFields(failures: TurnFailures, hasChangedFields: boolean): boolean {
-  if (failures.hasRolledBackWrites) return hasChangedFields || hasFailedCallChangedFields(failures);
-  return failures.hasFailedWrites === true && hasFailedCallChangedFields(failures);
+/** The earlier fields must not describe background work or a WebSocket that has ended since. */
+function canRestoreFields({ responses }: TurnFailures): boolean {
+  for (const handler of turnHandlers)
+    if (!responses.has(handler) || handler.isSocketClose || mayContinue(handler)) return false;
+  return true;
 }
 
-/**
- * Whether the turn has run only a new call that has no code left, and has cleared no timer. The earlier values of the
- * fields then describe no work that has ended since.
- */
-function isTurnSelfContained({ cancellationTurnId, operations }: Session): boolean {
-  if (newHandler === undefined || turnHandlers.length > 1 || cancellationTurnId === currentTurnId)
-    return false;
-  return (
-    newHandler.isCancelled ||
-    (!mayHaveQueuedWork(newHandler, 0) &&
-      !operations?.values().some(({ turnId }) => turnId === currentTurnId))
-  );
+/** Follows a rollback. Returns false if the fields may keep a change of the turn or of the failed `handlers`. */
+function revertFields(
+  session: Session,
+  failures: TurnFailures,
+  handlers: Handler[],
+  turnDelta: number,
+): boolean {
+  if (hasNoRemainingChange(handlers, turnDelta)) return true;
+  if (handlers.length > 1 && removeResolveFunction(session, handlers)) return true;
+  if (!canRestoreFields(failures) || !restoreFields(session)) return false;
+  for (const handler of turnHandlers) handler.isCancelled = true;
+  return true;
+}
+
+/** Background work that fails by itself has run its `finally` blocks, and its earlier changes are not a failed call's. */
+function listFailedHandlers({ responses, interruptedHandlers = [] }: TurnFailures): Handler[] {
+  return [...new Set([...responses.keys(), ...interruptedHandlers])];
+}
+
+function recordSharedState(): void {
+  for (const handler of turnHandlers) handler.mayHaveSharedState = true;
 }
 
 /** Commits before the turn ends, so that a refusal cancels only the turn's handlers. */
-function commitTurn(session: Session, hasChangedFields: boolean): void {
+function commitTurn(session: Session, turnDelta: number): void {
   const hasWrites = attributeWrites() > 0;
   const refusal = host.commitTurn();
   if (refusal === undefined) return;
   // The `finally` blocks of an unanswered call, and of the work that an earlier call has left, will not run.
-  const mayHoldLock = turnHandlers.some(
-    (handler) =>
-      handler.callId !== undefined &&
-      handler.responseTurnId !== currentTurnId &&
-      mayHaveChangedFields(handler),
+  const failedHandlers = turnHandlers.filter(
+    ({ responseTurnId }) => hasWrites || responseTurnId !== currentTurnId,
   );
   const failures = cancelRefusedTurn(refusal);
   const isTransient = host.isRefusalTransient();
+  // As on workerd, a `DurableObject` does not outlive the refusal of writes that its fields may reflect.
+  const isFatal = !isTransient && hasWrites && session.entityClass.isDurableObject;
+  const hasStaleFields = isFatal
+    ? turnDelta !== 0
+    : (isTransient || failedHandlers.length > 0) &&
+      !revertFields(session, failures, isTransient ? turnHandlers : failedHandlers, turnDelta);
+  if (hasStaleFields || turnHandlers.length > 1) recordSharedState();
   // A promise or function of a call that outlives its operations may be work for another handler (X4).
   for (const handler of turnHandlers)
     if (handler === newHandler || (failures.responses.has(handler) && !handler.mayHaveSharedState))
@@ -224,15 +245,12 @@ function commitTurn(session: Session, hasChangedFields: boolean): void {
     if (context === undefined || context.handler.isCancelled) discardJob();
     else postponeJob(context);
   }
-  const hasStaleFields = hasWrites && (hasChangedFields || hasFailedCallChangedFields(failures));
   // Nothing retries a timer or an answered call, and a call that has shared state may hold a lock or have changed a field.
   const needsReset = isTransient
     ? turnHandlers.some((handler) => handler.mayHaveSharedState === true || !failures.responses.has(handler))
-    : hasWrites &&
-      session.entityClass.isDurableObject &&
-      turnHandlers.some((handler) => handler.mayHaveSharedState);
+    : isFatal && turnHandlers.some((handler) => handler.mayHaveSharedState);
   if (needsReset) host.resetAfterRefusal();
-  else if (hasStaleFields || mayHoldLock) host.reportStaleFields();
+  else if (hasStaleFields) host.reportStaleFields();
   for (const handler of failures.responses.keys())
     if (isTransient && !needsReset && !hasLiveFunctions(handler))
       host.reportDiscardedCall(handler.callId as number);
@@ -247,22 +265,24 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
   if (host.hasUnhandledRejections())
     for (const [reason, context] of host.takeUnhandledRejections())
       recordUncaughtError(context?.handler, reason);
-  const { fieldHash, primitiveFields } = session;
-  const hasChangedFields = detectFieldChanges(session);
-  if (hasChangedFields || turnHandlers.length > 1)
-    for (const handler of turnHandlers) handler.mayHaveSharedState = true;
-  if (hasChangedFields) attributeFieldChange(fieldHash ?? 0, session.fieldHash ?? 0);
+  const needsDelta =
+    turnFailures !== undefined || session.unansweredCallCount > 0 || session.operations?.size;
+  let turnDelta = needsDelta ? computeTurnDelta(session) : NaN;
   if (turnFailures !== undefined) {
     const isEntity = !session.entityClass.isDurableObject;
-    if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor);
+    if (isEntity) rollBackIfFailedHandlerWrote(turnFailures, hasRunConstructor, failedWriteCount);
     else rollBackIfCancelledStepWrote(turnFailures);
     recordCreatedFunctions();
-    if (
-      mayHaveStaleFields(turnFailures, hasChangedFields) &&
-      !(isTurnSelfContained(session) && restorePrimitiveFields(session, primitiveFields, fieldHash))
-    ) {
-      host.reportStaleFields();
-      turnFailures.hasRolledBackWrites = session.isStale = true;
+    if (turnFailures.hasRolledBackWrites || turnFailures.hasFailedWrites) {
+      // Another handler's change, which commits with its write, may have offset that of the failed call.
+      if (!turnFailures.hasRolledBackWrites && host.hasStorageWrites() && failedWriteCount > 0)
+        turnDelta = NaN;
+      if (revertFields(session, turnFailures, listFailedHandlers(turnFailures), turnDelta))
+        turnDelta = computeTurnDelta(session);
+      else {
+        host.reportStaleFields();
+        turnFailures.hasRolledBackWrites = session.isStale = true;
+      }
     }
     const shouldEnd =
       session.isStale ??
@@ -273,7 +293,9 @@ export function finishTurn(session: Session, hasRunConstructor: boolean): boolea
     if (session.isStale) endInstanceIfIdle(session);
   }
   // Otherwise the commit follows the release of the isolate, and a refusal drops the instance.
-  if (hasWorkOutsideTurn(session)) commitTurn(session, hasChangedFields);
+  if (hasWorkOutsideTurn(session)) commitTurn(session, turnDelta);
+  if (turnDelta !== 0 || turnHandlers.length > 1) recordSharedState();
+  attributeTurnDelta(session, turnDelta);
   if (session.trackedHandlers !== undefined) untrackAnsweredHandlers(session, session.trackedHandlers);
   if (session.backgroundWork !== undefined) removeFinishedBackgroundWork(session);
   clearTurn();

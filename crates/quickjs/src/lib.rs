@@ -69,12 +69,31 @@ unsafe extern "C" {
         is_reachable: *mut bool,
     );
 
-    /// Returns a 53-bit hash of all that `root` refers to, except module-level variables and prototypes, and the objects
-    /// that are in the array `excluded` or directly inherit from one of those. Of a promise it covers only the result,
-    /// and the state if the promise was settled without a reaction.
-    /// Returns 0 if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
-    /// A prototype is covered only if it was created after the first reset, while function tracking was not paused.
-    pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> u64;
+    /// Returns a hash of all that `root` refers to, except module-level variables, and the objects that are in the array
+    /// `excluded` or directly inherit from one of those. It is a sum modulo 2^52, with a term for each object and each
+    /// property. A property of `root` with the value `undefined` has no term.
+    /// Returns NaN if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
+    /// A prototype is covered only if it is *local*: created after the first reset, while function tracking was not paused.
+    pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> f64;
+
+    /// Sets `hash` like [`JS_HashObjectGraph`], and returns a record of the state of the local objects that it covers.
+    pub fn JS_SnapshotObjectGraph(
+        context: *mut JSContext,
+        root: JSValue,
+        excluded: JSValue,
+        hash: &mut f64,
+    ) -> JSValue;
+
+    /// Restores the properties, elements, `Map` and `Set` entries, closure variables, bytes and dates in `snapshot`, which
+    /// must be an unchanged result of [`JS_SnapshotObjectGraph`]. A promise becomes pending again, without its earlier
+    /// reactions, if `snapshot` has one of its resolving functions. Only the hash tells whether another change remains.
+    /// Returns 1, or -1 if it throws. Returns 0, and changes nothing, if `snapshot` has an element of the array `forbidden`
+    /// or an object with an irreversible change, such as a frozen one. It runs no JavaScript.
+    pub fn JS_RestoreObjectGraph(context: *mut JSContext, snapshot: JSValue, forbidden: JSValue) -> c_int;
+
+    /// Returns an array of the promises that the fulfillment of the promise `source`, or a call of the function `source`,
+    /// can settle directly: through `then`, an `await`, or a resolving function in a closure variable.
+    pub fn JS_GetDependentPromises(context: *mut JSContext, source: JSValue) -> JSValue;
 
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;

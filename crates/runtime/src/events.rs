@@ -429,9 +429,8 @@ impl EntityState {
     }
 
     pub fn check_instance_timeouts(&mut self, slot: &Arc<Slot>) {
-        let has_deferred_jobs = !self.deferred_jobs.is_empty();
         if let Some(instance) = &mut self.instance
-            && let Some(message) = instance.find_expired_timeout(slot, has_deferred_jobs)
+            && let Some(message) = instance.find_expired_timeout(slot, &self.deferred_jobs)
         {
             self.exempt_durable_runs(|instance, _, call| instance.may_have_timed_out(slot, call));
             self.reset_instance(slot, &CallError::not_applied(ErrorCode::Unavailable, message));

@@ -1,6 +1,6 @@
 //! An entity's in-memory instance, with its unanswered calls and unfinished operations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +17,9 @@ use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::{Answer, CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
 
-/// How long events wait for an instance with stale fields that has no entity call or task in progress.
+/// How long events wait for an instance with stale fields that has no entity call or task in progress, or that may
+/// itself be waiting for one of them.
 const STALE_FIELDS_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long such an instance defers a call that one of its own entity calls may be waiting for.
-const CALLBACK_DELAY: Duration = Duration::from_secs(1);
 /// How long events wait for its timers if it has no running handler.
 const MAX_SHORT_TIMER_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const STALE_FIELDS_MESSAGE: &str =
@@ -256,19 +255,18 @@ impl Instance {
             _ if self.activity.is_waiting_for_reservation => false,
             (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
-            _ if self.activity.has_stale_fields && job.get_handler_name().is_none() => {
-                !self.is_outdated(slot)
+            _ if self.activity.has_stale_fields => {
+                job.get_handler_name().is_none() && !self.is_outdated(slot)
             }
-            (Job::Request(request), None)
-                if request.may_be_awaited
-                    || (request.call_depth > 0 && self.may_be_caller(request.call_depth)) =>
-            {
-                !self.activity.has_stale_fields
-                    || self.outdated_since.is_some_and(|time| time.elapsed() >= CALLBACK_DELAY)
-            }
+            _ if self.may_await_job(job) => true,
             _ if self.activity.is_draining() => false,
             _ => !self.is_finishing_handlers(slot),
         }
+    }
+
+    fn may_await_job(&self, job: &Job) -> bool {
+        let Job::Request(request) = job else { return false };
+        request.may_be_awaited || (request.call_depth > 0 && self.may_be_caller(request.call_depth))
     }
 
     /// Whether a request at `call_depth` may have been caused by this instance.
@@ -308,7 +306,11 @@ impl Instance {
     }
 
     /// Describes the timeout that the instance has passed, if any.
-    pub fn find_expired_timeout(&mut self, slot: &Slot, has_deferred_jobs: bool) -> Option<&'static str> {
+    pub fn find_expired_timeout(
+        &mut self,
+        slot: &Slot,
+        deferred_jobs: &VecDeque<Job>,
+    ) -> Option<&'static str> {
         let (config, now) = (&slot.get_host().config, Instant::now());
         let work_timeout = Duration::from_millis(config.background_work_timeout_ms);
         let has_call_overdue_by = |delay: Duration| {
@@ -331,11 +333,17 @@ impl Instance {
                 "the entity was reset because a blockConcurrencyWhile() callback passed its timeout",
             );
         }
+        let has_deferred_jobs = !deferred_jobs.is_empty();
         let drain_timeout = Duration::from_millis(config.deploy_drain_timeout_ms);
         if self.activity.has_stale_fields && (has_deferred_jobs || self.stale_wait_id.is_some()) {
             let has_io =
                 self.activity.operations.values().any(|operation| operation.kind != OperationKind::Timer);
-            let timeout = if has_io { drain_timeout } else { drain_timeout.min(STALE_FIELDS_TIMEOUT) };
+            let may_be_deadlocked = deferred_jobs.iter().any(|job| self.may_await_job(job));
+            let timeout = if has_io && !may_be_deadlocked {
+                drain_timeout
+            } else {
+                drain_timeout.min(STALE_FIELDS_TIMEOUT)
+            };
             let has_expired = now >= *self.outdated_since.get_or_insert(now) + timeout;
             return (has_expired || !self.can_progress_while_stale(slot)).then_some(STALE_FIELDS_MESSAGE);
         }

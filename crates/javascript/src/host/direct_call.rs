@@ -101,6 +101,7 @@ impl<'a> DirectCall<'a> {
         if runs_constructor {
             with_scope(|scope| scope.get_turn().map(|turn| turn.end_constructor()));
         }
+        exports.record_initial_fields.borrow(context).call([self.session])?;
         with_scope(|scope| replace_phase(scope, Some(DirectPhase::Method(self.call_id))));
         // SAFETY: the context is alive.
         unsafe { patched::JS_ResetUnresolvedPromiseCount(context.as_ptr()) };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pindb_quickjs as patched;
+use rquickjs::convert::List;
 use rquickjs::{Array, Ctx, Function, Persistent, Result, Value, qjs};
 
 use super::HostObject;
@@ -63,6 +64,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         run_without_function_tracking(callback.ctx(), || callback.call::<_, Value<'js>>(()))
     })?;
     host.define_native(c"hashObjectGraph", hash_object_graph)?;
+    host.define("snapshotObjectGraph", snapshot_object_graph)?;
+    host.define_native(c"restoreObjectGraph", restore_object_graph)?;
+    host.define_native(c"getDependentPromises", get_dependent_promises)?;
     host.define("findReachable", find_reachable)?;
     host.define_native(c"hasUnhandledRejections", has_unhandled_rejections)?;
     host.define("takeUnhandledRejections", take_unhandled_rejections)
@@ -125,7 +129,40 @@ fn hash_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     let [root, excluded] = [0, 1].map(|index| call.get_argument(index).as_raw());
     // SAFETY: the context and the arguments are alive.
     let hash = unsafe { patched::JS_HashObjectGraph(call.context.as_ptr(), root, excluded) };
-    Ok(call.context.create_number(hash as f64))
+    Ok(call.context.create_number(hash))
+}
+
+fn snapshot_object_graph<'js>(
+    root: Value<'js>,
+    excluded: Value<'js>,
+) -> rquickjs::Result<List<(f64, Value<'js>)>> {
+    let (ctx, mut hash) = (root.ctx(), f64::NAN);
+    // SAFETY: the context and the arguments are alive, and the function returns an owned reference.
+    let snapshot = unsafe {
+        let snapshot = patched::JS_SnapshotObjectGraph(
+            ctx.as_raw().as_ptr(),
+            root.as_raw(),
+            excluded.as_raw(),
+            &mut hash,
+        );
+        Value::from_raw(ctx.clone(), snapshot)
+    };
+    if snapshot.is_exception() { Err(rquickjs::Error::Exception) } else { Ok(List((hash, snapshot))) }
+}
+
+fn restore_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let [snapshot, forbidden] = [0, 1].map(|index| call.get_argument(index).as_raw());
+    // SAFETY: the context and the arguments are alive, and the built-ins pass only an unchanged snapshot.
+    match unsafe { patched::JS_RestoreObjectGraph(call.context.as_ptr(), snapshot, forbidden) } {
+        ..0 => Err(Thrown),
+        result => Ok(call.context.create_boolean(result > 0)),
+    }
+}
+
+fn get_dependent_promises<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    let source = call.get_argument(0).as_raw();
+    // SAFETY: the context and the argument are alive, and the function returns an owned reference.
+    unsafe { call.context.take_result(patched::JS_GetDependentPromises(call.context.as_ptr(), source)) }
 }
 
 /// Whether the turn has created a function that has not been freed.

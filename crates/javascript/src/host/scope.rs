@@ -34,7 +34,8 @@ pub(super) struct Scope<'a> {
     pub failure: Option<EntityError>,
     pub output: TurnOutput,
     pub write_count: usize,
-    pub has_attempted_write: bool,
+    /// The part of `write_count` that is messages and requests.
+    pub message_count: usize,
     pub rejections: UnhandledRejections,
     pub direct_call: Option<DirectPhase>,
     panic_payload: Option<Box<dyn Any + Send>>,
@@ -90,7 +91,7 @@ pub(crate) fn run_in_scope<'a, T>(
         failure: None,
         output: TurnOutput::default(),
         write_count: 0,
-        has_attempted_write: false,
+        message_count: 0,
         rejections: UnhandledRejections::default(),
         direct_call: None,
         panic_payload: None,
@@ -161,6 +162,7 @@ pub(super) fn check_native_size(ctx: &Ctx<'_>, byte_count: usize) -> Result<()> 
 pub(super) fn count_outgoing_message(payload_bytes: usize) {
     count_outgoing_bytes(payload_bytes);
     count_writes(1);
+    with_scope(|scope| scope.message_count += 1);
 }
 
 /// Runs `body` with the current turn, and throws its error or the absence of a turn.

@@ -57,8 +57,26 @@ fn create_exec<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     call.context.create_function(c"exec", std::array::from_fn(|index| call.get_argument(index)), execute_sql)
 }
 
-fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
-    let [cursor_prototype, single_write_cursor] = call.captures;
+fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
+    let has_attempted_write = Cell::new(true);
+    run_query(call, &has_attempted_write).or_else(|thrown| {
+        if !has_attempted_write.get() || with_scope(|scope| scope.has_failed()) != Some(false) {
+            return Err(thrown);
+        }
+        let ([.., on_failed_write], exception) = (call.captures, call.context.take_exception(thrown));
+        on_failed_write.call([])?;
+        call.context.to_ctx().throw(exception.borrow().to_value());
+        Err(Thrown)
+    })
+}
+
+/// A statement that cannot be prepared counts as a write unless this is true.
+fn starts_with_select(sql: &str) -> bool {
+    sql.trim_ascii_start().get(..6).is_some_and(|keyword| keyword.eq_ignore_ascii_case("select"))
+}
+
+fn run_query<'a>(call: &Call<'a, 3>, has_attempted_write: &Cell<bool>) -> RawResult<OwnedValue<'a>> {
+    let [cursor_prototype, single_write_cursor, _] = call.captures;
     let binds_integers = enter_storage(call.this)?;
     let sql = call.get_argument(0);
     let text = matches!(sql.get_kind(), Kind::String).then(|| sql.to_text()).transpose()?;
@@ -76,7 +94,7 @@ fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
         single_write_cursor,
         binds_integers,
         write_count: Cell::new(0),
-        has_attempted_write: Cell::new(false),
+        has_attempted_write,
     };
     let cursor = with_raw_turn(call.context, |turn| {
         let session = turn.get_session()?;
@@ -89,13 +107,12 @@ fn execute_sql<'a>(call: &Call<'a, 2>) -> RawResult<OwnedValue<'a>> {
         })
     });
     count_writes(query.write_count.get());
-    with_scope(|scope| scope.has_attempted_write |= query.has_attempted_write.get());
     cursor
 }
 
 struct Query<'a, 'js> {
     /// Its arguments are the SQL and then the values.
-    call: &'a Call<'js, 2>,
+    call: &'a Call<'js, 3>,
     cursor_prototype: RawValue<'js>,
     /// A cursor without rows has no state, so all statements that write one row share this one.
     single_write_cursor: RawValue<'js>,
@@ -103,7 +120,7 @@ struct Query<'a, 'js> {
     binds_integers: bool,
     /// The statements that succeeded and are not read-only.
     write_count: Cell<usize>,
-    has_attempted_write: Cell<bool>,
+    has_attempted_write: &'a Cell<bool>,
 }
 
 impl<'js> Query<'_, 'js> {
@@ -113,6 +130,7 @@ impl<'js> Query<'_, 'js> {
             return Err(EntityError::new("the SQL contains a NUL character; pass such text as a binding"));
         }
         let value_count = self.call.get_argument_count() - 1;
+        self.has_attempted_write.set(!starts_with_select(sql));
         while let Some((mut statement, remainder)) = session.prepare_first(sql)? {
             if remainder.is_empty() || split_first_statement(remainder).is_none() {
                 return self.run_statement(session, &mut statement, value_count);
@@ -122,6 +140,7 @@ impl<'js> Query<'_, 'js> {
             }
             self.run_statement(session, &mut statement, 0)?;
             sql = remainder;
+            self.has_attempted_write.set(self.write_count.get() > 0 || !starts_with_select(sql));
         }
         check_parameter_count(0, value_count)?;
         Ok(CursorBuilder::new(self.cursor_prototype)?.finish(0))
@@ -134,6 +153,8 @@ impl<'js> Query<'_, 'js> {
         statement: &mut Statement<'_>,
         value_count: usize,
     ) -> Result<OwnedValue<'js>, EntityError> {
+        let write_count = self.write_count.get() + usize::from(!statement.readonly());
+        self.has_attempted_write.set(write_count > 0);
         check_parameter_count(statement.parameter_count(), value_count)?;
         for number in 1..=value_count {
             self.bind_value(statement, number, self.call.get_argument(number))
@@ -141,8 +162,6 @@ impl<'js> Query<'_, 'js> {
         }
         let initial_change_count = session.get_total_changes();
         let count_changes = || session.get_total_changes() - initial_change_count;
-        let write_count = self.write_count.get() + usize::from(!statement.readonly());
-        self.has_attempted_write.set(write_count > 0);
         if statement.column_count() == 0 {
             statement.raw_execute()?;
             self.write_count.set(write_count);

@@ -7,7 +7,9 @@ use super::scope::with_scope;
 use crate::raw::{Call, OwnedValue, RawResult};
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
-    host.define("hasAttemptedWrite", || with_scope(|scope| scope.has_attempted_write) == Some(true))?;
+    host.define("hasStorageWrites", || {
+        with_scope(|scope| scope.write_count > scope.message_count) == Some(true)
+    })?;
     host.define_native(c"getWriteCount", get_write_count)
 }
 

@@ -55,23 +55,6 @@ async fn rollback_of_a_savepoint_cancels_the_calls_that_it_resumed() {
 }
 
 #[tokio::test]
-async fn synchronous_failure_beside_a_waiting_call_is_not_applied_unless_fields_may_reflect_its_writes() {
-    for (statement, expected, waiting_outcome, expected_log) in [
-        ("this.readLog()", NotApplied, None, json!(["second"])),
-        ("this.append(1)", Unknown, None, json!(["second"])),
-        ("this.append(this.count = 1)", Unknown, Some(NotApplied), json!([])),
-    ] {
-        let host =
-            start_class(&format!("{HELPERS} async run() {{ {statement}; throw new Error('failure'); }}"));
-        let outcomes = run_methods(&host, &["waitForSecond", "run", "resolveSecond"]).await;
-        assert_eq!(outcomes, [waiting_outcome, Some(expected), None]);
-        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log);
-    }
-}
-
-/// An expected failure: the last statement shows the known issue `rolled_back_field_fails_waiting_calls`.
-#[tokio::test]
-#[should_panic(expected = "this.append(this.count = 1)\n  left: [Some(NotApplied), Some(Unknown), None]")]
 async fn synchronous_failure_beside_a_waiting_call_does_not_fail_that_call() {
     for (statement, expected) in [
         ("this.readLog()", NotApplied),

@@ -318,9 +318,7 @@ async fn a_cancelled_step_of_a_durable_object_commits_once() {
     assert_cancelled_step_commits_once("globalThis.wake").await;
 }
 
-/// An expected failure, because of the known issue `rolled_back_field_fails_waiting_calls`.
 #[tokio::test]
-#[should_panic(expected = "another call's turn was rolled back after it may have changed fields")]
 async fn a_cancelled_step_whose_turn_changes_a_field_keeps_the_waiting_call() {
     assert_cancelled_step_commits_once("this.wake").await;
 }

@@ -83,3 +83,26 @@ async fn no_later_call_sees_the_fields_of_a_callback_whose_write_was_refused() {
         other.unwrap();
     }
 }
+
+#[tokio::test]
+async fn timer_that_a_call_races_against_its_callback_fires_and_its_other_timers_wait() {
+    for race in [
+        "Promise.race([block(), scheduler.wait(5).then(() => 'timeout')])",
+        "Promise.race([new Promise((_, reject) => setTimeout(() => reject('timeout'), 5)), (async () => await block())()])",
+        "new Promise((resolve, reject) => { setTimeout(reject, 5, 'timeout'); block().then((value) => resolve(value)); })",
+    ] {
+        let host = start_class(&format!(
+            "async run() {{
+               const block = () => this.ctx.blockConcurrencyWhile(async () => {{
+                 for (let count = 0; count < 50 && !this.hasTimedOut; count++) await scheduler.wait(2);
+                 this.append('inside');
+               }});
+               setTimeout(() => this.append('outside'), 1);
+               const result = await {race}.catch((reason) => reason);
+               this.hasTimedOut = true;
+               return [result, this.readLog()];
+             }}"
+        ));
+        assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["timeout", []]), "{race}");
+    }
+}

@@ -14,6 +14,7 @@ mod limits;
 mod modules;
 mod nesting;
 mod outcomes;
+mod random_fields;
 mod random_programs;
 mod read_copies;
 mod read_only;

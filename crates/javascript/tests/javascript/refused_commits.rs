@@ -104,13 +104,18 @@ async fn call_that_the_log_refuses_can_be_retried_beside_a_waiting_call() {
 
 #[tokio::test]
 async fn work_that_a_refused_call_has_queued_does_not_outlive_it() {
-    for body in [
-        "this.append(this.tasks.push(() => {}))",
-        "this.tasks.push(1); await scheduler.wait(1); this.append(this.tasks.length)",
+    for (body, expected) in [
+        ("this.append(this.tasks.push(() => {}))", None),
+        (
+            "this.tasks.push(1); await scheduler.wait(1); this.append(this.tasks.length)",
+            Some(Outcome::Unknown),
+        ),
     ] {
         let host = start_class(&format!("{MEMBERS} tasks = []; async run() {{ {body}; }}"));
-        assert_eq!(retry_refused_call(&host).await.unwrap_err().outcome, Outcome::Unknown, "{body}");
-        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", 1]));
+        assert_eq!(retry_refused_call(&host).await.err().map(|error| error.outcome), expected, "{body}");
+        let expected_log =
+            if expected.is_none() { json!(["debit", 1, "credit"]) } else { json!(["debit", 1]) };
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log);
     }
 }
 
@@ -197,8 +202,8 @@ async fn retry_of_a_permanent_refusal_gets_the_same_error() {
 async fn waiting_call_does_not_keep_the_fields_of_a_call_that_the_log_refuses() {
     let members = format!("{MEMBERS} {COUNTER} run() {{ this.append(++this.count); }}");
     for host in [start_class(&members), start_durable_object(&members)] {
-        assert_eq!(retry_refused_call(&host).await.unwrap_err().code, ErrorCode::Unavailable);
-        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", 1]));
+        retry_refused_call(&host).await.unwrap();
+        assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!(["debit", 1, "credit"]));
     }
 }
 
@@ -381,4 +386,23 @@ async fn later_call_does_not_find_the_lock_of_background_work_that_a_refusal_has
             None => tokio::task::yield_now().await,
         }
     }
+}
+
+#[tokio::test]
+async fn refused_background_work_that_changes_no_field_keeps_the_waiting_calls() {
+    let host = start_class(&format!(
+        "{MEMBERS} hasWritten() {{ return globalThis.hasWritten === true; }}
+         run() {{ this.ctx.waitUntil(this.#writeRow()); }}
+         async #writeRow() {{
+           while (this.readLog().length === 0) await scheduler.wait(1);
+           globalThis.hasWritten = true; {};
+         }}",
+        REFUSED_STATEMENTS[0].0
+    ));
+    create_tables(&host).await;
+    call_method(&host, "a", "run").await.unwrap();
+    tokio::join!(biased; async { call_method(&host, "a", "transfer").await.unwrap() }, async {
+        while call_method(&host, "a", "hasWritten").await.unwrap() == false {}
+        call_method(&host, "a", "finish").await.unwrap();
+    });
 }

@@ -30,7 +30,7 @@ async fn assert_retry_is_interrupted(host: &TestHost) {
 async fn reset_during_an_sql_transaction_stores_the_key_afterwards() {
     let members = "values = [];
         run() { globalThis.task = () => this.append(1); return scheduler.wait(4000); }
-        fail() { this.append(this.values.push(1)); throw new Error('failure'); }";
+        fail() { this.append(Object.freeze(this.values).length); throw new Error('failure'); }";
     let config =
         HostConfig { deploy_drain_timeout_ms: 1, transaction_idle_timeout_ms: 60_000, ..Default::default() };
     let mut host = TestHost::start_with_config(load_class(members, &JavaScriptConfig::default()), config);
@@ -105,7 +105,7 @@ async fn reset_in_a_large_heap_stores_the_key() {
         let host = start_class(&format!(
             "static buffer = new Uint8Array({heap_mib} << 20); values = [];
              run() {{ globalThis.task = () => this.append(1); return this.isReady || scheduler.wait(1e6); }}
-             fail() {{ this.append(this.values.push(1)); throw new Error('failure'); }}
+             fail() {{ this.append(Object.freeze(this.values).length); throw new Error('failure'); }}
              setReady() {{ this.isReady = true; setTimeout(() => {{}}, 1e6); }}"
         ));
         let (result, _, _) = tokio::join!(

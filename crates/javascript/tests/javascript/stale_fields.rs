@@ -11,10 +11,9 @@ const MEMBERS: &str = "signal = Promise.withResolvers();
     getValue() { this.signal.resolve(); return this.readValue(); }";
 
 #[tokio::test]
-async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
-    let changes = [
+async fn later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls() {
+    let reversible_changes = [
         ("value = 0; values = []", "this.values.push(this.value++)", "this.value"),
-        ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
         ("#value = '0'", "this.#value = '1'", "+this.#value"),
         ("value = [{ count: 0.5 }]", "this.value[0].count++", "this.value[0].count - 0.5"),
         ("value = new Map([[1, new Set()]])", "this.value.get(1).add(1)", "this.value.get(1).size"),
@@ -28,11 +27,17 @@ async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
         ("#value = 1n << 70n", "this.#value++", "Number(this.#value % 2n)"),
         ("value = new Proxy([], {})", "this.value.push(1)", "this.value.length"),
         ("add = ((count) => (step) => count += step)(0)", "this.add(1)", "this.add(0)"),
+    ];
+    let irreversible_changes = [
+        ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
+        ("value = {}", "Object.freeze(this.value)", "+Object.isFrozen(this.value)"),
+        ("value = new ArrayBuffer(1)", "this.value.transfer()", "+this.value.detached"),
+        ("value = [1, 1]", "delete this.value[0]", "+!this.value[0]"),
         ("value = !(globalThis.map = new WeakMap([[this, 0]]))", "map.set(this, 1)", "map.get(this)"),
         ("value = [0, 1].values()", "this.value.next()", "this.value.next().value"),
         ("value = Array(20000).fill(0)", "this.value[19999]++", "this.value[19999]"),
     ];
-    let checks = changes.map(async |(field, change, value)| {
+    let check_change = async |(field, change, value), expected| {
         let host = start_class(&format!(
             "{MEMBERS} {field}; readValue() {{ return {value}; }}
              run() {{ this.append(1); {change}; throw new Error('failure'); }}"
@@ -41,9 +46,13 @@ async fn later_call_reaches_a_new_instance_after_any_change_of_a_field() {
             assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, Outcome::Unknown, "{field}");
             assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), 0, "{field}");
         });
-        assert_eq!(waited.unwrap_err().code, ErrorCode::Unavailable, "{field}");
-    });
-    futures::future::join_all(checks).await;
+        assert_eq!(waited.err().map(|error| error.code), expected, "{field}");
+    };
+    futures::future::join_all(reversible_changes.map(|change| check_change(change, None))).await;
+    futures::future::join_all(
+        irreversible_changes.map(|change| check_change(change, Some(ErrorCode::Unavailable))),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -51,7 +60,7 @@ async fn later_call_waits_for_a_timer_of_the_stale_instance() {
     let host = start_class(
         "#count = 0;
          startTimer() { setTimeout(() => this.append('timer'), 500); }
-         run() { this.append(++this.#count); throw new Error('failure'); }
+         run() { this.append(++this.#count); Object.freeze(this); throw new Error('failure'); }
          getState() { return [this.#count, this.readLog()]; }",
     );
     let calls = ["startTimer", "run", "getState"].map(|method| call_method(&host, "a", method));
@@ -89,7 +98,7 @@ async fn later_call_waits_for_at_most_one_tick_of_an_interval() {
     let host = start_class(
         "values = [];
          startInterval() { setInterval(() => this.append('tick'), 500); }
-         run() { this.append(this.values.push(1)); throw new Error('failure'); }
+         run() { this.append(this.values.push(1)); Object.freeze(this); throw new Error('failure'); }
          getState() { return [this.values, this.readLog()]; }",
     );
     let calls = ["startInterval", "run", "getState"].map(|method| call_method(&host, "a", method));
@@ -101,7 +110,15 @@ async fn later_call_reads_no_change_from_an_earlier_turn_or_from_before_a_failed
     const FAILED_WRITE: &str = "this.sql.exec('INSERT INTO log (rowid) VALUES (1)')";
     for (body, expected) in [
         (format!("this.count++; {FAILED_WRITE}"), Outcome::NotApplied),
-        (format!("this.#count++; {FAILED_WRITE}"), Outcome::Unknown),
+        (format!("this.#count++; {FAILED_WRITE}"), Outcome::NotApplied),
+        ("this.count++; this.sql.exec('INSERT INTO')".into(), Outcome::NotApplied),
+        ("this.count++; this.append(Symbol())".into(), Outcome::NotApplied),
+        ("this.count++; this.ctx.storage.kv.put('key', Symbol())".into(), Outcome::NotApplied),
+        ("this.count++; this.ctx.storage.setAlarm(NaN)".into(), Outcome::NotApplied),
+        (
+            format!("this.count++; try {{ {FAILED_WRITE} }} finally {{ await scheduler.wait(1) }}"),
+            Outcome::Unknown,
+        ),
         (format!("this.count++; await scheduler.wait(1); {FAILED_WRITE}"), Outcome::Unknown),
         ("this.count++; await scheduler.wait(1); this.append(1); throw new Error()".into(), Outcome::Unknown),
     ] {
@@ -117,7 +134,7 @@ async fn later_call_reads_no_change_from_an_earlier_turn_or_from_before_a_failed
 }
 
 #[tokio::test]
-async fn instance_with_stale_fields_accepts_the_callback_of_its_entity_call() {
+async fn instance_with_restored_fields_accepts_the_callback_of_its_entity_call() {
     let host = start_class(
         "values = []; getValues() { return this.values; }
          book() { return this.env.Test.getByName('b').callBack(); }
@@ -193,4 +210,151 @@ async fn first_await_of_a_settled_promise_is_no_change_of_a_field() {
         assert_eq!(call_method(&host, "a", "getValue").await.unwrap(), 1);
     });
     waited.unwrap();
+}
+
+/// Calls `run`, which fails, and then `getValue`, beside a waiting call. Returns the value and whether that call succeeded.
+async fn read_after_failure(members: &str) -> (serde_json::Value, bool) {
+    let host = start_class(&format!("{MEMBERS} {members}"));
+    let (waited, value) = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        call_method(&host, "a", "run").await.unwrap_err();
+        call_method(&host, "a", "getValue").await.unwrap()
+    });
+    (value, waited.is_ok())
+}
+
+#[tokio::test]
+async fn reversal_of_a_committed_change_stays_only_if_it_follows_the_failed_write() {
+    for (statements, expected) in [
+        ("this.count--; this.sql.exec('INSERT INTO log (rowid) VALUES (1)')", (json!(1), false)),
+        ("this.count--; this.append(2); throw new Error()", (json!(1), false)),
+        (
+            "try { this.sql.exec('INSERT INTO log (rowid) VALUES (1)') } finally { this.count-- }",
+            (json!(0), true),
+        ),
+    ] {
+        let members = format!(
+            "count = this.readLog().length; readValue() {{ return this.count; }}
+             async run() {{ this.append(++this.count); await scheduler.wait(1); {statements}; }}"
+        );
+        assert_eq!(read_after_failure(&members).await, expected, "{statements}");
+    }
+}
+
+#[tokio::test]
+async fn released_lock_keeps_the_waiting_calls_although_another_call_has_changed_a_field() {
+    let members = "count = 0; #isLocked = false; readValue() { return [this.count, this.#isLocked]; }
+        increment() { this.append(++this.count); }
+        async run() {
+          this.#isLocked = true;
+          try { await this.env.Test.getByName('a').increment(); this.append(1); throw new Error(); }
+          finally { this.#isLocked = false; }
+        }";
+    assert_eq!(read_after_failure(members).await, (json!([1, false]), true));
+}
+
+#[tokio::test]
+async fn rollback_makes_an_awaited_promise_pending_again() {
+    let members = "payment = Promise.withResolvers();
+        readValue() { this.payment.resolve('later'); return this.payment.promise; }
+        async run() {
+          queueMicrotask(() => this.payment.resolve());
+          await this.payment.promise; this.append(1); throw new Error();
+        }";
+    assert_eq!(read_after_failure(members).await, (json!("later"), true));
+}
+
+#[tokio::test]
+async fn rollback_does_not_restore_an_object_of_top_level_code() {
+    let members = "static table = {}; table = Test.table;
+        readValue() { return !Test.isFilled || this.table.key === 1; }
+        run() { this.table.key = 1; Test.isFilled = true; this.append(1); throw new Error(); }";
+    assert_eq!(read_after_failure(members).await.0, true);
+}
+
+#[tokio::test]
+async fn later_call_reads_no_change_that_a_failed_call_made_on_an_idle_or_large_instance() {
+    for value_count in [0, 20000] {
+        let host = start_class(&format!(
+            "count = 0; values = Array({value_count}).fill(0); getCount() {{ return this.count; }}
+             startTimer() {{ this.append(setTimeout(() => {{}}, 1e6)); }}
+             async run() {{
+               this.count++;
+               while (this.readLog().length === 0) await scheduler.wait(1);
+               this.sql.exec('INSERT INTO log (rowid) VALUES (1)');
+             }}"
+        ));
+        let calls = ["run", "startTimer"].map(|method| call_method(&host, "a", method));
+        assert!(futures::future::join_all(calls).await[0].is_err());
+        assert_eq!(call_method(&host, "a", "getCount").await.unwrap(), 0, "{value_count}");
+    }
+}
+
+#[tokio::test]
+async fn rollback_restores_the_changes_of_earlier_turns_unless_another_call_has_written_or_changed_a_field() {
+    for (method, expected) in [
+        ("readLog", (json!([0, false]), true)),
+        ("storeCount", (json!([1, false]), false)),
+        ("changeOtherField", (json!([0, false]), false)),
+    ] {
+        let members = format!(
+            "count = this.readLog()[0] ?? 0; #isLocked = false; readValue() {{ return [this.count, this.#isLocked]; }}
+             storeCount() {{ this.append(this.count); }}
+             changeOtherField() {{ this.isChanged = true; }}
+             async run() {{
+               this.#isLocked = true;
+               try {{ this.count++; await this.env.Test.getByName('a').{method}(); this.append(++this.count); throw new Error(); }}
+               finally {{ this.#isLocked = false; }}
+             }}"
+        );
+        assert_eq!(read_after_failure(&members).await, expected, "{method}");
+    }
+}
+
+#[tokio::test]
+async fn rollback_keeps_the_change_that_another_entity_has_made_to_a_shared_object() {
+    let members = "count = 0; shared = (globalThis.shared ??= []);
+        readValue() { return [this.count, globalThis.hasLostValue === true]; }
+        async run() {
+          const { shared } = this;
+          this.count++;
+          // An instance with another name may be in another isolate.
+          for (let index = 0; shared.length === 0; index++) await this.env.Test.getByName(`${index}`).addValue();
+          Object.defineProperty(globalThis, 'hasLostValue', { get: () => shared.length === 0 });
+          this.append(1);
+          throw new Error();
+        }
+        async addValue() { this.shared.push(1); setTimeout(() => {}, 1e6); await scheduler.wait(0); }";
+    assert_eq!(read_after_failure(members).await.0, json!([0, false]));
+}
+
+#[tokio::test]
+async fn later_call_reads_no_change_of_a_failed_call_that_shares_its_turn_with_a_successful_write() {
+    for step in [1, 2] {
+        let host = start_class(&format!(
+            "{MEMBERS} count = this.readLog().length; readValue() {{ return this.count; }}
+             async increment() {{ await globalThis.gate.promise; this.append(++this.count); }}
+             async decrement() {{ await globalThis.gate.promise; this.count -= {step}; this.sql.exec('INSERT INTO'); }}
+             closeGate() {{ globalThis.gate = Promise.withResolvers(); setTimeout(() => {{}}, 1e6); }}
+             openGate() {{ globalThis.gate.resolve(); }}"
+        ));
+        let calls = ["closeGate", "increment", "decrement", "openGate", "getValue"]
+            .map(|method| call_method(&host, "a", method));
+        assert_eq!(futures::future::join_all(calls).await[4], Ok(json!(1)), "{step}");
+    }
+}
+
+#[tokio::test]
+async fn call_from_an_entity_does_not_read_stale_fields_while_the_instance_awaits_an_entity_call() {
+    let host = start_class(
+        "values = []; getValues() { return this.values; }
+         book() { return this.env.Test.getByName('b').waitForever(); }
+         waitForever() { return scheduler.wait(1e6); }
+         readValues() { return this.env.Test.getByName('d').forwardRead(); }
+         forwardRead() { return this.env.Test.getByName('a').getValues(); }
+         run() { this.append(this.values.push(1)); Object.freeze(this); throw new Error('failure'); }",
+    );
+    _ = tokio::join!(biased; call_method(&host, "a", "book"), async {
+        call_method(&host, "a", "run").await.unwrap_err();
+        assert_eq!(call_method(&host, "c", "readValues").await, Ok(json!([])));
+    });
 }

@@ -1,10 +1,10 @@
-"""The rollback of a turn must not fail a call that was only waiting (X3), also if the turn has changed a field.
+"""The rollback of a turn must not fail a call that was only waiting (X3), also if its changes cannot be undone.
 
-Input: one call waits until a later call wakes it. A method inserts a row, increments a private field and throws.
-In the control, it leaves the field unchanged.
+Input: one call waits until a later call wakes it. A method inserts a row, restarts the timer in a field and throws.
+In the control, it replaces the field without clearing the timer.
 Expected: the waiting call succeeds.
 Got: 503 unavailable.
-Cause: the later call must not read the field, so it waits for a new instance, and the old one is reset.
+Cause: no rollback restores a cleared timer. So the later call waits for a new instance, and the old one is reset.
 """
 
 from harness import (
@@ -22,25 +22,26 @@ from harness import (
 SOURCE = """
 export class Counter extends Entity {
   static migrations = ["CREATE TABLE entries (value)"];
-  #count = 0;
+  #timerId = setTimeout(() => {}, 60000);
   signal = Promise.withResolvers();
   #insertRow() { this.ctx.storage.sql.exec("INSERT INTO entries VALUES (1)"); }
   waitForSignal() { this.#insertRow(); return this.signal.promise; }
   sendSignal() { this.signal.resolve(); }
-  writeAndThrow(increment) {
+  writeAndThrow(clearsTimer) {
     this.#insertRow();
-    this.#count += increment;
+    if (clearsTimer) clearTimeout(this.#timerId);
+    this.#timerId = setTimeout(() => {}, 60000);
     throw new Error("declined");
   }
 }
 """
 
 
-def wait_during_rollback(cluster: Cluster, increment: int) -> Response:
-    entity = f"Counter/{increment}"
+def wait_during_rollback(cluster: Cluster, clears_timer: bool) -> Response:
+    entity = f"Counter/{clears_timer}"
     connection = cluster.start_call(entity, "waitForSignal")
     wait_until(lambda: cluster.query_column(entity, SELECT_ENTRIES), "the start of waitForSignal")
-    response = cluster.call_method(entity, "writeAndThrow", increment)
+    response = cluster.call_method(entity, "writeAndThrow", clears_timer)
     require_condition(response.status == 422, f"expected status 422, got {response}")
     cluster.call_method(entity, "sendSignal").require_success()
     return read_response(connection)
@@ -48,8 +49,8 @@ def wait_during_rollback(cluster: Cluster, increment: int) -> Response:
 
 def check_case() -> Verdict:
     with start_cluster(SOURCE) as cluster:
-        wait_during_rollback(cluster, increment=0).require_success()
-        response = wait_during_rollback(cluster, increment=1)
+        wait_during_rollback(cluster, clears_timer=False).require_success()
+        response = wait_during_rollback(cluster, clears_timer=True)
     return Verdict(response.status == 200, f"the waiting call got {response}")
 
 

@@ -1,0 +1,224 @@
+//! Fields after rollbacks and refused commits, for generated changes and generated concurrent calls.
+//!
+//! A seed determines the calls. `PINDB_TEST_SEED_COUNT` sets the number of seeds.
+
+use futures::future::join_all;
+use pindb_javascript::JavaScriptConfig;
+use pindb_protocol::AppendRefusal;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, ErrorCode, Outcome};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const FAILURES: [&str; 6] = ["throw", "constraint", "syntax", "binding", "foreignKey", "backpressure"];
+
+const WRITE_MEMBERS: &str = "
+    createTables() {
+      this.sql.exec(`CREATE TABLE parents (id INTEGER PRIMARY KEY);
+        CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)`);
+    }
+    writeValue(value, failure) {
+      if (failure === 'constraint') this.sql.exec('INSERT INTO parents VALUES (1), (1)');
+      if (failure === 'syntax') this.sql.exec('INSERT INTO');
+      this.append(failure === 'binding' ? Symbol() : value);
+      if (failure === 'foreignKey') this.sql.exec('INSERT INTO children VALUES (1)');
+      if (failure === 'throw') throw new Error('failure');
+    }";
+
+/// `change` applies random changes to a graph of objects, and `describe` lists the graph with its identities and order.
+const GRAPH_MEMBERS: &str = "
+    signal = Promise.withResolvers();
+    #root = { list: [], map: new Map() };
+    waitForSignal() { return this.signal.promise; }
+    sendSignal() { this.signal.resolve(); }
+    #listValues(node) {
+      if (node instanceof Map) return [...node].flat();
+      if (node instanceof Date) return [+node];
+      if (typeof node === 'function') return [node()];
+      return node[Symbol.iterator] ? [...node] : Reflect.ownKeys(node).flatMap((key) => [key, node[key]]);
+    }
+    #listNodes() {
+      const nodes = new Set([this.#root]);
+      for (const node of nodes) for (const value of this.#listValues(node)) if (Object(value) === value) nodes.add(value);
+      return [...nodes];
+    }
+    describe() {
+      const nodes = this.#listNodes();
+      const formatValue = (value) => Object(value) === value ? `@${nodes.indexOf(value)}` : String(value);
+      return nodes.map((node) => this.#listValues(node).map(formatValue).join());
+    }
+    async change(seed, failure, shouldWait) {
+      if (shouldWait) await scheduler.wait(0);
+      const pickIndex = (count) => (seed = (seed * 48271) % 2147483647) % count;
+      for (let count = pickIndex(40); count >= 0; count--) {
+        const nodes = this.#listNodes(), node = nodes[pickIndex(nodes.length)];
+        const key = [pickIndex(6), `key${pickIndex(40)}`, Symbol.for(pickIndex(3))][pickIndex(3)];
+        const value = [
+          seed, seed / 7, `text${seed}`, BigInt(seed) << 70n, undefined, nodes[pickIndex(nodes.length)], {}, [1, 2], new Map(),
+          new Set([1, 2]), new Date(seed), new Uint8Array(5), createCell(seed),
+          Object.fromEntries(Array.from({ length: 30 }, (_, index) => [`key${index}`, index])),
+        ][pickIndex(failure && failure !== 'throw' ? 12 : 14)];
+        const isRemoval = pickIndex(4) === 0;
+        if (node instanceof Map) isRemoval ? node.delete(node.keys().next().value) : node.set(pickIndex(2) ? key : value, value);
+        else if (node instanceof Set) isRemoval ? node.clear() : node.add(value);
+        else if (node instanceof Date) node.setTime(seed);
+        else if (node instanceof Uint8Array) node[pickIndex(5)] = seed;
+        else if (typeof node === 'function') node(value);
+        else if (Array.isArray(node)) isRemoval ? (node.length >>= 1) : node.splice(pickIndex(3), pickIndex(2), value);
+        else if (!isRemoval) node[key] = value;
+        else for (const key of Reflect.ownKeys(node)) if (pickIndex(node === this.#root ? 12 : 2) === 0) delete node[key];
+      }
+      this.writeValue(seed, failure);
+    }";
+
+/// `values` caches the table. Each call changes both in one turn, so they are equal between turns.
+const CACHE_MEMBERS: &str = "
+    values = new Set(this.readLog()); polls = []; isLocked = false; lockWaiters = [];
+    getState() { return [[...this.values], this.readLog()]; }
+    startInterval() { this.timerId ??= setInterval(() => this.ctx.storage.kv.put('time', Date.now()), 5); }
+    async transfer() { await scheduler.wait(20); }
+    poll() { return new Promise((resolve) => { this.polls.push(resolve); setTimeout(resolve, 20); }); }
+    async add(value, { failure, usesLock, waitsBefore, waitsAfter, wakesPolls }) {
+      if (usesLock) {
+        if (this.isLocked) await new Promise((resolve) => this.lockWaiters.push(resolve));
+        this.isLocked = true;
+      }
+      try {
+        if (waitsBefore) await scheduler.wait(value % 3);
+        this.values.add(value);
+        if (wakesPolls) for (const resolve of this.polls.splice(0)) resolve();
+        this.writeValue(value, failure);
+        if (waitsAfter) await this.ctx.storage.sync();
+      } finally {
+        if (usesLock) { this.isLocked = this.lockWaiters.length > 0; this.lockWaiters.shift()?.(); }
+      }
+    }";
+
+fn get_seed_count() -> u64 {
+    std::env::var("PINDB_TEST_SEED_COUNT").map_or(30, |text| text.parse().unwrap())
+}
+
+fn start_host(base_class_import: &str, members: &str) -> TestHost {
+    let prelude = "const createCell = (value) => (...values) => values.length ? (value = values[0]) : value;";
+    let source = format_main_module(prelude, &format!("{WRITE_MEMBERS} {members}"));
+    let files = [("index.js", &*source.replace(ENTITY_IMPORT, base_class_import))];
+    TestHost::start(load_files(&files, &JavaScriptConfig::default()).unwrap())
+}
+
+fn set_backpressure(host: &TestHost, is_active: bool) {
+    host.log.set_refusal(is_active.then_some(AppendRefusal::Backlog { retry_after: Default::default() }));
+}
+
+/// Repeats a call that a busy host has refused before its start.
+async fn call_entity(
+    host: &TestHost,
+    name: &str,
+    method: &str,
+    arguments: Value,
+) -> Result<Value, CallError> {
+    loop {
+        match host.call_method("Test", name, method, arguments.clone()).await {
+            Err(error) if error.code == ErrorCode::Overloaded => tokio::task::yield_now().await,
+            result => return result,
+        }
+    }
+}
+
+#[tokio::test]
+async fn fields_equal_those_of_an_entity_that_receives_only_the_successful_calls() {
+    let host = start_host(ENTITY_IMPORT, GRAPH_MEMBERS);
+    for seed in 0..get_seed_count() {
+        let mut random = StdRng::seed_from_u64(seed);
+        let names = [format!("actual{seed}"), format!("model{seed}")];
+        let call_both = async |method, arguments: Value| {
+            let calls = names.iter().map(|name| call_entity(&host, name, method, arguments.clone()));
+            let results = join_all(calls).await;
+            assert!(results[0].is_ok() && results[0] == results[1], "seed {seed}, {method}: {results:?}");
+        };
+        call_both("createTables", json!([])).await;
+        tokio::join!(biased; call_both("waitForSignal", json!([])), async {
+            for _ in 0..30 {
+                let failure = FAILURES.get(random.random_range(0..10));
+                let arguments = json!([random.random_range(1..1 << 30), failure, random.random::<bool>()]);
+                if failure.is_some() {
+                    set_backpressure(&host, failure == Some(&"backpressure"));
+                    call_entity(&host, &names[0], "change", arguments).await.unwrap_err();
+                    set_backpressure(&host, false);
+                } else {
+                    call_both("change", arguments).await;
+                }
+                call_both("describe", json!([])).await;
+            }
+            call_both("sendSignal", json!([])).await;
+        });
+    }
+}
+
+async fn check_concurrent_calls(host: &TestHost, seed: u64, failures: &[&str]) {
+    let (mut random, name) = (StdRng::seed_from_u64(seed), seed.to_string());
+    let call = async |method, arguments| call_entity(host, &name, method, arguments).await;
+    // Without these, no call leaves a change for a later turn, so nothing may reset the instance.
+    let shares_state = seed % 2 == 1;
+    let has_backpressure = random.random_ratio(1, 3);
+    let mut calls = vec![("transfer", json!([]))];
+    for value in 0..10 {
+        let [uses_lock, waits_after, wakes_polls] = [(); 3].map(|()| shares_state && random.random());
+        let options = json!({
+            "failure": failures.get(random.random_range(0..3 * failures.len())),
+            "waitsBefore": random.random::<bool>(),
+            "usesLock": uses_lock, "waitsAfter": waits_after, "wakesPolls": wakes_polls,
+        });
+        let call = match random.random_range(0..8) {
+            0 => ("poll", json!([])),
+            1 if shares_state => ("startInterval", json!([])),
+            _ => ("add", json!([value, options])),
+        };
+        calls.insert(random.random_range(0..=calls.len()), call);
+    }
+    call("createTables", json!([])).await.unwrap();
+    let read_values = async || {
+        let state = call("getState", json!([])).await.unwrap();
+        assert_eq!(state[0], state[1], "seed {seed}: the field differs from the table after {calls:?}");
+        state[1].as_array().unwrap().clone()
+    };
+    let results = join_all(calls.iter().enumerate().map(async |(index, (method, arguments))| {
+        let result = call(method, arguments.clone()).await;
+        set_backpressure(host, has_backpressure && index % 2 == 0);
+        read_values().await;
+        result
+    }))
+    .await;
+    set_backpressure(host, false);
+    let values = read_values().await;
+    for ((method, arguments), result) in calls.iter().zip(&results) {
+        let is_correct = match result {
+            Ok(_) => *method != "add" || values.contains(&arguments[0]),
+            Err(error) if error.code == ErrorCode::DeadlineExceeded => false,
+            Err(error) if *method == "add" => {
+                error.outcome == Outcome::Unknown || !values.contains(&arguments[0])
+            }
+            Err(_) => shares_state,
+        };
+        assert!(is_correct, "seed {seed}: {method}{arguments} got {result:?} among {calls:?}");
+    }
+    call("add", json!([10, { "usesLock": true }])).await.unwrap();
+    _ = call("abortInstance", json!([])).await;
+}
+
+#[tokio::test]
+async fn cached_values_match_the_table_and_no_lock_stays_held() {
+    let members = format!("{CACHE_MEMBERS} abortInstance() {{ this.ctx.abort(); }}");
+    let [entity_host, object_host] =
+        [ENTITY_IMPORT, DURABLE_OBJECT_IMPORT].map(|import| start_host(import, &members));
+    for seed in 0..get_seed_count() {
+        // A `DurableObject` keeps its fields after a failed write, and is reset by a permanent refusal.
+        let object_failures = &["throw", "foreignKey"][..=seed as usize % 2];
+        tokio::join!(
+            check_concurrent_calls(&entity_host, seed, &FAILURES[..5]),
+            check_concurrent_calls(&object_host, seed, object_failures),
+        );
+    }
+}
