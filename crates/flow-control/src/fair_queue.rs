@@ -12,6 +12,13 @@ pub struct Flow {
     pub max_long_tasks: Option<usize>,
 }
 
+impl Flow {
+    /// Whether a task may start while `long_task_count` tasks of its handler run long.
+    pub fn can_start_task(&self, long_task_count: usize) -> bool {
+        self.max_long_tasks.is_none_or(|limit| long_task_count < limit)
+    }
+}
+
 struct HandlerQueue<T> {
     /// The flow of the latest task.
     flow: Flow,
@@ -86,9 +93,9 @@ impl<T> FairQueue<T> {
     }
 
     fn find_startable_handler(&self, count_long_tasks: impl Fn(u64) -> usize) -> Option<usize> {
-        self.handlers.iter().position(|HandlerQueue { flow, .. }| {
-            flow.max_long_tasks.is_none_or(|limit| count_long_tasks(flow.handler_id) < limit)
-        })
+        self.handlers
+            .iter()
+            .position(|HandlerQueue { flow, .. }| flow.can_start_task(count_long_tasks(flow.handler_id)))
     }
 }
 

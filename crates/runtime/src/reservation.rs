@@ -17,7 +17,7 @@ use crate::{CallError, Fingerprint, Operation, OperationId, OperationOutput, mig
 
 impl Wake for Slot {
     fn wake(self: Arc<Self>) {
-        self.enqueue(Job::CheckTimeouts);
+        self.enqueue_wakeup();
     }
 }
 

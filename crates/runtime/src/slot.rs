@@ -40,6 +40,8 @@ struct Inbox {
     /// Whether a slice is due. A slot that is submitted again to run sooner is in the queue twice, and the entry that
     /// finds this unset does nothing.
     is_slice_due: bool,
+    /// See [`Slot::enqueue_wakeup`]. The next slice clears it.
+    has_wakeup: bool,
     /// The flow of the latest job that had one. Completions and resumed jobs continue it.
     flow: Flow,
     /// The flow of the latest request that has left `jobs`.
@@ -137,6 +139,33 @@ impl Slot {
         let group =
             if may_need_activation && self.is_only_archived() { Group::Activation } else { Group::Short };
         self.get_host().scheduler.submit(group, self.clone());
+    }
+
+    /// Makes the entity poll its reservation again. Only one waiter is woken at a time, so the slice starts even if its
+    /// handler is at `Flow::max_long_tasks`. It then only passes the wake-up to the next waiter.
+    pub fn enqueue_wakeup(self: &Arc<Self>) {
+        let mut inbox = self.inbox.lock();
+        while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
+        inbox.jobs.push_back(Job::CheckTimeouts);
+        inbox.is_slice_due |= !std::mem::replace(&mut inbox.is_scheduled, true);
+        inbox.has_wakeup = true;
+        if inbox.is_slice_due {
+            drop(inbox);
+            self.get_host().scheduler.submit(Group::Short, self.clone());
+        }
+    }
+
+    /// Returns the flow of the jobs that the next slice runs.
+    fn select_flow(&self, inbox: &mut Inbox) -> Flow {
+        // A request does not wait because the alarms of other entities run long.
+        let (job, caller_flow) =
+            inbox.jobs.iter().find_map(|job| Some((job, self.get_caller_flow(inbox, job)?))).unzip();
+        let flow = inbox.deferred_request_flow.or(caller_flow).or_else(|| inbox.jobs.front()?.get_flow(self));
+        inbox.flow = flow.unwrap_or(inbox.flow);
+        if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
+            return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
+        }
+        inbox.flow
     }
 
     /// Returns the flow of a job that a caller may be waiting for.
@@ -239,21 +268,23 @@ impl Slot {
 
 impl Task for Slot {
     fn get_flow(&self) -> Flow {
-        let inbox = &mut *self.inbox.lock();
-        // A request does not wait because the alarms of other entities run long.
-        let (job, caller_flow) =
-            inbox.jobs.iter().find_map(|job| Some((job, self.get_caller_flow(inbox, job)?))).unzip();
-        let flow = inbox.deferred_request_flow.or(caller_flow).or_else(|| inbox.jobs.front()?.get_flow(self));
-        inbox.flow = flow.unwrap_or(inbox.flow);
-        if inbox.short_slice_count >= TRUSTED_SLICE_COUNT && matches!(job, Some(Job::Request(_))) {
-            return Flow { client_id: inbox.flow.client_id, ..Flow::default() };
-        }
-        inbox.flow
+        let mut inbox = self.inbox.lock();
+        let flow = self.select_flow(&mut inbox);
+        if inbox.has_wakeup { Flow { client_id: flow.client_id, ..Flow::default() } } else { flow }
     }
 
     fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
-        if !std::mem::take(&mut self.inbox.lock().is_slice_due) {
-            return false;
+        let unchecked_flow = {
+            let mut inbox = self.inbox.lock();
+            if !std::mem::take(&mut inbox.is_slice_due) {
+                return false;
+            }
+            std::mem::take(&mut inbox.has_wakeup).then(|| self.select_flow(&mut inbox))
+        };
+        if unchecked_flow.is_some_and(|flow| !self.get_host().scheduler.can_start_task(flow)) {
+            self.state.lock().release_reservation();
+            self.inbox.lock().is_slice_due = true;
+            return true;
         }
         self.latest_slice_id.store(get_slice_id(), Ordering::Relaxed);
         take_blocked_duration();

@@ -167,6 +167,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether the handler of `flow` is below `flow.max_long_tasks`.
+    pub fn can_start_task(&self, flow: Flow) -> bool {
+        flow.can_start_task(self.state.lock().queue.count_long_slices(flow.handler_id))
+    }
+
     pub fn get_worker_count(&self) -> usize {
         self.config.worker_count
     }

@@ -91,8 +91,12 @@ impl<T, S> RunQueue<T, S> {
         }
     }
 
+    pub fn count_long_slices(&self, handler_id: u64) -> usize {
+        self.long_slice_counts.get(&handler_id).copied().unwrap_or(0)
+    }
+
     fn has_startable_task(&self, tasks: &FairQueue<T>) -> bool {
-        tasks.has_startable_task(|handler_id| self.long_slice_counts.get(&handler_id).copied().unwrap_or(0))
+        tasks.has_startable_task(|handler_id| self.count_long_slices(handler_id))
     }
 
     pub fn push_suspended(&mut self, index: QueueIndex, slice_id: u64, slice: S) {

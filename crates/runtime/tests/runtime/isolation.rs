@@ -1,4 +1,6 @@
-use std::sync::{Arc, Barrier};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier, Mutex};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use pindb_protocol::PartitionHost;
@@ -105,4 +107,65 @@ async fn a_turn_that_cannot_be_interrupted_holds_up_no_other_long_turn_and_no_ha
     host.runtime.close_partition(TEST_PARTITION).await.unwrap();
     barrier.wait();
     assert_refused(blocked.await.unwrap(), ErrorCode::NotOwner);
+}
+
+/// Holds the waker while it waits for its reservation, which never succeeds.
+#[derive(Clone, Default)]
+struct WaitingEntity(Arc<Mutex<Option<Waker>>>);
+
+impl Entity for WaitingEntity {
+    fn poll_reserve(&mut self, _: &str, waker: &Waker) -> Poll<Result<(), EntityError>> {
+        *self.0.lock().unwrap() = Some(waker.clone());
+        Poll::Pending
+    }
+
+    fn release_reservation(&mut self) {
+        *self.0.lock().unwrap() = None;
+    }
+
+    fn handle_event(&mut self, _: Event<'_>, _: &mut dyn Turn) -> Result<(), EntityError> {
+        unreachable!("poll_reserve never succeeds")
+    }
+}
+
+/// Adds 1 to the counter once its endless turn is long.
+struct LoopingEntity(Arc<AtomicUsize>);
+
+impl Entity for LoopingEntity {
+    fn handle_event(&mut self, _: Event<'_>, turn: &mut dyn Turn) -> Result<(), EntityError> {
+        while !turn.get_interrupt().should_stop() && !pindb_executor::is_slice_long() {}
+        self.0.fetch_add(1, Ordering::Relaxed);
+        while !turn.get_interrupt().should_stop() {}
+        Ok(())
+    }
+}
+
+/// The isolate pool wakes one waiter at a time, and wakes the next only when that one polls or stops waiting.
+#[tokio::test]
+async fn a_woken_entity_stops_waiting_if_its_handler_is_at_the_limit_of_long_turns() {
+    const MAX_LONG_TURN_COUNT: usize = 17;
+    let (waiter, long_turn_count) = (WaitingEntity::default(), Arc::new(AtomicUsize::new(0)));
+    let (entity_waiter, entity_turn_count) = (waiter.clone(), long_turn_count.clone());
+    let class = ClassDefinition { name: "Test".into(), methods: ["run".into()].into(), ..Default::default() };
+    let application = NativeApplication::default().with_entity_factory(class, move |key| match key.name() {
+        "waiter" => Box::new(entity_waiter.clone()),
+        _ => Box::new(LoopingEntity(entity_turn_count.clone())),
+    });
+    let config = HostConfig {
+        worker_threads: 1,
+        max_turn_cpu_ms: 600_000,
+        max_queue_ms: 600_000,
+        default_timeout_ms: 600_000,
+        max_timeout_ms: 600_000,
+        ..Default::default()
+    };
+    let host = TestHost::start_with_config(Arc::new(application), config);
+    let start_call = |name: &str| spawn_request(&host, create_call_request("Test", name, "run", &json!([])));
+    let get_waker = || waiter.0.lock().unwrap().clone();
+    start_call("waiter");
+    wait_until(async || get_waker().is_some()).await;
+    (0..MAX_LONG_TURN_COUNT).for_each(|index| drop(start_call(&index.to_string())));
+    wait_until(async || long_turn_count.load(Ordering::Relaxed) == MAX_LONG_TURN_COUNT).await;
+    get_waker().unwrap().wake();
+    wait_until(async || get_waker().is_none()).await;
 }
