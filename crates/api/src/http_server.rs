@@ -47,6 +47,10 @@ const MAX_REQUEST_ID_BYTES: usize = 128;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Replaces `http.idle_timeout_ms` while connections are refused.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A shutdown waits for a connection's first request until the connection is this old.
+const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// Ends the last accepts of a shutdown even if clients connect as fast as they are accepted.
+const MAX_BACKLOG_CONNECTIONS: usize = 65_536;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The start of HTTP/2's connection preface. No HTTP/1.1 method begins with it.
 const HTTP2_PREFIX: [u8; 3] = *b"PRI";
@@ -112,7 +116,7 @@ impl HttpServer {
             tls_acceptor,
             anonymous_memory: MemoryBudget::new(ANONYMOUS_BUDGET_BYTES),
         });
-        tokio::spawn(server.clone().accept_connections(listener));
+        server.node.connection_limits.connections.spawn(server.clone().accept_connections(listener));
         Ok(server)
     }
 
@@ -127,18 +131,26 @@ impl HttpServer {
     async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
         let shutdown = &self.node.connection_limits.shutdown;
         while let Some(result) = shutdown.run_until_cancelled(listener.accept()).await {
-            if let Err(error) = result.and_then(|(socket, _)| self.start_connection(socket)) {
+            if let Err(error) =
+                result.and_then(|(socket, _)| socket.into_std()).map(|socket| self.start_connection(socket))
+            {
                 tracing::warn!(%error, "cannot accept a client connection");
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
         }
+        // Closing the listener resets the connections in its backlog, whose clients may have sent their requests.
+        let backlog = std::iter::from_fn(|| rustix::net::accept(&*listener).ok());
+        for socket in backlog.take(MAX_BACKLOG_CONNECTIONS).map(std::net::TcpStream::from) {
+            if socket.set_nonblocking(true).is_ok() {
+                self.start_connection(socket);
+            }
+        }
     }
 
-    fn start_connection(self: &Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
-        let Some(permit) = self.node.connection_limits.admit_client() else { return Ok(()) };
-        let connection = self.clone().serve_socket(socket.into_std()?, permit);
+    fn start_connection(self: &Arc<Self>, socket: std::net::TcpStream) {
+        let Some(permit) = self.node.connection_limits.admit_client() else { return };
+        let connection = self.clone().serve_socket(socket, permit);
         self.node.context.tasks.select_call_scope().get_runtime().spawn(connection);
-        Ok(())
     }
 
     async fn serve_socket(
@@ -174,6 +186,7 @@ impl HttpServer {
         let mut prefix = [0; HTTP2_PREFIX.len()];
         let connection = self.create_connection();
         tokio::select! {
+            biased;
             result = stream.read_exact(&mut prefix) => result.map(drop)?,
             _ = self.wait_for_closure(&connection) => return Ok(()),
         }
@@ -246,7 +259,9 @@ impl HttpServer {
         connection: &Connection,
         is_anonymous: bool,
     ) -> impl Future<Output = Response> {
-        connection.request_count.fetch_add(1, Ordering::Relaxed);
+        if connection.request_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            _ = connection.first_request.set(());
+        }
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
         let traceparent = Traceparent::from_headers(request.headers());
         let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
@@ -295,9 +310,16 @@ impl HttpServer {
         };
         // A child token has its own lock, which every poll of this future takes.
         let shutdown = self.node.connection_limits.shutdown.child_token();
+        let first_request_deadline = tokio::time::Instant::now() + FIRST_REQUEST_GRACE_PERIOD;
+        let wait_for_shutdown = async {
+            shutdown.cancelled().await;
+            // The first request of a new connection may be unread or in transit.
+            _ = Box::pin(tokio::time::timeout_at(first_request_deadline, connection.first_request.wait()))
+                .await;
+        };
         tokio::select! {
             false = first_request_timeout => Closure::Immediate,
-            () = shutdown.cancelled() => Closure::Graceful,
+            () = wait_for_shutdown => Closure::Graceful,
             closure = eviction => closure,
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pindb_flow_control::MemoryBudget;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::admission::Account;
@@ -24,6 +25,7 @@ const MIN_PROGRESS_BYTES: usize = 16 << 10;
 pub(crate) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
+    pub(super) first_request: SetOnce<()>,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
     pub read_quota: AtomicUsize,
     read_bytes: AtomicUsize,
@@ -42,6 +44,7 @@ impl Connection {
         Arc::new(Self {
             client_id,
             request_count: AtomicUsize::new(0),
+            first_request: SetOnce::new(),
             read_quota: AtomicUsize::new(usize::MAX),
             read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
