@@ -86,6 +86,20 @@ async fn ping_is_answered_while_a_message_handler_waits() {
     assert_eq!(&frame, b"\x8a\x01p");
 }
 
+#[tokio::test]
+async fn ping_behind_further_messages_is_answered_while_a_message_handler_waits() {
+    let cluster = start_cluster().await;
+    let mut socket = request_upgrade(&cluster, "node-1", 101).await.upgrade().await.unwrap();
+    // Three short text frames, one of 32 KiB and a ping, each with a mask of zeros.
+    socket.write_all(&b"\x81\x81\0\0\0\x003".repeat(3)).await.unwrap();
+    socket.write_all(b"\x81\xfe\x80\0\0\0\0\0").await.unwrap();
+    socket.write_all(&[b'a'; 32 << 10]).await.unwrap();
+    socket.write_all(b"\x89\x81\0\0\0\0p").await.unwrap();
+    let mut frame = [0; 3];
+    socket.read_exact(&mut frame).await.unwrap();
+    assert_eq!(&frame, b"\x8a\x01p");
+}
+
 async fn read_close_code(socket: &mut Upgraded) -> u16 {
     let mut frame = [0; 4];
     tokio::time::timeout(Duration::from_secs(40), socket.read_exact(&mut frame)).await.unwrap().unwrap();
@@ -102,7 +116,19 @@ async fn find_owner_and_forwarder(cluster: &TestCluster) -> (String, &'static st
 
 #[tokio::test]
 async fn replies_precede_the_close_frame_of_a_forwarding_node_that_shuts_down() {
-    let cluster = start_cluster().await;
+    check_replies_at_forwarder_shutdown(start_cluster().await).await;
+}
+
+#[tokio::test]
+async fn replies_of_a_durable_object_precede_the_close_frame_of_a_forwarding_node() {
+    let import = r#"{ DurableObject as Entity } from "cloudflare:workers""#;
+    let source =
+        APPLICATION.replace(r#"{ Entity } from "pindb:runtime""#, import).replace("wait(3000)", "wait(6000)");
+    check_replies_at_forwarder_shutdown(TestCluster::start_with_source(&source, &["--nodes", "6"]).await)
+        .await;
+}
+
+async fn check_replies_at_forwarder_shutdown(cluster: TestCluster) {
     let (_, forwarder) = find_owner_and_forwarder(&cluster).await;
     let mut socket = request_upgrade(&cluster, forwarder, 101).await.upgrade().await.unwrap();
     socket.write_all(b"\x81\x81\0\0\0\x004").await.unwrap();

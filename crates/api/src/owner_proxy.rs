@@ -30,6 +30,7 @@ use rustls_platform_verifier::Verifier;
 use self::response_body::forward_chunks;
 use crate::http_server::MeteredStream;
 use crate::routes::ApiError;
+use crate::web_socket_codec::DRAIN_TIMEOUT;
 use crate::{Node, SecurityConfig};
 
 mod response_body;
@@ -160,14 +161,8 @@ impl OwnerProxy {
             };
             let client = MeteredStream::for_web_socket(TokioIo::new(client), node.memory.clone());
             let shutdown = node.connection_limits.shutdown.child_token();
-            web_socket::forward_frames(
-                client,
-                TokioIo::new(owner),
-                &shutdown,
-                web_socket::DRAIN_TIMEOUT,
-                replacement,
-            )
-            .await;
+            web_socket::forward_frames(client, TokioIo::new(owner), &shutdown, DRAIN_TIMEOUT, replacement)
+                .await;
             drop(permit);
         });
         Ok(head.into_response())

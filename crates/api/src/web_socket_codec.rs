@@ -4,9 +4,13 @@
 //! pongs, and keeps both buffers at the size of the largest message.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::{self, Cursor};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::extract::ws::close_code;
@@ -15,16 +19,23 @@ use bytes::{Buf, Bytes};
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use pindb_runtime::{CallError, WebSocketMessage};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::mpsc;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use tungstenite::protocol::frame::{CloseFrame, Frame, FrameHeader};
 
+pub(crate) use self::event_queue::EventQueue;
+use self::event_queue::can_read_ahead;
 use crate::http_server::Connection;
+
+mod event_queue;
 
 /// Pings keep proxies from closing an idle socket, and let TCP detect a client that has vanished.
 pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(45);
 /// A client is disconnected after this long without progress in reading its output or in sending a large message.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a forwarding node's shutdown waits for replies. It is half of the default `cluster.shutdown_timeout_ms`, so
+/// that the client gets a close frame before the process exits.
+pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const SHUTDOWN_REASON: &str = "the node is shutting down";
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// A message of up to this size is part of its connection's memory, and is read even if the request share is full.
@@ -120,8 +131,9 @@ pub(crate) struct MessageReader<R> {
     memory: Arc<MemoryBudget>,
     /// Takes the payloads of pings. Nothing is read while it is full.
     pings: mpsc::Sender<Bytes>,
-    /// While it is locked, control frames are read, but the payload of the next message is not.
-    pub payload_lock: Arc<Mutex<()>>,
+    /// While it is set, a message above `MAX_UNCHARGED_BYTES` is read only within the limits of `can_read_ahead`. Whoever
+    /// clears it must poll the reader again, since no waker is registered.
+    is_reading_ahead: Arc<AtomicBool>,
 }
 
 impl<R: AsyncRead + Unpin> MessageReader<R> {
@@ -132,12 +144,12 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
         pings: mpsc::Sender<Bytes>,
     ) -> Self {
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        Self { stream, connection, memory, pings, payload_lock: Arc::default() }
+        Self { stream, connection, memory, pings, is_reading_ahead: Arc::default() }
     }
 
     /// Unlike a future that reads an event, the stream is cancel safe. After a failure it discards the client's input until
     /// the connection ends, because closing a connection with unread data resets it before the close frame is read.
-    pub fn into_events(self) -> impl futures::Stream<Item = ClientEvent> {
+    fn into_events(self) -> impl futures::Stream<Item = ClientEvent> {
         futures::stream::unfold(Some((self, false)), async |state| {
             let (mut reader, has_failed) = state?;
             if has_failed {
@@ -172,7 +184,6 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
             };
             match (header.opcode, message_type) {
                 (OpCode::Data(data_type @ (Data::Text | Data::Binary)), None) => {
-                    drop(self.payload_lock.lock().await);
                     message_type = Some(data_type)
                 }
                 (OpCode::Data(Data::Continue), Some(_)) => {}
@@ -185,6 +196,14 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
                 ));
             }
             let (start, end) = (payload.len(), payload.len() + length as usize);
+            if start <= MAX_UNCHARGED_BYTES
+                && end > MAX_UNCHARGED_BYTES
+                && !(header.is_final && can_read_ahead(&self.memory, end))
+            {
+                let is_reading_ahead = &self.is_reading_ahead;
+                poll_fn(|_| if is_reading_ahead.load(Relaxed) { Poll::Pending } else { Poll::Ready(()) })
+                    .await;
+            }
             while payload.len() < end {
                 if payload.len() == payload.capacity() {
                     self.grow_payload(&mut payload, &mut charge, end, header.is_final)?;
@@ -200,6 +219,10 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
             }
             remove_mask(&mut payload[start..], header.mask.unwrap_or_default());
             if header.is_final {
+                if charge.get_byte_count() == 0 {
+                    // An `EventQueue` charges a small message by its length.
+                    payload.shrink_to_fit();
+                }
                 let message = match message_type {
                     Some(Data::Text) => WebSocketMessage::Text(decode_text(payload)?),
                     _ => WebSocketMessage::Binary(payload.into()),

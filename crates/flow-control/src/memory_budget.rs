@@ -53,6 +53,11 @@ impl MemoryBudget {
         self.get_used_bytes() > self.max_bytes / 2
     }
 
+    /// Whether `byte_count` may go to an optional use. That ends at a quarter of the budget, well before [`Self::is_low`].
+    pub fn has_spare_space(&self, byte_count: usize) -> bool {
+        self.get_used_bytes() + byte_count <= self.max_bytes / 4
+    }
+
     /// Counts memory that is allocated already, even past the limit.
     pub fn charge_bytes(self: &Arc<Self>, byte_count: usize) -> MemoryCharge {
         let mut charge = MemoryCharge { budget: self.clone(), byte_count: 0 };

@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
+use crate::gate::ReadPolicy;
 use crate::handlers::compute_handler_id;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
+use crate::state::EntityState;
 use crate::submission::{LatePolicy, Submission};
 use crate::{
     CallError, ErrorCode, HostConfig, Response, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
@@ -24,6 +28,9 @@ const BACKLOG_CLOSE_CODE: u16 = 1013;
 const ABNORMAL_CLOSE_CODE: u16 = 1006;
 /// The memory of a queued frame besides its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
+/// `wait_for_replies` doubles its polling interval from the first of these to the second.
+const MIN_REPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REPLY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What an entity sends to a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +201,8 @@ pub struct WebSocketInput {
     socket_id: WebSocketId,
     close_code: u16,
     close_reason: String,
+    /// Greater than the `CallId` of each delivered message, and 0 before the first.
+    call_id_bound: AtomicU64,
 }
 
 /// Carries the entity's frames to the client.
@@ -224,8 +233,13 @@ pub(crate) async fn open_web_socket(
     };
     host.metrics.web_sockets.increment(1);
     let socket_id = WebSocketId(host.allocate_id());
-    let input =
-        WebSocketInput { slot, socket_id, close_code: ABNORMAL_CLOSE_CODE, close_reason: String::new() };
+    let input = WebSocketInput {
+        slot,
+        socket_id,
+        close_code: ABNORMAL_CLOSE_CODE,
+        close_reason: String::new(),
+        call_id_bound: AtomicU64::new(0),
+    };
     let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
     let memory = input.slot.get_host().memory.clone();
     Ok((input, WebSocketOutput { open_result, frames, charge: None, memory, backlog_bytes }))
@@ -244,7 +258,41 @@ impl WebSocketInput {
         charge: MemoryCharge,
     ) -> Result<(), CallError> {
         let byte_count = get_message_bytes(&message).saturating_sub(charge.get_byte_count());
-        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await.map(drop)
+        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await?;
+        self.call_id_bound.store(self.slot.get_host().allocate_id(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Waits up to `timeout` for the handlers that outlast the delivery of their messages, as a `DurableObject`'s do,
+    /// and until their frames have passed the output gate.
+    pub async fn wait_for_replies(&self, timeout: Duration) {
+        let (call_id_bound, deadline) =
+            (self.call_id_bound.load(Ordering::Relaxed), Instant::now() + timeout);
+        let poll_entity = async {
+            let mut interval = MIN_REPLY_POLL_INTERVAL;
+            loop {
+                let check =
+                    self.slot.submit_action(None, ReadPolicy::default(), move |state, slot, responder| {
+                        // Dropping `responder` fails the check without a quorum round.
+                        if !state.has_background_work_from(call_id_bound, deadline) {
+                            let sequence = state.get_stored().metadata.sequence;
+                            state.send_response(
+                                slot,
+                                responder,
+                                Ok(Response { body: Bytes::new(), sequence }),
+                            );
+                        }
+                    });
+                if check.await.is_ok() {
+                    return;
+                }
+                tokio::time::sleep(interval).await;
+                interval = MAX_REPLY_POLL_INTERVAL.min(2 * interval);
+            }
+        };
+        if call_id_bound > 0 {
+            _ = tokio::time::timeout_at(deadline, poll_entity).await;
+        }
     }
 
     /// Reports that the client closed the socket.
@@ -277,6 +325,20 @@ impl WebSocketInput {
             }))
         };
         self.slot.submit_request(submission, create_job).await
+    }
+}
+
+impl EntityState {
+    /// Whether an event with a `CallId` below `call_id_bound` may have background work that continues before `deadline`.
+    /// The events of other sockets count too, because a handler can await their promises.
+    fn has_background_work_from(&self, call_id_bound: u64, deadline: Instant) -> bool {
+        self.instance.as_ref().is_some_and(|instance| {
+            instance.activity.has_background_work
+                && instance.activity.operations.values().any(|operation| {
+                    operation.origin_call_id.is_none_or(|call_id| call_id.0 < call_id_bound)
+                        && operation.due_time.is_none_or(|time| time < deadline)
+                })
+        })
     }
 }
 

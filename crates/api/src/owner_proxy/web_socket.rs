@@ -22,8 +22,6 @@ use crate::web_socket_codec::{
 const OWNER_SILENCE_TIMEOUT: Duration = PING_INTERVAL.saturating_mul(2);
 /// Closing a connection with unread data resets it, so the client first gets this long to read the close frame.
 const LINGER_TIME: Duration = Duration::from_secs(5);
-/// Half of the default `cluster.shutdown_timeout_ms`, so that the client gets a close frame before the process exits.
-pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs until either side has ended, the client has stopped reading, or `replacement` of the owner completes. After
 /// `shutdown`, the owner has `drain_timeout` to answer the forwarded messages and close the socket.

@@ -1,6 +1,6 @@
 //! Connects a client's WebSocket to an entity.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +13,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
-use futures::stream::Peekable;
-use futures::{Stream, StreamExt};
+use futures::Stream;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use pindb_runtime::{ErrorCode, RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tungstenite::protocol::frame::Frame;
 
@@ -30,8 +29,8 @@ use super::web_socket_handshake::{HandshakeResponse, describe_request};
 use crate::http_server::MeteredStream;
 use crate::node::Node;
 use crate::web_socket_codec::{
-    ClientEvent, Closure, FrameWriter, MessageReader, PING_INTERVAL, SHUTDOWN_REASON, STALL_TIMEOUT,
-    create_message_frame,
+    ClientEvent, Closure, DRAIN_TIMEOUT, EventQueue, FrameWriter, MessageReader, PING_INTERVAL,
+    SHUTDOWN_REASON, STALL_TIMEOUT, create_message_frame,
 };
 
 const MAX_UNANSWERED_PINGS: usize = 16;
@@ -97,14 +96,12 @@ async fn exchange_messages(
     let (connection, (ping_sender, mut pings)) =
         (stream.connection.clone(), mpsc::channel(MAX_UNANSWERED_PINGS));
     let (read_half, write_half) = tokio::io::split(stream);
-    let reader = MessageReader::new(read_half, connection, output.memory.clone(), ping_sender);
-    let payload_lock = reader.payload_lock.clone();
-    // `Peekable` is fused.
-    let mut events = pin!(reader.into_events().peekable());
+    let mut events =
+        MessageReader::new(read_half, connection, output.memory.clone(), ping_sender).into_queue();
     let (mut writer, mut last_event) = (FrameWriter::new(write_half), LastEvent::Message);
     let (mut closure, is_from_entity) = tokio::select! {
         closure = send_frames(&mut writer, &mut output, &mut pings) => (closure, true),
-        closure = receive_messages(events.as_mut(), &payload_lock, &input, &mut last_event) => (closure, false),
+        closure = receive_messages(&mut events, &input, &mut last_event) => (closure, false),
         closure = interruption => (closure, false),
     };
     let is_abnormal = closure.code == close_code::ABNORMAL;
@@ -114,7 +111,9 @@ async fn exchange_messages(
     }
     // An entity that closes a socket receives the client's reply. Dropping the input reports that there was none.
     let mut input = Some(input);
-    if let Some(input) = input.take_if(|_| !is_from_entity || is_abnormal) {
+    if let Some(input) =
+        input.take_if(|_| !is_from_entity || is_abnormal || last_event == LastEvent::ForwarderShutdown)
+    {
         input.close(closure.code, closure.reason.clone());
     }
     pings.close();
@@ -159,7 +158,7 @@ async fn exchange_messages(
     };
     // It runs beside the output, since a client may not read until it has sent its current message.
     let mut receive_close = pin!(async {
-        while let Some(event) = events.next().await {
+        while let Some(event) = events.receive_event().await {
             if let ClientEvent::Close(Closure { code, reason }) = event
                 && let Some(input) = input.take()
             {
@@ -209,20 +208,21 @@ async fn send_frames(
 }
 
 async fn receive_messages(
-    mut events: Pin<&mut Peekable<impl Stream<Item = ClientEvent>>>,
-    payload_lock: &Mutex<()>,
+    events: &mut EventQueue<impl Stream<Item = ClientEvent>>,
     input: &WebSocketInput,
     last_event: &mut LastEvent,
 ) -> Closure {
     loop {
         let (message, charge) =
-            match events.next().await.expect("a close frame or a failure precedes the end") {
+            match events.receive_event().await.expect("a close frame or a failure precedes the end") {
                 ClientEvent::Message(message, charge) => (message, charge),
                 ClientEvent::Close(closure) => {
-                    let is_from_forwarder =
-                        closure.code == RECONNECT_CLOSE_CODE && closure.reason == SHUTDOWN_REASON;
-                    *last_event =
-                        if is_from_forwarder { LastEvent::ForwarderShutdown } else { LastEvent::Close };
+                    if closure.code == RECONNECT_CLOSE_CODE && closure.reason == SHUTDOWN_REASON {
+                        *last_event = LastEvent::ForwarderShutdown;
+                        Box::pin(input.wait_for_replies(DRAIN_TIMEOUT)).await;
+                    } else {
+                        *last_event = LastEvent::Close;
+                    }
                     return closure;
                 }
                 ClientEvent::Failure(closure) => {
@@ -230,14 +230,7 @@ async fn receive_messages(
                     return closure;
                 }
             };
-        let _payload_guard = payload_lock.lock().await;
-        let mut delivery = pin!(input.deliver_charged_message(message, charge));
-        let result = tokio::select! {
-            biased;
-            result = &mut delivery => result,
-            // This answers the client's pings while the handler runs.
-            _ = events.as_mut().peek() => delivery.await,
-        };
+        let result = events.read_ahead_during(input.deliver_charged_message(message, charge)).await;
         if let Err(error) = result {
             let code = match error.code {
                 ErrorCode::NotOwner | ErrorCode::NoOwner => RECONNECT_CLOSE_CODE,

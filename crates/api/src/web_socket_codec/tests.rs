@@ -120,3 +120,28 @@ async fn writer_keeps_no_payload_after_sending_it() {
     writer.flush_frames().await.unwrap();
     assert!(payload.is_unique() && writer.stream.ends_with(&payload));
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_ahead_is_charged_and_bounded_and_keeps_the_order() {
+    for (budget_bytes, message_bytes, max_read_bytes) in
+        [(256 * MIB, 1000, MIB), (256 * MIB, 100_000, 2 * MIB), (MIB, 1000, MIB / 4), (MIB, 100_000, MIB / 4)]
+    {
+        let (memory, message_count) = (MemoryBudget::new(budget_bytes), 4 * MIB / message_bytes);
+        let create_payload = |index: usize| vec![index as u8; message_bytes];
+        let input = (0..message_count).flat_map(|index| encode_frame(0x82, &create_payload(index))).collect();
+        let (reader, _pings) = open_reader(input, &memory);
+        let (connection, mut events) = (reader.connection.clone(), reader.into_queue());
+        events.read_ahead_during(tokio::time::sleep(3 * STALL_TIMEOUT)).await;
+        let read_bytes = connection.count_transferred_bytes();
+        assert!((message_bytes..=max_read_bytes).contains(&read_bytes), "{read_bytes}");
+        assert!(memory.get_used_bytes() + MAX_UNCHARGED_BYTES >= read_bytes);
+        for index in 0..message_count {
+            let Some(ClientEvent::Message(message, _)) = events.receive_event().await else {
+                panic!("expected message {index}");
+            };
+            assert!(message == WebSocketMessage::Binary(create_payload(index).into()));
+            events.read_ahead_during(tokio::time::sleep(Duration::from_secs(1))).await;
+        }
+        assert_eq!(memory.get_used_bytes(), 0);
+    }
+}
