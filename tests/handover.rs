@@ -5,6 +5,8 @@ use std::time::Duration;
 use pindb_client::{Method, Statement};
 use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 const APPLICATION: &str = r#"
 import { Entity } from "pindb:runtime";
@@ -97,4 +99,100 @@ async fn a_node_answers_a_long_forwarded_call_before_it_exits() {
     let (status, body) = call.await.unwrap();
     assert_eq!(status, 200, "{body}");
     cluster.wait_until_exited("node-1").await;
+}
+
+#[tokio::test]
+async fn a_shutdown_answers_the_first_request_of_a_new_connection() {
+    let cluster = start_cluster().await;
+    let address = cluster.get_node("node-1").url.strip_prefix("http://").unwrap();
+    let mut sockets = Vec::new();
+    while let Ok(socket) = TcpStream::connect(address).await {
+        sockets.push(socket);
+        if sockets.len() == 2 {
+            cluster.send_signal("node-1", Signal::TERM);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    // The kernel may have completed the last connection between the node's last accept and its close of the listener.
+    let (mut socket, mut response) = (sockets.swap_remove(sockets.len() - 2), String::new());
+    socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response:?}");
+    cluster.wait_until_exited("node-1").await;
+}
+
+#[tokio::test]
+async fn a_closed_partition_answers_reads_until_the_object_store_lets_its_move_finish() {
+    let cluster = start_cluster().await;
+    let send_sql = |sql: &str| {
+        send_request(
+            build_entity_request(&cluster, Method::POST, "/sql")
+                .json(&json!({ "statements": [{ "sql": sql }] })),
+        )
+    };
+    let call = start_transfer(&cluster, 8000).await;
+    send_request(cluster.build_request("node-1", Method::PUT, "/v1/nodes/node-2/drain")).await;
+    // A draining partition starts no export, and has passed the check of the object store.
+    wait_until("the drain has started", async || {
+        let path = format!("/v1/entities/Ledger/{NAME}/database");
+        let export = cluster.build_request("node-2", Method::GET, &path).header("pindb-timeout-ms", "500");
+        (export.send().await.unwrap().status() == 503).then_some(())
+    })
+    .await;
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    assert_eq!(call.await.unwrap().0, 200);
+    wait_until("the partition has closed", async || {
+        let path = format!("/v1/entities/Ledger/{NAME}/sql");
+        let write = cluster.build_request("node-2", Method::POST, &path).header("pindb-timeout-ms", "500");
+        let body = json!({ "statements": [{ "sql": "DELETE FROM entries WHERE 0" }] });
+        (send_request(write.json(&body)).await.0 == 503).then_some(())
+    })
+    .await;
+    let write = tokio::spawn(send_sql("INSERT INTO entries VALUES ('later')"));
+    let (status, body) = send_sql("SELECT value FROM entries").await;
+    assert_eq!((status, &body["results"][0]["rows"]), (200, &json!([["debit"], ["credit"]])), "{body}");
+    assert!(!write.is_finished());
+    cluster.set_object_store_faults(json!({})).await;
+    assert_eq!(write.await.unwrap().0, 200);
+    assert_eq!(send_sql("SELECT count(*) FROM entries").await.1["results"][0]["rows"], json!([[3]]));
+}
+
+#[tokio::test]
+async fn calls_without_a_key_keep_their_order_while_a_failover_waits_for_the_object_store() {
+    const CALL_COUNT: u64 = 30;
+    let cluster = start_cluster().await;
+    let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    // One connection fixes the order of arrival.
+    let start_call = |index: u64| {
+        let request = build_entity_request(&cluster, Method::POST, "/call/appendValue").json(&[index]);
+        tokio::spawn(client.execute(request.build().unwrap()))
+    };
+    assert_eq!(start_call(0).await.unwrap().unwrap().status(), 200);
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    cluster.stop_process("node-2", Signal::KILL).await;
+    // A read can be repeated if it meets the connection to the dead owner.
+    let read = cluster.build_request(
+        "node-1",
+        Method::POST,
+        &format!("/v1/entities/Ledger/{NAME}/call/appendValue"),
+    );
+    assert_eq!(
+        send_request(read.header("pindb-read-only", "true").header("pindb-timeout-ms", "1000")).await.0,
+        503
+    );
+    // Each attempt passes through a relay, so most calls are in flight when the route changes.
+    cluster.set_node_faults("node-1", json!({ "delay_ms": 100 })).await;
+    let mut calls = Vec::new();
+    for index in 1..CALL_COUNT {
+        calls.push(start_call(index));
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.set_object_store_faults(json!({})).await;
+    for call in calls {
+        assert_eq!(call.await.unwrap().unwrap().status(), 200);
+    }
+    let query = json!({ "statements": [{ "sql": "SELECT value FROM entries ORDER BY rowid" }] });
+    let body = send_request(build_entity_request(&cluster, Method::POST, "/sql").json(&query)).await.1;
+    assert_eq!(body["results"][0]["rows"], json!(Vec::from_iter((0..CALL_COUNT).map(|index| [index]))));
 }

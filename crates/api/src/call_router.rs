@@ -13,7 +13,9 @@ use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
 use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
-use pindb_runtime::{CallError, ErrorCode, Outcome, Request, Response, Router, Runtime, TimingReport};
+use pindb_runtime::{
+    CallError, ErrorCode, Operation, Outcome, Request, Response, Router, Runtime, TimingReport,
+};
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -24,6 +26,7 @@ use self::reply_window::ReplyWindows;
 use crate::deployments::Deployments;
 
 mod cancellation;
+mod former_owner;
 mod forwarding_credits;
 mod owner_change;
 mod reply_window;
@@ -141,17 +144,34 @@ impl CallRouter {
         let deadline =
             arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
         let mut route = self.cluster.get_route(&request.key);
-        let mut earlier_outcome = Outcome::NotApplied;
+        let (mut earlier_outcome, mut needs_probe) = (Outcome::NotApplied, false);
         loop {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
             let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
             let result = match &route {
                 Route::Local { .. } => self.execute_locally(&request).await,
+                Route::Remote { node_id, .. } if needs_probe => {
+                    let mut probe = Box::new(create_probe(&request));
+                    match Box::pin(self.forward_request(node_id, &route, &mut probe, arrival_time..deadline))
+                        .await
+                    {
+                        Err(error) if matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner) => {
+                            Err(CallError { outcome: Outcome::NotApplied, ..error })
+                        }
+                        _ => {
+                            needs_probe = false;
+                            continue;
+                        }
+                    }
+                }
                 Route::Remote { node_id, .. } if !is_redirect => {
                     Box::pin(self.forward_request(node_id, &route, &mut request, arrival_time..deadline))
                         .await
                 }
-                _ => Err(create_not_owner_error(&request.key)),
+                Route::Unknown => Box::pin(self.read_from_former_owner(&request, arrival_time..deadline))
+                    .await
+                    .unwrap_or_else(|| Err(create_not_owner_error(&request.key))),
+                Route::Remote { .. } => Err(create_not_owner_error(&request.key)),
             };
             let mut error = match result {
                 Ok(response) => return Ok(response),
@@ -183,7 +203,12 @@ impl CallRouter {
                 });
             };
             let next_route = Box::pin(self.refresh_route(&request.key, &route, arrival_time..deadline)).await;
-            route = next_route.map_err(|error| CallError { outcome: earlier_outcome, ..error })?;
+            let next_route = next_route.map_err(|error| CallError { outcome: earlier_outcome, ..error })?;
+            needs_probe = error.code == ErrorCode::NoOwner
+                && next_route == route
+                && request.call_depth == 0
+                && !can_abandon_attempt(&request);
+            route = next_route;
         }
     }
 
@@ -292,7 +317,7 @@ impl CallRouter {
         };
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
-            if request.idempotency_key.is_some() || request.operation.is_read_only() {
+            if can_abandon_attempt(request) {
                 self.cluster.wait_until_route_changes(&request.key, route, arrival_time).await;
             } else {
                 self.wait_until_owner_is_replaced(&request.key, route).await;
@@ -431,6 +456,20 @@ impl CallRouter {
         );
         encode_versioned(MESSAGE_VERSION, &CallResult::Err(CallError::unknown(ErrorCode::TooLarge, message)))
     }
+}
+
+/// Whether `request` may be sent to the next owner while an earlier attempt is in flight.
+fn can_abandon_attempt(request: &Request) -> bool {
+    request.idempotency_key.is_some() || request.operation.is_read_only()
+}
+
+/// Returns an empty read that tests an unreachable owner for `request`. An attempt of `request` itself could not be
+/// abandoned when the route changes, so later calls would overtake it.
+fn create_probe(request: &Request) -> Request {
+    let operation = Operation::Sql { body: Bytes::from_static(br#"{"statements":[]}"#), read_only: true };
+    let mut probe = Request::new(request.key.clone(), operation);
+    probe.timeout_ms = request.timeout_ms;
+    probe
 }
 
 /// An entity's call does not start again, because its later calls to the same entity may have begun.

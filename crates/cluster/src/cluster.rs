@@ -24,6 +24,7 @@ use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, Role};
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
+use crate::ownership::read_fallback::SplitFallbacks;
 use crate::ownership::reclaim::{PreviousOwnership, follow_previous_partitions};
 use crate::ownership::warm_up::WarmManifests;
 use crate::placement::capacity::Reservations;
@@ -63,6 +64,7 @@ pub struct Cluster {
     pub(crate) absent_nodes: AbsentNodes,
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
+    pub(crate) split_fallbacks: SplitFallbacks,
     pub(crate) followers: Followers,
     pub(crate) reported_sizes: ReportedSizes,
     pub(crate) reservations: Mutex<Reservations>,
@@ -88,6 +90,7 @@ impl Cluster {
             absent_nodes: AbsentNodes::default(),
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
+            split_fallbacks: SplitFallbacks::default(),
             followers: Followers::default(),
             reported_sizes: ReportedSizes::default(),
             reservations: Mutex::default(),

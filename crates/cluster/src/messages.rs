@@ -75,6 +75,8 @@ define_requests! {
     PrepareStandby on Calls -> Result<bool, NotAccepting>;
     GetStandbyStatus on Control -> StandbyStatus;
     ImportReadResults on Calls -> Result<(), NotAccepting>;
+    ConfirmUnserved on Calls -> bool;
+    EndSplitReads on Control -> BootId;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -217,6 +219,22 @@ pub(crate) struct Release {
 pub(crate) struct ImportReadResults {
     /// See [`pindb_protocol::PartitionHost::export_read_results`].
     pub chunk: bytes::Bytes,
+}
+
+/// Asks whether the recipient's log is `log_id`, has a quorum, and has neither served nor handed over an epoch of
+/// `partition` after `released_epoch`. It needs protocol version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmUnserved {
+    pub log_id: LogId,
+    pub partition: PartitionId,
+    pub released_epoch: Epoch,
+}
+
+/// Makes the host that split the parent of `child` stop answering its reads. The reply identifies the recipient's
+/// process. It needs protocol version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndSplitReads {
+    pub child: PartitionId,
 }
 
 /// Gives a standby the owner's latest manifests. The reply has a report for each partition, and does not wait for the

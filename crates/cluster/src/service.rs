@@ -14,6 +14,7 @@ use crate::membership::Membership;
 use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
 use crate::ownership::claim::start_claims;
+use crate::ownership::read_fallback::confirm_unserved;
 use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
 use crate::placement::capacity::{get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
@@ -157,6 +158,13 @@ fn handle_request(
             let reply =
                 cluster.get_accepting_log().map(|owned| owned.host.import_read_results(&request.chunk));
             send_reply::<messages::ImportReadResults>(responder, reply.ok_or(NotAccepting));
+        }
+        Request::ConfirmUnserved(request) => drop(tasks.spawn(async move {
+            send_reply::<messages::ConfirmUnserved>(responder, confirm_unserved(&cluster, request).await);
+        })),
+        Request::EndSplitReads(request) => {
+            cluster.split_fallbacks.end_reads(request.child);
+            send_reply::<messages::EndSplitReads>(responder, membership.context.instance.boot_id);
         }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {
             if cluster.get_accepting_log().is_some() {

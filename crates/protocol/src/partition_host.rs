@@ -126,9 +126,21 @@ pub struct CpuUsage {
     pub idle_cores: f64,
 }
 
+/// The cached databases of a partition that closes for a planned move. Dropping it frees them and ends their reads.
+pub trait RetainedPartition: Send {
+    /// Follows [`PartitionHost::close_partition`], and starts to answer read-only requests from the final state. `log`
+    /// must refuse every record, and confirm a quorum only while no later epoch has been served.
+    fn serve_reads(&mut self, log: Arc<dyn CommitLog>) -> BoxFuture<'_, ()>;
+}
+
 /// Serves the entities of the partitions that a node owns.
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
+
+    /// Precedes [`Self::close_partition`].
+    fn retain_databases(&self, _partition: PartitionId) -> Option<Box<dyn RetainedPartition>> {
+        None
+    }
 
     /// Gives up a partition for a planned move (R1). Once the future is ready, every record of the partition
     /// is confirmed, and no further record will be appended and no read answered.

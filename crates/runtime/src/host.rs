@@ -43,6 +43,7 @@ pub(crate) struct Host {
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
     pub read_results: crate::idempotency::ReadResults,
+    pub read_only_partitions: Mutex<Vec<Arc<crate::partition::Partition>>>,
     pub sql_streams: crate::sql::StreamRegistry,
     pub outgoing_calls: tokio_util::task::TaskTracker,
     pub metrics: HostMetrics,

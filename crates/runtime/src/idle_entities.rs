@@ -68,7 +68,7 @@ impl EvictionClock {
     /// Returns the number of entries that the clock's hand has passed.
     fn run_pass(&mut self, runtime: &Runtime) -> usize {
         let (host, max_visit_count) = (&runtime.host, self.entries.len().min(MAX_VISITS_PER_PASS));
-        for partition in runtime.list_open_partitions() {
+        for partition in runtime.list_cached_partitions() {
             let new_slots = std::mem::take(&mut partition.table.lock().new_slots);
             new_slots.into_iter().for_each(|slot| self.visit_and_append(slot, VisitReason::Admission));
         }

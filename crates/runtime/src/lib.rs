@@ -44,6 +44,7 @@ mod read_only;
 mod request;
 mod reservation;
 mod responder;
+mod retained_databases;
 mod running_job;
 mod runtime;
 mod seeded_hasher;

@@ -18,6 +18,7 @@ use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
+use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
 
@@ -50,6 +51,8 @@ pub(crate) struct Partition {
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
+    /// While it has an owner, the slots keep their databases after the close.
+    pub retained_slots: Mutex<Weak<RetainedSlots>>,
     /// Also counts the quorum rounds of outputs without a commit.
     unconfirmed_commits: TaskTracker,
     /// Held for reading while a commit registers itself, and for writing while the partition closes.
@@ -75,6 +78,7 @@ impl Partition {
             load: Mutex::new(load),
             unstaged_checksums: Mutex::default(),
             drain: Arc::default(),
+            retained_slots: Mutex::default(),
             unconfirmed_commits: TaskTracker::new(),
             commit_lock: RwLock::new(()),
             is_closed: AtomicBool::new(false),
@@ -130,9 +134,17 @@ impl Partition {
         self.unconfirmed_commits.close();
         self.tasks.cancel();
         let slots = self.table.lock().take_slots();
+        let slots: Vec<_> = slots.into_values().collect();
+        if let Some(retained_slots) = self.retained_slots.lock().upgrade() {
+            retained_slots.lock().clone_from(&slots);
+        }
+        self.release_slots(slots);
+    }
+
+    pub fn release_slots(&self, slots: Vec<Arc<Slot>>) {
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
         self.host.scheduler.submit_closure(Group::Short, move || {
-            for slot in slots.values() {
+            for slot in &slots {
                 if is_discarded {
                     slot.gate.lock().fail();
                 }

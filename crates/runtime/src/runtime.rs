@@ -14,6 +14,7 @@ use pindb_executor::Scheduler;
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
     CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
+    RetainedPartition,
 };
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
@@ -26,6 +27,7 @@ use crate::idempotency::check_key_length;
 use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
+use crate::retained_databases::RetainedDatabases;
 use crate::slot::Slot;
 use crate::submission::{LatePolicy, Submission};
 use crate::{
@@ -97,6 +99,7 @@ impl Runtime {
             cpu_usage: Default::default(),
             instances: Default::default(),
             read_results: Default::default(),
+            read_only_partitions: Default::default(),
             sql_streams: Default::default(),
             outgoing_calls: Default::default(),
             metrics: HostMetrics::register(),
@@ -186,7 +189,10 @@ impl Runtime {
             {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
-            let slot = self.get_slot(&key)?;
+            let slot = match self.get_slot(&key) {
+                Err(_) if operation.is_read_only() => self.host.get_read_only_slot(&key)?,
+                result => result?,
+            };
             let create_job = move |responder| {
                 Job::Request(RequestJob {
                     operation,
@@ -268,6 +274,11 @@ impl Runtime {
         self.partitions.read().values().filter(|partition| !partition.is_closed()).cloned().collect()
     }
 
+    /// The open partitions, and the closed ones that answer read-only requests.
+    pub(crate) fn list_cached_partitions(&self) -> Vec<Arc<Partition>> {
+        [self.list_open_partitions(), self.host.read_only_partitions.lock().clone()].concat()
+    }
+
     /// Stops every entity's commits and responses, because the process is about to exit.
     pub fn discard_all_partitions(&self) {
         self.discard_matching(|_| true);
@@ -299,6 +310,10 @@ impl PartitionHost for Runtime {
         alarms::start_alarms(&partition);
         partition.tasks.spawn(activation::prefetch_partition(partition.clone()));
         self.partitions.write().insert(partition_id, partition);
+    }
+
+    fn retain_databases(&self, partition_id: PartitionId) -> Option<Box<dyn RetainedPartition>> {
+        Some(Box::new(RetainedDatabases::new(self.partitions.read().get(&partition_id)?.clone())?))
     }
 
     fn close_partition(&self, partition_id: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {

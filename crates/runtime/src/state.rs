@@ -59,6 +59,16 @@ impl EntityState {
             && !self.is_restoring
     }
 
+    /// Ends all work, which rolls back an open transaction, and removes the database.
+    pub fn take_database(&mut self) -> Option<StoredEntity> {
+        std::mem::take(self).stored
+    }
+
+    pub fn clear_after_close(&mut self, slot: &Slot) {
+        self.stored =
+            self.take_database().filter(|_| slot.partition.retained_slots.lock().strong_count() > 0);
+    }
+
     pub fn update_pause(&mut self, slot: &Slot) {
         let is_deferring = |instance: &Instance| {
             instance.activity.blocked_since_id.is_some() || instance.is_finishing_handlers(slot)
@@ -200,8 +210,7 @@ impl EntityState {
         successor: Option<&Job>,
     ) {
         if slot.partition.is_closed() {
-            *self = Self::default();
-            return;
+            return self.clear_after_close(slot);
         }
         if job.is_abandoned() || self.is_refused_by_drain(slot, &job) {
             return;

@@ -15,6 +15,8 @@ pub enum Operation {
         sender_time_ms: Option<u64>,
     },
     QuorumRead,
+    /// A quorum read that the former owner of a moving partition may answer too.
+    ReadOnlyCall,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

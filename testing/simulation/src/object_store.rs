@@ -30,6 +30,8 @@ pub struct StoreFaults {
     pub nodes_with_hung_range_reads: BTreeSet<usize>,
     /// Each direction of a request is delayed by up to this much.
     pub jitter_ms: u64,
+    /// Added to each direction of a request.
+    pub delay_ms: u64,
     /// Requests that fail without an effect.
     pub error_fraction: f64,
     /// Requests that take effect and fail.
@@ -65,8 +67,9 @@ impl StoreConnection {
         let (faults, mut random) = (self.faults.lock().clone(), self.simulator.fork_random());
         let delay_range_ms =
             self.one_way_delay_ms.div_ceil(2)..=self.one_way_delay_ms * 3 / 2 + faults.jitter_ms;
-        let [mut request_delay, response_delay] =
-            std::array::from_fn(|_| Duration::from_millis(random.u64(delay_range_ms.clone())));
+        let [mut request_delay, response_delay] = std::array::from_fn(|_| {
+            Duration::from_millis(faults.delay_ms + random.u64(delay_range_ms.clone()))
+        });
         if faults.blocked_nodes.contains(&self.node_index) || random.f64() < faults.error_fraction {
             sleep(request_delay + response_delay).await;
             return Err(create_error("the request failed"));

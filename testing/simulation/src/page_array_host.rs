@@ -123,7 +123,7 @@ impl PageArrayHost {
                 return Ok((partition.owned.epoch, version));
             }
             Operation::LeaseRead { sender_time_ms } if log.has_lease(sender_time_ms) => {}
-            Operation::LeaseRead { .. } | Operation::QuorumRead => {
+            Operation::LeaseRead { .. } | Operation::QuorumRead | Operation::ReadOnlyCall => {
                 let (callback, confirmation) = create_confirmation();
                 log.confirm_quorum(callback);
                 wait_for_confirmations([confirmation]).await.map_err(|_| CallError::NotOwner)?;

@@ -12,6 +12,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
+use super::read_fallback::end_remote_split_reads;
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
@@ -27,6 +28,7 @@ pub(crate) const FIRST_CALL_PERIOD: Duration = Duration::from_millis(2500);
 /// and each would download the same partition.
 const SPECULATIVE_READ_PERIOD: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A claim with a release has no such limit, since the lock's holder may be waiting for a slow object store.
 const MAX_LOCK_RETRIES: u32 = 100;
 
 /// Claims each of `partitions` that is released or on a closed log, in parallel. `requester` is sent the routes.
@@ -145,18 +147,13 @@ impl ClaimBatch {
     /// After a pause of this host, a later owner may have pruned what the claimed manifest names. Entity code
     /// must not run on that state, even though the output gate would hold back its results.
     async fn is_log_still_open(&self) -> bool {
-        if self.owned.log.has_lease(None) {
-            return true;
-        }
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.owned.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
-        receiver.await == Ok(Ok(()))
+        self.owned.log.has_lease(None) || self.owned.confirm_quorum().await
     }
 
     /// The lock can belong to a claim that a route lookup started, and that gives up because the owner seemed alive.
     async fn claim_when_unlocked(self: Arc<Self>, partition: PartitionId) {
         tracing::debug!(%partition, "a claim waits for the partition's lock");
-        for _ in 0..MAX_LOCK_RETRIES {
+        for _ in 0..self.release.map_or(MAX_LOCK_RETRIES, |_| u32::MAX) {
             tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
             if let Some(epoch) = self.owned.get_served_epoch(partition) {
                 return self.announce_route(partition, epoch);
@@ -191,6 +188,7 @@ impl ClaimBatch {
         let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
         };
+        cluster.split_fallbacks.end_reads(partition);
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
         let Some(source) = open_or_hand_over(cluster, owned, &manifest, &known_logs).await else { return };
@@ -233,7 +231,8 @@ impl ClaimBatch {
         loop {
             let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
             let previous_log_end = match &manifest.ownership {
-                Ownership::Released => None,
+                Ownership::Released if end_remote_split_reads(cluster, &manifest).await? => None,
+                Ownership::Released => return Ok(None),
                 Ownership::Split { children } => {
                     return create_children(cluster, &manifest, children).await.map(|()| None);
                 }
@@ -322,14 +321,14 @@ impl ClaimBatch {
             return self.create_claimed(child).await.map(Some);
         }
         // A stale manifest is harmless as the base of a conditional put, and is used for nothing else.
-        let warm_manifest = self.cluster.warm_manifests.lock().take_manifest(partition);
+        let is_claimable = |manifest: &PartitionManifest| {
+            matches!(manifest.ownership, Ownership::Owned { log_id, .. }
+                if log_id != self.owned.log_id() && self.get_known_range_end(log_id, manifest.epoch).is_some())
+        };
+        let warm_manifest = self.cluster.warm_manifests.lock().take_manifest(partition, is_claimable);
         let (root, has_route) = self.find_root(partition).await?;
-        if let Some(manifest) = warm_manifest
-            && let Ownership::Owned { log_id, .. } = manifest.ownership
-            && log_id != self.owned.log_id()
-            && self.get_known_range_end(log_id, manifest.epoch).is_some()
-        {
-            return Ok(Some(manifest));
+        if warm_manifest.is_some() {
+            return Ok(warm_manifest);
         }
         if partition == root && !has_route && !self.is_group_initialized(partition.group).await? {
             return self.create_claimed(&PartitionManifest::new(partition)).await.map(Some);

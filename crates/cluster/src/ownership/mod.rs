@@ -4,6 +4,7 @@ pub(crate) mod claim;
 pub(crate) mod log_lifecycle;
 mod move_preparation;
 pub(crate) mod owned_log;
+pub(crate) mod read_fallback;
 pub(crate) mod reclaim;
 pub(crate) mod release;
 mod stalled_claim;

@@ -1,6 +1,7 @@
 //! One open log of this host, with the partitions that are claimed on it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
@@ -51,6 +52,10 @@ pub(crate) struct OwnedLog {
     pub standby_reports: Mutex<StandbyReports>,
     /// The hosts from which partitions came. Their disk caches have most of the data for some minutes.
     pub previous_owners: Mutex<BTreeMap<PartitionId, NodeId>>,
+    /// The latest epoch of each partition that was ever served or handed over from this log.
+    pub used_epochs: Mutex<BTreeMap<PartitionId, Epoch>>,
+    /// The start and the end of the latest successful probe of the object store for a stalled move.
+    pub store_probe: tokio::sync::Mutex<Range<Duration>>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
@@ -66,12 +71,21 @@ impl OwnedLog {
             should_decline_warm_up: AtomicBool::new(false),
             standby_reports: Mutex::default(),
             previous_owners: Mutex::default(),
+            used_epochs: Mutex::default(),
+            store_probe: tokio::sync::Mutex::default(),
             partitions: Mutex::default(),
         }
     }
 
     pub fn log_id(&self) -> LogId {
         self.log.log_id()
+    }
+
+    /// Whether a quorum acknowledges a message that is sent after this call (R6).
+    pub async fn confirm_quorum(&self) -> bool {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
+        receiver.await == Ok(Ok(()))
     }
 
     /// Returns `false` if the partition is already served or locked.
@@ -111,6 +125,7 @@ impl OwnedLog {
             return false;
         }
         let ServedPartition { partition, epoch, source, .. } = served.clone();
+        self.used_epochs.lock().insert(partition, epoch);
         self.host.open_partition(OwnedPartition { partition, epoch, log: self.log.clone(), source });
         partitions.insert(partition, PartitionState::Serving(served));
         true

@@ -9,11 +9,12 @@ use futures::stream::FuturesUnordered;
 use pindb_archive::UpdateError;
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::claim::{build_route_fact, claim_children, start_claims};
 use super::move_preparation::MovePreparation;
 use super::owned_log::{OwnedLog, ServedPartition};
+use super::read_fallback::ReadFallback;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
@@ -23,6 +24,9 @@ use crate::retry::retry_until_success;
 
 /// The time that a successor which accepted a partition has to serve it, before others may claim it.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+/// It also has the time for this many requests to the object store in a row, up to `MAX_CLAIM_DURATION`.
+const CLAIM_REQUEST_COUNT: u32 = 4;
+const MAX_CLAIM_DURATION: Duration = Duration::from_secs(20);
 /// Partitions whose calls end within this time of each other share their last segment. Otherwise all but the
 /// first would wait for two uploads in a row.
 const CLOSE_WINDOW: Duration = Duration::from_millis(100);
@@ -90,8 +94,9 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
     let mut closing = FuturesUnordered::new();
     for (successor, partitions) in &assignment {
         for &partition in partitions {
-            let close = close_partition(&cluster, &owned, partition);
-            closing.push(async move { Some((close.await?, successor.clone())) });
+            // As a task, it also ends while `archive_all` waits for the object store.
+            let close = owned.tasks.spawn(close_partition(cluster.clone(), owned.clone(), partition));
+            closing.push(async move { Some((close.await.ok()???, successor.clone())) });
         }
     }
     let mut tasks = Vec::new();
@@ -101,11 +106,19 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
             closed.extend(next);
         }
         let Ok(last_batch) = owned.log.archive_all().await else { return };
-        for (ServedPartition { partition, epoch, .. }, successor) in closed {
+        for ((ServedPartition { partition, epoch, .. }, fallback), successor) in closed {
             let (cluster, task_owned, archive_duration) =
                 (cluster.clone(), owned.clone(), start_time.elapsed());
             tasks.push(owned.tasks.spawn(async move {
-                hand_over(&cluster, &task_owned, partition, Release { epoch, last_batch }, &successor).await;
+                hand_over(
+                    &cluster,
+                    &task_owned,
+                    partition,
+                    Release { epoch, last_batch },
+                    &successor,
+                    fallback,
+                )
+                .await;
                 let duration = start_time.elapsed();
                 tracing::debug!(%partition, %successor, ?archive_duration, ?duration, "moved a partition");
                 metrics::histogram!("pindb_cluster_move_seconds").record(duration);
@@ -136,14 +149,34 @@ async fn send_read_results(
     true
 }
 
+/// Returns once a successor has had the time for its claim on a working object store. An earlier release would fail
+/// together with the claim, or make the claim's conditional put fail.
+async fn wait_for_claim_timeout(cluster: &Cluster, owned: &OwnedLog) {
+    sleep(SUCCESSOR_TIMEOUT).await;
+    let timeout_time = cluster.membership.get_time();
+    let mut probe = owned.store_probe.lock().await;
+    while probe.end < timeout_time {
+        let start_time = cluster.membership.get_time();
+        if is_object_store_usable(cluster, owned).await {
+            *probe = start_time..cluster.membership.get_time();
+        }
+    }
+    let claim_duration = (probe.end - probe.start) * CLAIM_REQUEST_COUNT;
+    drop(probe);
+    sleep(claim_duration.min(MAX_CLAIM_DURATION)).await;
+}
+
 pub(super) async fn hand_over(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
     partition: PartitionId,
     release: Release,
     successor: &NodeId,
+    fallback: Option<ReadFallback>,
 ) {
     let membership = &cluster.membership;
+    owned.used_epochs.lock().insert(partition, release.epoch);
+    let fallback = fallback.and_then(|fallback| fallback.with_successor(cluster, successor));
     let Release { epoch, last_batch } = release;
     let previous_log = cluster.archive.get_known_log_manifest(owned.log_id());
     let claim = Claim { partitions: vec![partition], previous_log, release: Some(release) };
@@ -153,10 +186,15 @@ pub(super) async fn hand_over(
         let has_failed = directory.get_node(successor).is_none_or(|entry| entry.get_open_log().is_none());
         (entry.epoch > epoch || has_failed).then_some(entry.epoch > epoch)
     };
-    if send_read_results(cluster, owned, partition, successor).await
+    let has_moved = send_read_results(cluster, owned, partition, successor).await
         && matches!(reply.await, Ok(Ok(())))
-        && timeout(SUCCESSOR_TIMEOUT, membership.wait_for_directory(is_claimed)).await == Ok(true)
-    {
+        && tokio::select! {
+            biased;
+            is_claimed = membership.wait_for_directory(is_claimed) => is_claimed,
+            () = wait_for_claim_timeout(cluster, owned) => false,
+        };
+    drop(fallback);
+    if has_moved {
         // A route is published only after the put that it describes, so the manifest no longer names `epoch`.
         owned.unlock_partition(partition);
         // If the successor fails before it publishes the route, other nodes would go on routing to this host.
@@ -186,9 +224,15 @@ pub(crate) async fn split_partition(
         let (owned, _guard) = (task_owned, cluster.archive.expedite_requests());
         owned.log.archive_all().await.ok()?;
         is_object_store_usable(&cluster, &owned).await.then_some(())?;
-        let epoch = close_partition(&cluster, &owned, partition).await?.epoch;
+        let (ServedPartition { epoch, .. }, fallback) =
+            close_partition(cluster.clone(), owned.clone(), partition).await?;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };
+        // A host of an earlier version would claim a child without ending the reads.
+        let cluster_version = cluster.membership.context.network.accepted_peers().get_cluster_version();
+        if let Some(fallback) = fallback.filter(|_| cluster_version >= ProtocolVersion::V3) {
+            cluster.split_fallbacks.insert_fallback(partition, fallback);
+        }
         if let Ownership::Split { children } =
             record_release(&cluster, &owned, partition, split).await?.ownership
         {
@@ -196,6 +240,7 @@ pub(crate) async fn split_partition(
             metrics::counter!("pindb_cluster_splits_total").increment(1);
             claim_children(&cluster, &owned, children).await;
         }
+        cluster.split_fallbacks.end_reads(partition);
         Some(())
     });
     let _ = task.await;
@@ -203,18 +248,20 @@ pub(crate) async fn split_partition(
 
 /// Locks a partition and stops serving it. Returns `None` if it was not being served, or if the log has ended.
 async fn close_partition(
-    cluster: &Cluster,
-    owned: &OwnedLog,
+    cluster: Arc<Cluster>,
+    owned: Arc<OwnedLog>,
     partition: PartitionId,
-) -> Option<ServedPartition> {
+) -> Option<(ServedPartition, Option<ReadFallback>)> {
     let served = owned.lock_for_release(partition)?;
+    let retained = owned.host.retain_databases(partition);
     // The route stays until then, because the running calls may call entities of the same partition.
     owned.host.close_partition(partition).await.ok()?;
     // Calls on this node now wait for the next route. Other nodes go on forwarding to this one.
-    let route = build_route_fact(cluster, partition, served.epoch, None);
+    let route = build_route_fact(&cluster, partition, served.epoch, None);
     cluster.membership.apply_private_facts(route.into_iter().collect());
     served.source.stop();
-    Some(served)
+    let fallback = retained.map(|retained| ReadFallback::start(&cluster, &owned, &served, retained));
+    Some((served, fallback))
 }
 
 /// Records a release or a split, and unlocks the partition. Returns `None` if a claim has already followed.

@@ -80,8 +80,11 @@ pub(super) async fn open_or_hand_over(
             let release = Release { epoch: manifest.epoch, last_batch };
             let (cluster, task_owned) = (cluster.clone(), owned.clone());
             owned.tasks.spawn(async move {
-                monitor_claim(&task_owned, hand_over(&cluster, &task_owned, partition, release, &successor))
-                    .await
+                monitor_claim(
+                    &task_owned,
+                    hand_over(&cluster, &task_owned, partition, release, &successor, None),
+                )
+                .await
             });
             return None;
         }

@@ -50,7 +50,14 @@ impl WarmManifests {
         self.refill_time = now + 2 * WARM_UP_BURST * WARM_UP_INTERVAL;
     }
 
-    pub fn take_manifest(&mut self, partition: PartitionId) -> Option<PartitionManifest> {
+    pub fn take_manifest(
+        &mut self,
+        partition: PartitionId,
+        is_claimable: impl Fn(&PartitionManifest) -> bool,
+    ) -> Option<PartitionManifest> {
+        if self.manifests.get(&partition)?.1.as_ref().is_some_and(|manifest| !is_claimable(manifest)) {
+            return None;
+        }
         self.manifests.remove(&partition)?.1
     }
 }
@@ -133,7 +140,7 @@ pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, pre
 /// Catches up with the partitions of a planned move. Returns `false` if that is still going on after a timeout.
 /// A host that cannot read a partition's manifest, or whose puts fail, does not accept the move.
 pub(crate) async fn prepare_standby(
-    cluster: &Cluster,
+    cluster: &Arc<Cluster>,
     request: PrepareStandby,
 ) -> Result<bool, NotAccepting> {
     cluster.get_accepting_log().ok_or(NotAccepting)?;
@@ -146,7 +153,14 @@ pub(crate) async fn prepare_standby(
             catch_up.await;
             return Ok(());
         }
-        futures::join!(catch_up, read_manifest(cluster, partition)).1.ok_or(NotAccepting)?;
+        // The read outlasts `MOVE_PREPARATION_TIMEOUT`, so that the claim need not repeat it while calls wait.
+        let task_cluster = cluster.clone();
+        let read = cluster
+            .membership
+            .context
+            .tasks
+            .spawn(async move { read_manifest(&task_cluster, partition).await });
+        futures::join!(catch_up, read).1.ok().flatten().flatten().ok_or(NotAccepting)?;
         // The disk cache has no room for the partition.
         if !cluster.followers.is_seeded(partition) {
             prepare_move(cluster, &[partition]).await;

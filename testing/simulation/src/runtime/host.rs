@@ -154,8 +154,15 @@ impl SimulatedHost for RuntimeHost {
         let is_write = matches!(operation, crate::Operation::Write { .. });
         let steps = Vec::from_iter(is_write.then_some(ScriptStep::Write { alarm_delay_ms: None }));
         let arguments = Script::new(&mut self.observer.simulator.fork_random(), steps).encode_arguments();
-        let mut request = Request::new(key.clone(), Operation::Call { method: METHOD.into(), arguments });
-        request.is_quorum_read = operation == crate::Operation::QuorumRead;
+        let call = match operation {
+            crate::Operation::ReadOnlyCall => {
+                Operation::ReadOnlyCall { method: METHOD.into(), arguments, order: None }
+            }
+            _ => Operation::Call { method: METHOD.into(), arguments },
+        };
+        let mut request = Request::new(key.clone(), call);
+        request.is_quorum_read =
+            matches!(operation, crate::Operation::QuorumRead | crate::Operation::ReadOnlyCall);
         let convert_result = |result| match result {
             Ok((_, version)) => Ok((Epoch(0), version)),
             Err(CallError { code: ErrorCode::NotOwner, .. }) => Err(crate::CallError::NotOwner),
@@ -169,6 +176,10 @@ impl PartitionHost for RuntimeHost {
     fn open_partition(&self, owned: OwnedPartition) {
         self.partitions.lock().insert(owned.partition, owned.clone());
         self.get_runtime().inspect(|runtime| runtime.open_partition(self.observer.observe_partition(owned)));
+    }
+
+    fn retain_databases(&self, partition: PartitionId) -> Option<Box<dyn pindb_protocol::RetainedPartition>> {
+        self.get_runtime()?.retain_databases(partition)
     }
 
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {

@@ -12,6 +12,7 @@ mod relay_faults;
 mod runtime;
 mod seeds;
 mod stalled_claims;
+mod stalled_moves;
 mod standby_support;
 mod standbys;
 mod support;
