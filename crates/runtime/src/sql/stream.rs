@@ -179,6 +179,7 @@ impl EntityState {
             transaction.is_aborted = true;
         }
         let initial_sequence = store.get_sequence();
+        let had_foreign_keys = store.session.enforces_foreign_keys();
         let response_size =
             RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count });
         let mut runner = StreamRunner {
@@ -196,8 +197,7 @@ impl EntityState {
         let result = request.steps[runner.results.len()..]
             .iter()
             .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
-        let is_first_request = has_checkpoint && checkpoint.request_count == 0;
-        if is_first_request && runner.store.get_sequence() == initial_sequence {
+        if has_checkpoint && had_foreign_keys && runner.store.get_sequence() == initial_sequence {
             runner.refuse_unused_foreign_key_pragma(&request.steps);
         }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =

@@ -99,7 +99,7 @@ fn sets_only_pragmas(command: &SqlCommand) -> bool {
 }
 
 impl StreamRunner<'_, '_> {
-    /// Fails the last statement of a stream that consists of `steps`, if it only turns foreign keys off. The client means
+    /// Fails the last statement of `steps`, if they only turn foreign keys off and close the stream. The client means
     /// the setting for its next streams, in which a table rebuild would then delete child rows.
     pub fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) {
         let is_statement = |step: &SqlStep| {

@@ -396,13 +396,21 @@ async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
         ("PRAGMA foreign_keys = OFF; SELECT 1", true),
         ("PRAGMA foreign_keys = ON", true),
     ] {
-        let mut steps = vec![SqlStep::resume_stream(String::new())];
-        let commands = [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
-        steps.extend(commands.map(|command| SqlStep { condition: None, command }));
-        let request = SqlStreamRequest { stream_id: 1, is_in_transaction: false, read_only: false, steps };
-        let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
-        let response = SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap();
-        assert_eq!(response.results[1].as_ref().unwrap().is_ok(), is_accepted, "{script}");
+        for is_first_request in [true, false] {
+            let mut stream = Stream::new("a");
+            if !is_first_request {
+                stream.execute_sql(&host, "SELECT 1").await.unwrap().unwrap();
+            }
+            let Stream { stream_id, checkpoint, .. } = stream;
+            let mut steps = vec![SqlStep::resume_stream(checkpoint)];
+            let commands = [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
+            steps.extend(commands.map(|command| SqlStep { condition: None, command }));
+            let request = SqlStreamRequest { stream_id, is_in_transaction: false, read_only: false, steps };
+            let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
+            let response = SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap();
+            let result = response.results[1].as_ref().unwrap();
+            assert_eq!(result.is_ok(), is_accepted, "{script}, is_first_request = {is_first_request}");
+        }
     }
 }
 
