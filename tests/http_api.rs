@@ -141,6 +141,36 @@ async fn bad_input_gets_the_documented_error_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn large_hrana_responses_to_http_1_0_have_a_content_length() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let sql = "WITH numbers(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM numbers LIMIT 20000) \
+               SELECT value, 'é' FROM numbers";
+    let batch = json!({ "steps": [{ "stmt": { "sql": sql } }] });
+    for (route, body) in [
+        ("cursor", json!({ "batch": batch }).to_string()),
+        ("pipeline", json!({ "requests": [{ "type": "batch", "batch": batch }] }).to_string()),
+    ] {
+        let request = format!(
+            "POST /v1/entities/Notebook/n/v3/{route} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\
+             Content-Length: {}\r\n\r\n{body}",
+            cluster.file.token,
+            body.len()
+        );
+        let address = cluster.file.nodes[0].url.trim_start_matches("http://");
+        let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        tokio::time::timeout(TEST_TIMEOUT, socket.read_to_string(&mut response)).await.unwrap().unwrap();
+        let (head, text) = response.split_once("\r\n\r\n").unwrap();
+        assert!(text.contains(r#""20000""#), "{route}: {head}");
+        assert!(
+            head.lines().any(|line| line == format!("content-length: {}", text.len())),
+            "{route}: {head}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn connections_that_stall_are_closed() {
     let arguments = [&SMALL_CLUSTER[..], &["--set", "http.read_timeout_ms=3000"]].concat();
     let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;

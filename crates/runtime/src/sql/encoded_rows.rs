@@ -8,9 +8,9 @@ use serde::{Deserialize, Deserializer};
 use super::SqlValue;
 
 /// Deserializes from the encoding of `Vec<Vec<SqlValue>>`, and iterates over the same rows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct EncodedRows {
-    encoded: Vec<u8>,
+    encoded: bytes::Bytes,
     offset: usize,
 }
 
@@ -35,11 +35,11 @@ impl<'de> Visitor<'de> for RowVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<EncodedRows, A::Error> {
-        let mut rows = EncodedRows::default();
+        let mut encoded = Vec::new();
         while let Some(row) = input.next_element::<Vec<SqlValue>>()? {
-            postcard::to_extend(&row, &mut rows.encoded).map_err(A::Error::custom)?;
+            postcard::to_extend(&row, &mut encoded).map_err(A::Error::custom)?;
         }
-        Ok(rows)
+        Ok(EncodedRows { encoded: encoded.into(), offset: 0 })
     }
 }
 

@@ -10,7 +10,7 @@ mod responses;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -68,6 +68,7 @@ fn parse_body<T: DeserializeOwned>(node: &Node, body: RequestBody) -> ApiResult<
 async fn execute_pipeline(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
+    version: Version,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: PipelineBody = parse_body(&node, body)?;
@@ -77,13 +78,14 @@ async fn execute_pipeline(
     let (results, sequence, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
     let headers = [("content-type", "application/json".into()), ("pindb-sequence", sequence.to_string())];
-    Ok((headers, responses::create_body(responses::encode_pipeline(&head, kinds, results), memory))
-        .into_response())
+    let encode = move || responses::encode_pipeline(&head, kinds, results);
+    Ok((headers, responses::create_response(version, encode, memory).await).into_response())
 }
 
 async fn execute_cursor(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
+    version: Version,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: CursorBody = parse_body(&node, body)?;
@@ -92,7 +94,8 @@ async fn execute_cursor(
     let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
     let headers = [("content-type", "text/plain; charset=utf-8")];
-    Ok((headers, responses::create_body(responses::encode_cursor(&head, results), memory)).into_response())
+    let encode = move || responses::encode_cursor(&head, results);
+    Ok((headers, responses::create_response(version, encode, memory).await).into_response())
 }
 
 /// Also returns the charge for the results' memory.

@@ -6,6 +6,8 @@ use std::convert::Infallible;
 use std::iter;
 
 use axum::body::Body;
+use axum::http::{HeaderMap, Version, header};
+use axum::response::{IntoResponse, Response};
 use pindb_flow_control::MemoryCharge;
 use pindb_runtime::rusqlite::ffi;
 use pindb_runtime::{EncodedRows, SqlColumn, SqlValue, StepError, StepOutput};
@@ -47,8 +49,30 @@ fn format_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("serialization into memory cannot fail")
 }
 
+/// Creates a response with the text of `encode`.
+///
+/// HTTP/1.0, which nginx uses by default, has no chunked encoding. Only a `Content-Length` then shows that a body is
+/// truncated, so the text is encoded twice.
+pub(super) async fn create_response(
+    version: Version,
+    encode: impl FnOnce() -> Fragments + Clone,
+    memory: MemoryCharge,
+) -> Response {
+    let mut headers = HeaderMap::new();
+    if version < Version::HTTP_11 {
+        let mut byte_count = 0;
+        let fragments = encode.clone()();
+        for fragment in fragments {
+            byte_count += fragment.len();
+            tokio::task::consume_budget().await;
+        }
+        headers.insert(header::CONTENT_LENGTH, byte_count.into());
+    }
+    (headers, create_body(encode(), memory)).into_response()
+}
+
 /// `memory` counts the results that `fragments` holds.
-pub(super) fn create_body(mut fragments: Fragments, memory: MemoryCharge) -> Body {
+fn create_body(mut fragments: Fragments, memory: MemoryCharge) -> Body {
     let mut chunks = iter::from_fn(move || {
         let (_memory, mut chunk) = (&memory, fragments.next()?);
         while chunk.len() < CHUNK_BYTES
