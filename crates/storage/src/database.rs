@@ -252,6 +252,10 @@ impl Database {
     #[cold]
     fn fetch_page(&self, page_index: u32) -> Result<Box<Page>> {
         let create_error = || StorageError::Corrupt(format!("page {page_index} is missing"));
+        // A snapshot also reads pages that a later commit has truncated, which the source may never have had.
+        if page_index >= self.lock_state().page_count {
+            return Err(create_error());
+        }
         let source = self.get_source().ok_or_else(create_error)?;
         let mut read = source.read_pages(page_index);
         let pages = source.is_local().then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {

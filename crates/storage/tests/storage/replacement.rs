@@ -1,5 +1,7 @@
 //! Replacements that are interrupted, retried, abandoned and repeated.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use pindb_storage::StorageError;
 use proptest::prelude::*;
 
@@ -102,4 +104,16 @@ fn the_next_commit_or_a_cleanup_erases_the_pages_of_an_interrupted_replacement()
         assert!(entity.export() == file);
         entity.assert_integrity();
     }
+}
+
+#[test]
+fn an_export_of_a_deleted_database_requests_no_truncated_page_from_the_source() {
+    let storage = create_storage(64 << 20);
+    let mut entity = TestEntity::with_items(&storage, 100);
+    entity.restore(true);
+    let mut snapshot = entity.open().create_snapshot().unwrap();
+    assert!(replace_database(&entity, &TestEntity::new(&storage), 1));
+    let request_count = entity.replica.request_count.load(SeqCst);
+    assert_eq!(snapshot.read_chunk(), Err(StorageError::DatabaseReplaced));
+    assert_eq!(entity.replica.request_count.load(SeqCst), request_count);
 }
