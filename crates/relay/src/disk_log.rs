@@ -69,12 +69,13 @@ pub struct DiskLog {
 
 impl DiskLog {
     /// Replays what `disk` holds and durably records `boot_id` on it. `published_runs` holds results of
-    /// [`Self::get_progress`] from earlier runs. A disk that lacks their frames counts as a copy.
+    /// [`Self::get_progress`] from earlier runs. A disk that lacks their frames counts as a copy. If they are unknown
+    /// (`None`), so does a disk without the exit record of its last run.
     pub async fn open(
         disk: Arc<dyn Disk>,
         limits: DiskLimits,
         boot_id: BootId,
-        published_runs: Vec<RunProgress>,
+        published_runs: Option<Vec<RunProgress>>,
         environment: Arc<dyn Environment>,
         tasks: TaskScope,
     ) -> io::Result<(Arc<Self>, DiskContents)> {
@@ -84,10 +85,9 @@ impl DiskLog {
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
             let synced_ends = watermarks.read_synced_ends()?;
             let (state, mut contents) = replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends)?;
-            let is_rolled_back = contents
-                .boot_ids
-                .last()
-                .is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &published_runs));
+            let is_rolled_back = published_runs.map(|runs| {
+                contents.boot_ids.last().is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &runs))
+            });
             contents.copied_boot_ids =
                 watermarks.detect_copied_boots(&contents.boot_ids, is_rolled_back).await?;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);

@@ -127,18 +127,20 @@ impl Watermarks {
 
     /// Returns `boot_ids` up to the last run that may have outlived a copy of the files, and records it for later runs.
     /// A copy of a file has a new creation time. A snapshot of a volume has not, so only `is_rolled_back` reveals it.
+    /// If that is unknown (`None`), the files are treated like a copy.
     pub async fn detect_copied_boots(
         &self,
         boot_ids: &[BootId],
-        is_rolled_back: bool,
+        is_rolled_back: Option<bool>,
     ) -> io::Result<Vec<BootId>> {
         let origin = self.read_record(ORIGIN_OFFSET)?;
         let mut last_copied_boot_id = origin.map(|[_, boot_id]| BootId(boot_id));
         let recorded_time_ns = origin.map(|[time_ns, _]| time_ns);
         let creation_time_ns = self.file.get_creation_time_ns().or(recorded_time_ns);
-        if is_rolled_back || creation_time_ns != recorded_time_ns {
+        if is_rolled_back != Some(false) || creation_time_ns != recorded_time_ns {
             let exited_boot_id = self.read_record(EXIT_OFFSET)?.map(|[boot_id, _]| BootId(boot_id));
-            if is_rolled_back || origin.is_some() && exited_boot_id != boot_ids.last().copied() {
+            let may_be_copy = origin.is_some() || is_rolled_back.is_none();
+            if is_rolled_back == Some(true) || may_be_copy && exited_boot_id != boot_ids.last().copied() {
                 last_copied_boot_id = boot_ids.last().copied();
             }
             let stored_id = last_copied_boot_id.map_or(0, |boot_id| boot_id.0);

@@ -48,7 +48,7 @@ impl Run {
     async fn start_with_limits(disk: Arc<dyn Disk>, boot_id: u64, limits: DiskLimits) -> Self {
         let (tasks, environment) = (TaskScope::new(), Arc::new(SystemEnvironment::default()));
         let (log, contents) =
-            DiskLog::open(disk, limits, BootId(boot_id), Vec::new(), environment, tasks.clone())
+            DiskLog::open(disk, limits, BootId(boot_id), Some(Vec::new()), environment, tasks.clone())
                 .await
                 .unwrap();
         let (sender, completions) = mpsc::unbounded_channel();
@@ -331,10 +331,17 @@ async fn copied_files_are_reported_unless_their_last_run_had_ended() {
         let disk = LocalDisk::open(original.path()).unwrap();
         let open_log = async |disk: &Arc<LocalDisk>, boot_id| {
             let environment = Arc::new(SystemEnvironment::default());
-            DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), Vec::new(), environment, TaskScope::new())
-                .await
-                .unwrap()
-                .1
+            DiskLog::open(
+                disk.clone(),
+                LIMITS,
+                BootId(boot_id),
+                Some(Vec::new()),
+                environment,
+                TaskScope::new(),
+            )
+            .await
+            .unwrap()
+            .1
         };
         for boot_id in [1, 2] {
             assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, []);
@@ -381,7 +388,7 @@ async fn only_a_disk_that_lacks_published_frames_counts_as_a_copy() {
             disk.clone(),
             LIMITS,
             BootId(2),
-            published_runs.clone(),
+            Some(published_runs.clone()),
             environment,
             TaskScope::new(),
         );
@@ -447,7 +454,7 @@ async fn the_records_of_version_0_4_0_are_read() {
             (LocalDisk::open(directory.path()).unwrap(), Arc::new(SystemEnvironment::default()));
         let published_runs = vec![RunProgress { boot_id: BootId(2), frame_count: published_count }];
         let (log, contents) =
-            DiskLog::open(disk, LIMITS, BootId(3), published_runs, environment, TaskScope::new())
+            DiskLog::open(disk, LIMITS, BootId(3), Some(published_runs), environment, TaskScope::new())
                 .await
                 .unwrap();
         assert_eq!(contents.boot_ids, [BootId(1), BootId(2)][..intact_count]);
@@ -456,4 +463,19 @@ async fn the_records_of_version_0_4_0_are_read() {
         let expected: Vec<_> = (1..=last_index).map(|index| create_batch(LOG_ID, index, 40)).collect();
         assert_eq!(log.read_batches(LOG_ID, BatchIndex(1)..=BatchIndex(3), usize::MAX).unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn without_published_progress_only_a_disk_with_an_exit_record_is_trusted() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    let read_copied_boot_ids = async |boot_id| {
+        let environment = Arc::new(SystemEnvironment::default());
+        let open = DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), None, environment, TaskScope::new());
+        open.await.unwrap().1.copied_boot_ids
+    };
+    assert_eq!(read_copied_boot_ids(1).await, []);
+    pindb_relay::ExitRecord::prepare(directory.path(), BootId(1)).unwrap().write().unwrap();
+    assert_eq!(read_copied_boot_ids(2).await, []);
+    assert_eq!(read_copied_boot_ids(3).await, [BootId(1), BootId(2)]);
 }

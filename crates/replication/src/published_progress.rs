@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_protocol::NodeId;
 use pindb_relay::{DiskLog, RunProgress};
@@ -12,24 +13,35 @@ use tokio::time::sleep;
 pub(crate) const PROGRESS_DIRECTORY: &str = "recovery/relays";
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONCURRENT_READS: usize = 32;
 const MAX_RUN_COUNT: usize = 64;
 
 fn format_progress_path(node_id: &NodeId) -> String {
     format!("{PROGRESS_DIRECTORY}/{node_id}")
 }
 
-/// Returns the relay's runs, newest first. An absent or damaged object gives no information.
+/// Returns the relay's runs, newest first, or `None` if their object is damaged.
 pub(crate) async fn read_published_runs(
     archive: &Archive,
     node_id: &NodeId,
-) -> Result<Vec<RunProgress>, ArchiveError> {
+) -> Result<Option<Vec<RunProgress>>, ArchiveError> {
     match archive.read_manifest(&format_progress_path(node_id)).await {
         Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "cannot check whether the relay's disk was rolled back");
-            Ok(Vec::new())
+            tracing::error!(%error, "cannot rule out a rollback of the relay's disk unless it has an exit record");
+            Ok(None)
         }
-        result => Ok(result?.unwrap_or_default()),
+        result => Ok(Some(result?.unwrap_or_default())),
     }
+}
+
+/// Describes each relay's published progress that is damaged.
+pub async fn find_relay_progress_problems(archive: &Archive) -> Result<Vec<String>, ArchiveError> {
+    let find_problem = async |path: String| match archive.read_manifest::<Vec<RunProgress>>(&path).await {
+        Err(error) if error.is_damage() => Ok(Some(error.to_string())),
+        result => result.map(|_| None),
+    };
+    let reads = stream::iter(archive.list_paths(PROGRESS_DIRECTORY).await?).map(find_problem);
+    reads.buffered(CONCURRENT_READS).try_filter_map(async |problem| Ok(problem)).try_collect().await
 }
 
 /// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed.
@@ -132,8 +144,10 @@ mod tests {
             .map(|(boot_id, frame_count)| RunProgress { boot_id: BootId(boot_id), frame_count });
         publish_progress(&archive, path, RunProgress { frame_count: 4, ..runs[0] }).await.unwrap();
         publish_progress(&archive, path, runs[0]).await.unwrap();
-        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), runs);
+        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap().unwrap(), runs);
+        assert_eq!(find_relay_progress_problems(&archive).await.unwrap(), [""; 0]);
         archive.put_object(path, "damaged").await.unwrap();
-        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), []);
+        assert!(find_relay_progress_problems(&archive).await.unwrap()[0].contains(path));
+        assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), None);
     }
 }

@@ -92,7 +92,7 @@ impl RelayService {
             )));
         }
         let published_runs = if disk.list_files()?.is_empty() {
-            Vec::new()
+            Some(Vec::new())
         } else {
             read_published_runs(&archive, &instance.node_id).await.map_err(io::Error::other)?
         };
@@ -366,10 +366,11 @@ impl Relay {
         match request {
             RecoveryRequest::Seal { log_id, member } => {
                 if let Some(mut reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
+                    // Earlier versions cannot decode `Copied`. Their recoveries treat `Lost` in the same way.
                     if reply.status == MemberStatus::Copied
                         && self.context.network.accepted_peers().get_cluster_version() < ProtocolVersion::V3
                     {
-                        reply.status = MemberStatus::Restarted;
+                        reply.status = MemberStatus::Lost;
                     }
                     respond(RecoveryReply::Sealed(reply).encode());
                 }

@@ -51,9 +51,10 @@ impl World {
         let limits = DiskLimits { max_disk_bytes: DISK_CAPACITY_BYTES, min_free_bytes: 0 };
         let (environment, tasks) = (Arc::new(SeededEnvironment::new(0)), TaskScope::new_single_threaded());
         let describe_error = |error| format!("R2: {error}");
-        let (disk_log, contents) = DiskLog::open(disk, limits, BootId(0), Vec::new(), environment, tasks)
-            .await
-            .map_err(describe_error)?;
+        let (disk_log, contents) =
+            DiskLog::open(disk, limits, BootId(0), Some(Vec::new()), environment, tasks)
+                .await
+                .map_err(describe_error)?;
         if contents.boot_ids.is_empty() {
             return Err("R2: a power loss would make the disk look corrupt".into());
         }
