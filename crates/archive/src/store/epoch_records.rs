@@ -4,7 +4,7 @@
 //! information, since versions before 0.4.0 write none.
 
 use pindb_protocol::partition_manifest::{LogPosition, Ownership, PartitionManifest};
-use pindb_protocol::{Epoch, PartitionId};
+use pindb_protocol::{Epoch, LogId, PartitionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub(super) struct EpochRecord {
     epoch: Epoch,
     /// The logs may be pruned up to this position.
     replay_start: LogPosition,
+    /// The log of the latest claim. A claim of a rolled-back manifest can repeat `epoch`, but has another log.
+    #[serde(default)]
+    log_id: Option<LogId>,
 }
 
 impl EpochRecord {
@@ -26,11 +29,14 @@ impl EpochRecord {
             Ownership::Split { children } => children.first().unwrap_or(manifest),
             _ => manifest,
         };
-        Self { epoch: manifest.epoch, replay_start: manifest.checkpoint.replay_start }
+        let log_id = manifest.log_ranges.last().map(|range| range.log_id);
+        Self { epoch: manifest.epoch, replay_start: manifest.checkpoint.replay_start, log_id }
     }
 
     fn is_reached_by(self, other: Self) -> bool {
-        self.epoch <= other.epoch && self.replay_start <= other.replay_start
+        let is_same_claim = self.epoch == other.epoch
+            && self.log_id.zip(other.log_id).is_none_or(|(left, right)| left == right);
+        (self.epoch < other.epoch || is_same_claim) && self.replay_start <= other.replay_start
     }
 
     fn create_error(self, partition: PartitionId, problem: &str) -> ArchiveError {

@@ -52,11 +52,11 @@ impl Archive {
     /// it is closed.
     pub async fn create_log_manifest(&self, manifest: LogManifest) -> Result<LogManifest> {
         let created = self.create_versioned(&format_log_path(manifest.log_id), manifest).await?;
-        self.spawn_progress_record_raise(&created.body, true);
         let log = self.register_log_manifest(&created);
         if !log.is_local.swap(true, Ordering::Relaxed) {
             self.shared.tasks.spawn(self.clone().maintain_log(log));
         }
+        self.spawn_progress_record_raise(&created.body, true);
         Ok(created.body)
     }
 
@@ -119,11 +119,19 @@ impl Archive {
             self.save_manifest_copy(&path, 0, &latest).await?;
         }
         let manifest = result?;
+        self.register_log_manifest(&manifest);
         if !matches!(change, LogChange::ReplaceSegments(_) | LogChange::PruneSegments { .. }) {
             self.spawn_progress_record_raise(&manifest.body, false);
         }
-        self.register_log_manifest(&manifest);
         Ok(manifest.body)
+    }
+
+    /// Records the logs that this process began before records were enabled, since an idle log's manifest never changes.
+    pub(super) fn raise_local_progress_records(&self) {
+        let logs = Vec::from_iter(self.shared.logs.0.lock().values().map(|(_, log)| log.clone()));
+        for log in logs.iter().filter(|log| log.is_local()) {
+            self.spawn_progress_record_raise(&log.get_manifest(), false);
+        }
     }
 
     /// A lower bound on the log's archived index, from memory.

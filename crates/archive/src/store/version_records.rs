@@ -41,7 +41,9 @@ impl Archive {
     /// Makes later changes raise their records. The cluster must have protocol version 3, because a backup or fork by an
     /// earlier build leaves records that do not match their manifests.
     pub fn enable_version_records(&self) {
-        self.shared.version_bounds.writes_records.store(true, Ordering::Relaxed);
+        if !self.shared.version_bounds.writes_records.swap(true, Ordering::Relaxed) {
+            self.raise_local_progress_records();
+        }
     }
 
     /// Makes this process treat every version, epoch and progress record as absent, for a copy in which they may be
@@ -60,7 +62,7 @@ impl Archive {
         self.shared.version_bounds.has_relaxed_records.store(true, Ordering::Relaxed);
     }
 
-    pub(crate) fn has_relaxed_records(&self) -> bool {
+    pub fn has_relaxed_records(&self) -> bool {
         self.shared.version_bounds.has_relaxed_records.load(Ordering::Relaxed)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use pindb_archive::RestoreTarget;
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{Generation, LogChange};
+use pindb_protocol::{BootId, Generation, LogChange, LogId, LogManifest, NodeInstance};
 use tokio::time::timeout;
 
 use crate::faulty_store::FaultyStore;
@@ -204,4 +204,37 @@ async fn a_rollback_that_a_poll_has_missed_is_detected_before_the_log_is_closed(
         LogChange::Close { generation: Generation(1), segments: Vec::new(), end_index: Default::default() };
     let error = archive.change_log_manifest(host.log_id, closure).await.unwrap_err();
     assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_log_from_before_the_upgrade_gets_a_progress_record() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (archive, log_id) = (cluster.create_archive(), LogId(1));
+    let writer = NodeInstance { node_id: "host".into(), boot_id: BootId(1) };
+    archive.create_log_manifest(LogManifest::new(log_id, writer, Vec::new(), 750)).await.unwrap();
+    sleep_seconds(60).await;
+    archive.enable_version_records();
+    sleep_seconds(1).await;
+    store.objects.delete(&format!("logs/{log_id}").into()).await.unwrap();
+    assert!(cluster.create_archive().read_log_manifest(log_id).await.unwrap_err().is_damage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_is_not_served_twice_after_the_rollback_of_its_claim() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let epoch = host.release_partition(&mut model, ROOT_PARTITION, false).await[0].epoch;
+    let path = format!("partitions/{ROOT_PARTITION}").into();
+    let released_version = store.read_object(&path).await;
+    for is_first_claim in [true, false] {
+        store.objects.put(&path, released_version.clone().into()).await.unwrap();
+        let mut successor = cluster.start_host().await;
+        successor.claim_partition(ROOT_PARTITION, epoch, None).await;
+        let archive = &successor.archive;
+        let manifest = archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+        assert_eq!(archive.raise_epoch_record(&manifest).await.is_ok(), is_first_claim);
+        assert_eq!(archive.read_checked_partition_manifest(ROOT_PARTITION).await.is_ok(), is_first_claim);
+    }
 }
