@@ -25,6 +25,31 @@ pub struct Arguments {
     /// A node's configuration file, which names the bucket [default: that of the local cluster]
     #[arg(long, global = true, env = "PINDB_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    #[command(flatten)]
+    source: SourceArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// Declare that the bucket in --config is another tool's copy, although it has the original's name and prefix. This
+    /// disables the detection of rolled-back manifests
+    #[arg(long, global = true)]
+    source_is_copy: bool,
+}
+
+impl SourceArguments {
+    pub fn configure_archive(&self, archive: &Archive) {
+        if self.source_is_copy {
+            archive.relax_records();
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct WaitArguments {
+    /// Do not wait for the hosts. The result lacks any acknowledged writes that they have not archived
+    #[arg(long)]
+    archived_only: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -40,7 +65,12 @@ enum Command {
     /// Write one entity as a SQLite file, at any commit in the retention window
     Export(export::EntityArguments),
     /// Write every entity as a SQLite file, at its last archived commit
-    ExportAll(export::BucketArguments),
+    ExportAll {
+        #[command(flatten)]
+        arguments: export::BucketArguments,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -68,6 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context("--config must name a file with an [object_store] section")?;
     let archive =
         Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
+    arguments.source.configure_archive(&archive);
     pindb_node::ignore_unordered_records(&archive).await;
     pindb_node::relax_copied_records(&archive, &config).await;
     let partitions = archive.list_root_partitions().await?;
@@ -84,17 +115,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             require_all_manifests(&archive).await
         }
         Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
-        Command::ExportAll(arguments) => {
+        Command::ExportAll { arguments, wait } => {
+            // A full export may run without access to the nodes. An incremental one would omit their writes for good.
+            let is_full = arguments.since.is_none();
             // The archived commits are exported even if later ones are missing.
-            let wait_result = wait_for_acknowledged_writes(&archive, &config).await;
+            let wait_result = wait_for_acknowledged_writes(&archive, &config, &wait, is_full).await;
             export::export_bucket(&archive, partitions, arguments).await?;
             require_all_manifests(&archive).await.and(wait_result)
         }
     }
 }
 
-pub async fn wait_for_acknowledged_writes(archive: &Archive, config: &NodeConfig) -> anyhow::Result<()> {
-    if !wait_until_archived(archive, config).await? {
+pub async fn wait_for_acknowledged_writes(
+    archive: &Archive,
+    config: &NodeConfig,
+    arguments: &WaitArguments,
+    accepts_unreachable_cluster: bool,
+) -> anyhow::Result<()> {
+    if !arguments.archived_only && !wait_until_archived(archive, config, accepts_unreachable_cluster).await? {
         eprintln!(
             "warning: not every host answered, so the result lacks any writes that they have not archived"
         );
@@ -122,6 +160,8 @@ async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> 
         })
         .await?;
     report.problems.extend(find_metadata_problems(archive).await?);
+    // A backup omits this check, since a fork deletes these objects.
+    report.problems.extend(pindb_node::find_relay_progress_problems(archive).await?);
     progress.finish_and_clear();
     if is_json {
         println!("{}", serde_json::to_string_pretty(&report)?);

@@ -32,7 +32,7 @@ pub enum Command {
     ///
     /// The cluster may be running. After an interruption, run the command again. The copy's credentials are read from
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, and default to the original's.
-    Backup(copies::CopyArguments),
+    Backup(copies::BackupArguments),
     /// Turn a backup or any other copy of a bucket into a separate cluster, with a new secret and new tokens
     ///
     /// The copy is changed in place. After an interruption, run the command again. The copy's credentials are read from

@@ -1,11 +1,19 @@
 //! `pindb archive`, on the bucket of a cluster whose nodes are destroyed.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pindb_archive::{Archive, connect_object_store};
 use pindb_client::Method;
+use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_node::NodeConfig;
 use pindb_test_support::{CommandOutput, Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
+
+const NODE_IDS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
+const SHORT_INTERVAL_ARGUMENTS: [&str; 6] =
+    ["--nodes", "4", "--sites", "4", "--set", "log.segment_interval_ms=300"];
 
 async fn execute_sql(cluster: &TestCluster, name: &str, sql: &str) -> u64 {
     let request = cluster.build_request("node-1", Method::POST, &format!("/v1/entities/Flight/{name}/sql"));
@@ -129,6 +137,35 @@ async fn an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval() {
 }
 
 #[tokio::test]
+async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_have_stopped() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config.retain(|section, _| section == "object_store");
+    std::fs::write(&config_path, config.to_string()).unwrap();
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    let export_changes = async |directory_name: &str| {
+        let export_path = cluster.get_data_directory().join(directory_name).display().to_string();
+        let arguments =
+            ["archive", "export-all", &export_path, "--config", &config_path, "--since=2020-01-01T00:00:00Z"];
+        cluster.run_command(&arguments).await
+    };
+    let insert_notes = async {
+        loop {
+            let request = cluster.build_request("node-1", Method::POST, "/v1/entities/Flight/a/sql");
+            let body = json!({ "statements": [{ "sql": "INSERT INTO notes VALUES (1)" }] });
+            drop(request.json(&body).send().await);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::select! {
+        output = export_changes("running") => output.expect_failure("the cluster is running"),
+        () = insert_notes => {}
+    }
+    cluster.destroy_nodes(&NODE_IDS).await;
+    export_changes("stopped").await.expect_success();
+}
+
+#[tokio::test]
 async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
     let (cluster, config_path) = start_source_cluster(&["--nodes", "8", "--sites", "4"]).await;
     execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
@@ -141,4 +178,115 @@ async fn an_export_and_a_backup_wait_for_acknowledged_writes() {
     let arguments =
         ["cluster", "backup", "--config", &config_path, "--bucket", "pindb", "--prefix", "backup"];
     assert!(cluster.run_command(&arguments).await.expect_success().contains("Verified 2 entities"));
+}
+
+/// Runs `pindb cluster COMMAND` with `prefix` as the location of the copy.
+async fn run_copy_command(
+    cluster: &TestCluster,
+    config_path: &str,
+    [command, prefix]: [&str; 2],
+    options: &[&str],
+) -> CommandOutput {
+    let arguments = ["cluster", command, "--config", config_path, "--bucket", "pindb", "--prefix", prefix];
+    cluster.run_command(&[&arguments, options].concat()).await
+}
+
+fn open_archive(config_path: &str) -> Archive {
+    let config = NodeConfig::load_unvalidated(Some(Path::new(config_path)), &[]).unwrap();
+    let store = connect_object_store(&config.object_store).unwrap();
+    Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new())
+}
+
+#[tokio::test]
+async fn a_backup_fails_while_a_blocked_recovery_holds_acknowledged_writes() {
+    let (cluster, config_path) = start_source_cluster(&["--nodes", "6", "--sites", "6"]).await;
+    execute_sql(&cluster, "site:site-6:a", "CREATE TABLE notes (note)").await;
+    cluster.wait_for_full_ensemble(&cluster.get_entity("Flight", "site:site-6:a")).await;
+    execute_sql(&cluster, "site:site-6:a", "INSERT INTO notes VALUES (1)").await;
+    let lost_ids = ["node-2", "node-3", "node-4", "node-5", "node-6"];
+    lost_ids.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
+    cluster.destroy_nodes(&lost_ids).await;
+    let back_up =
+        async |options| run_copy_command(&cluster, &config_path, ["backup", "backup"], options).await;
+    back_up(&[]).await.expect_failure("the cluster is running");
+    back_up(&["--archived-only"]).await.expect_success();
+}
+
+#[tokio::test]
+async fn only_damage_that_spares_the_latest_commits_can_be_accepted() {
+    const BLOB_BYTES: usize = 90_000;
+    let arguments = [&SHORT_INTERVAL_ARGUMENTS[..], &["--set", "archive.checkpoint_age_seconds=1"]].concat();
+    let (cluster, config_path) = start_source_cluster(&arguments).await;
+    execute_sql(&cluster, "a", &format!("CREATE TABLE notes AS SELECT randomblob({BLOB_BYTES})")).await;
+    let archive = open_archive(&config_path);
+    wait_until("the commit is in a checkpoint", async || {
+        let manifests = archive.list_partition_manifests().await.unwrap();
+        manifests.iter().any(|manifest| manifest.checkpoint_count > 0).then_some(())
+    })
+    .await;
+    cluster.destroy_nodes(&NODE_IDS).await;
+    for directory in ["segments", "layers"] {
+        for path in archive.list_paths(directory).await.unwrap() {
+            let mut content = archive.get_object(&path).await.unwrap().to_vec();
+            if content.len() > BLOB_BYTES {
+                content[BLOB_BYTES / 2] ^= 0xff;
+                archive.put_object(&path, content).await.unwrap();
+            }
+        }
+        let run_command = async |command, options: &[&str]| {
+            run_copy_command(&cluster, &config_path, [command, directory], options).await
+        };
+        run_command("backup", &["--archived-only"]).await.expect_failure("incomplete or damaged");
+        let output = run_command("backup", &["--archived-only", "--accept-damaged-history"]).await;
+        if directory == "layers" {
+            output.expect_failure("incomplete or damaged");
+            continue;
+        }
+        assert!(output.expect_success().contains("its history is damaged"));
+        let fork_path = cluster.get_data_directory().join("fork").display().to_string();
+        let options = ["--output-directory", &fork_path, "--accept-damaged-history"];
+        run_command("fork", &options[..2]).await.expect_failure("incomplete or damaged");
+        assert!(run_command("fork", &options).await.expect_success().contains("Verified 1 entities"));
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_log_manifest_is_accepted_only_in_a_declared_copy() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    let (archive, mut earlier_logs) = (open_archive(&config_path), Vec::new());
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    export_all(&cluster, &config_path).await.expect_success();
+    for path in archive.list_paths("logs").await.unwrap() {
+        let manifest: Value = archive.read_manifest(&path).await.unwrap().unwrap();
+        earlier_logs.push((
+            manifest["archived_index"].as_u64(),
+            archive.get_object(&path).await.unwrap(),
+            path,
+        ));
+    }
+    execute_sql(&cluster, "a", "INSERT INTO notes VALUES (1)").await;
+    wait_until("a progress record is raised", async || {
+        for (archived_index, _, path) in &earlier_logs {
+            let record: Option<Value> = archive.read_manifest(&format!("epochs/{path}")).await.unwrap();
+            if record.is_some_and(|record| record["archived_index"].as_u64() > *archived_index) {
+                return Some(());
+            }
+        }
+        None
+    })
+    .await;
+    NODE_IDS.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
+    cluster.destroy_nodes(&NODE_IDS).await;
+    for (_, content, path) in earlier_logs {
+        archive.put_object(&path, content).await.unwrap();
+    }
+    let arguments = ["archive", "verify", "--config", &config_path, "--source-is-copy"];
+    cluster.run_command(&arguments[..4]).await.expect_failure("the archive is damaged");
+    cluster.run_command(&arguments).await.expect_success();
+    let options = ["--archived-only", "--source-is-copy"];
+    let output = run_copy_command(&cluster, &config_path, ["backup", "backup"], &options).await;
+    assert!(output.expect_success().contains("Verified 1 entities"));
+
+    archive.put_object("recovery/relays/node-1", "damaged").await.unwrap();
+    cluster.run_command(&arguments).await.expect_failure("the archive is damaged");
 }

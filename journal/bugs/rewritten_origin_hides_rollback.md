@@ -8,4 +8,4 @@
 - **Fix:** The commit is reverted, so the false alarm is open again. More objects of that kind would not help: a re-encryption rewrites all of
   them, and the bucket then equals a copy in every byte and time. Asking the nodes fails for a stopped cluster.
 - **Test:** `commands_report_each_kind_of_damaged_object`, whose damaged buckets consist entirely of rewritten objects. The reverted commit had
-  adjusted it to record the new time. The case `same_name_copy_is_reported_damaged` shows the false alarm.
+  adjusted it to record the new time. An [option](same_name_copy_is_reported_damaged.md) now avoids the false alarm.

@@ -41,7 +41,7 @@ pub struct BucketArguments {
     output_directory: PathBuf,
     /// Only entities that were written or deleted at or after this time, such as 2027-01-08T04:00:00Z
     #[arg(long, value_name = "TIME")]
-    since: Option<jiff::Timestamp>,
+    pub since: Option<jiff::Timestamp>,
     #[command(flatten)]
     filter: EntityFilter,
 }

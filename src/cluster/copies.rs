@@ -9,7 +9,7 @@ use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket};
 
 use super::files::ClusterFiles;
 use super::open_archive;
-use crate::archive::wait_for_acknowledged_writes;
+use crate::archive::{SourceArguments, WaitArguments, wait_for_acknowledged_writes};
 
 const MAX_PRINTED_PROBLEMS: usize = 50;
 /// The settings of the original cluster that would give the fork its machines' names or its credentials.
@@ -19,7 +19,7 @@ const OMITTED_SETTINGS: [(&str, &[&str]); 2] = [
 ];
 
 #[derive(clap::Args)]
-pub struct CopyArguments {
+struct CopyArguments {
     /// The original cluster's node.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -35,6 +35,19 @@ pub struct CopyArguments {
     /// The URL of the copy's S3-compatible service [default: the original's]
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
+    /// Accept damage that affects no entity's latest commit. Restores of earlier commits and the change feed can then fail
+    #[arg(long)]
+    accept_damaged_history: bool,
+}
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    copy: CopyArguments,
+    #[command(flatten)]
+    source: SourceArguments,
+    #[command(flatten)]
+    wait: WaitArguments,
 }
 
 #[derive(clap::Args)]
@@ -93,21 +106,30 @@ impl CopyProgress for Spinner {
     }
 }
 
-pub async fn back_up_cluster(arguments: CopyArguments) -> anyhow::Result<()> {
-    let (config, copy_store) = arguments.load_configs()?;
+pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
+    let (config, copy_store) = arguments.copy.load_configs()?;
     let (source_url, copy_url) = (config.object_store.format_url(), copy_store.format_url());
     ensure!(
         !copy_url.starts_with(&source_url),
         "the destination {copy_url} is within the source {source_url}"
     );
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
-    wait_for_acknowledged_writes(&source, &config).await?;
-    let report = back_up_bucket(&source, &config, &copy, &Spinner(ProgressBar::new_spinner())).await?;
+    arguments.source.configure_archive(&source);
+    wait_for_acknowledged_writes(&source, &config, &arguments.wait, false).await?;
+    let (accepts_damaged_history, progress) =
+        (arguments.copy.accept_damaged_history, Spinner(ProgressBar::new_spinner()));
+    let report = back_up_bucket(&source, &config, &copy, accepts_damaged_history, &progress).await?;
     check_report(
         &report,
+        accepts_damaged_history,
         "Run the command again. If that fails too, check the source with `pindb archive verify`",
     )?;
-    println!("The backup at {copy_url} is complete.");
+    let state = if report.problems.is_empty() {
+        "is complete"
+    } else {
+        "can be restored, but its history is damaged"
+    };
+    println!("The backup at {copy_url} {state}.");
     Ok(())
 }
 
@@ -140,6 +162,7 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
         if let Some(report) = report {
             check_report(
                 &report,
+                arguments.copy.accept_damaged_history,
                 "Make a new copy with `pindb cluster backup`, or accept the damage with --no-verify",
             )?;
         }
@@ -161,10 +184,19 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_report(report: &VerificationReport, advice: &str) -> anyhow::Result<()> {
-    if !report.problems.is_empty() {
-        report.problems.iter().take(MAX_PRINTED_PROBLEMS).for_each(|problem| eprintln!("{problem}"));
-        bail!("the copy is incomplete or damaged: found {} problems. {advice}", report.problems.len());
+fn check_report(
+    report: &VerificationReport,
+    accepts_damaged_history: bool,
+    advice: &str,
+) -> anyhow::Result<()> {
+    report.problems.iter().take(MAX_PRINTED_PROBLEMS).for_each(|problem| eprintln!("{problem}"));
+    if !report.is_acceptable(accepts_damaged_history) {
+        let hint = if report.is_acceptable(true) {
+            ". If the source has the same damage, --accept-damaged-history accepts it"
+        } else {
+            ""
+        };
+        bail!("the copy is incomplete or damaged: found {} problems. {advice}{hint}", report.problems.len());
     }
     let size = HumanBytes(report.database_bytes);
     println!("Verified {} entities ({size}) in {} partitions.", report.entity_count, report.partition_count);

@@ -1,16 +1,22 @@
 //! Tells a command that reads the bucket how far the archive is behind the hosts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_executor::Environment;
 use pindb_protocol::{LogId, NodeId};
 use pindb_runtime::CallError;
 use pindb_transport::Network;
 use serde::{Deserialize, Serialize};
 
+use crate::metric_history::SAMPLE_INTERVAL_MS;
 use crate::node::Node;
-use crate::node_queries::{NodeQuery, query_node};
+use crate::node_queries::{NodeQuery, query_node, query_through_delegate};
+use crate::routes::HistoryQuery;
+
+/// An upper bound on the age of the lag's gauge when a sample reads it.
+const MAX_GAUGE_AGE_MS: u64 = 1000;
 
 /// A running host's log, and the age of its oldest unarchived commit.
 pub type ArchiveLag = (LogId, Duration);
@@ -54,4 +60,23 @@ pub async fn query_archive_lag(
     node_id: &NodeId,
 ) -> Result<Vec<ArchiveLag>, CallError> {
     query_node(network, node_id, &ClusterLagQuery).await
+}
+
+/// Returns upper bounds on the lags of `hosts` from their latest metric samples, which `node_id` collects. Nodes below
+/// protocol version 3 answer no other query for the lag.
+pub async fn query_sampled_archive_lags(
+    network: &dyn Network,
+    environment: &dyn Environment,
+    node_id: &NodeId,
+    hosts: Vec<NodeId>,
+) -> Result<BTreeMap<NodeId, Duration>, CallError> {
+    let replies = query_through_delegate(network, node_id, hosts, &HistoryQuery { sample_count: 1 }).await?;
+    let now_ms = environment.get_wall_time_ms();
+    let lags = replies.into_iter().filter_map(|(host, samples)| {
+        let sample = &samples.first()?.activity;
+        let age_ms = now_ms.saturating_sub(sample.time_ms).max(SAMPLE_INTERVAL_MS) + MAX_GAUGE_AGE_MS;
+        let lag = Duration::try_from_secs_f64(sample.archive_lag_seconds).ok()?;
+        Some((host, lag + Duration::from_millis(age_ms)))
+    });
+    Ok(lags.collect())
 }

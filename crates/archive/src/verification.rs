@@ -32,14 +32,23 @@ pub struct VerificationReport {
     pub entity_count: u64,
     pub database_bytes: u64,
     pub problems: Vec<String>,
+    /// How many of `problems` were found by reading the history. Damage to a latest commit adds a problem of its own.
+    #[serde(skip)]
+    pub history_problem_count: usize,
 }
 
 impl VerificationReport {
+    /// Whether there is no problem or, with `accepts_damaged_history`, none that affects an entity's latest commit.
+    pub fn is_acceptable(&self, accepts_damaged_history: bool) -> bool {
+        self.problems.len() == if accepts_damaged_history { self.history_problem_count } else { 0 }
+    }
+
     fn add_report(&mut self, other: Self) {
         self.partition_count += other.partition_count;
         self.entity_count += other.entity_count;
         self.database_bytes += other.database_bytes;
         self.problems.extend(other.problems);
+        self.history_problem_count += other.history_problem_count;
     }
 
     /// Records damage as a problem. An unavailable object store says nothing about the data, and stays an error.
@@ -171,7 +180,8 @@ impl Archive {
             }
             Ok(())
         });
-        report.record_damage(partition, history.await)?;
+        let mut history_report = VerificationReport::default();
+        history_report.record_damage(partition, history.await)?;
         let mut entities =
             stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, &|_, _| true));
         while let Some(restored) = entities.next().await {
@@ -181,7 +191,10 @@ impl Archive {
                 report.database_bytes += u64::from(metadata.page_count) * PAGE_BYTES as u64;
             }
         }
-        Ok(report)
+        history_report.problems.retain(|problem| !report.problems.contains(problem));
+        history_report.history_problem_count = history_report.problems.len();
+        history_report.add_report(report);
+        Ok(history_report)
     }
 
     /// Reads the pages that the restore has left to be read on demand. If their commit leaves the retention window

@@ -3,7 +3,7 @@
 //! In the bucket, a log whose uploads fail looks like an idle one, so only its host can tell the two apart. The
 //! partition manifests say which logs matter, since a node that is starting or isolated knows only some of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,17 +11,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use pindb_api::{ArchiveLag, query_archive_lag};
+use pindb_api::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_cluster::{read_boot_version, read_coordinator_addresses, read_registered_boot_id};
-use pindb_executor::TaskScope;
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::partition_manifest::Ownership;
-use pindb_protocol::{BootId, LogId, NodeId, NodeInstance};
-use pindb_transport::{Network, TcpNetwork};
+use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance, ProtocolVersion};
+use pindb_transport::{Network, Refusal, TcpNetwork};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
-use crate::bucket_probe::{PROBE_NODE_ID, start_probe_network};
+use crate::backup::is_copied_bucket;
+use crate::bucket_probe::start_probe_network;
 use crate::identity::read_identity;
 
 /// Each query reaches every host, so only the first coordinators that accept a connection are polled.
@@ -33,20 +34,28 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time for the first reply of any coordinator, beyond `log.segment_interval_ms`.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Waits until the present commits are archived, and fails if a running host takes too long. Returns false if that is
-/// unknown for some logs, as when the cluster was killed. It writes nothing to the bucket.
-pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
+/// Waits until the present commits are archived, and fails if a running cluster does not confirm that in time. Returns
+/// false if it is unknown for some logs and nothing shows that a node runs, as when the cluster was killed. It writes
+/// nothing to the bucket.
+///
+/// If no node answers, a change of the logs' manifests shows that one runs. `accepts_unreachable_cluster` ignores that.
+pub async fn wait_until_archived(
+    archive: &Archive,
+    config: &NodeConfig,
+    accepts_unreachable_cluster: bool,
+) -> anyhow::Result<bool> {
     let start_time = Instant::now();
     if read_identity(archive).await.ok().flatten().is_some_and(|identity| identity.copy_state.is_some()) {
         return Ok(true);
     }
     let (log_ids, has_all_logs) = list_owned_logs(archive).await.context("cannot list the hosts' logs")?;
-    let mut logs =
-        PendingLogs { archive, start_time, ages: log_ids.into_iter().map(|id| (id, None)).collect() };
+    let ages = log_ids.into_iter().map(|id| (id, None)).collect();
+    let mut logs = PendingLogs { archive, start_time, ages, has_reached_node: false };
     logs.remove_closed_logs(&[]).await;
+    let initial_manifests = logs.list_manifests();
     let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
-    // A running cluster also gives no reply during an election, behind a firewall, or with another secret or an earlier
-    // version. Its healthy hosts archive their commits before this deadline.
+    // A running cluster also gives no reply during an election, behind a firewall, or with another secret. Its healthy
+    // hosts archive their commits before this deadline, which changes their manifests.
     let reply_timeout = segment_interval + FIRST_REPLY_TIMEOUT;
     logs.repeat_polls(reply_timeout, segment_interval + UPLOAD_TIMEOUT, async |logs, timeout| {
         let tasks = TaskScope::new();
@@ -56,7 +65,22 @@ pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyh
     })
     .await
     .context("cannot find the coordinators")?;
-    Ok(logs.check_completion().await? && has_all_logs)
+    if logs.check_completion().await? {
+        return Ok(has_all_logs);
+    }
+    // The nodes that a copy names run on the original bucket.
+    if !is_copied_bucket(archive, config).await {
+        let hosts =
+            Vec::from_iter(logs.list_manifests().iter().map(|log| log.writer.node_id.to_string())).join(", ");
+        ensure!(
+            !logs.has_reached_node
+                && (accepts_unreachable_cluster || logs.list_manifests() == initial_manifests),
+            "the cluster is running, but the hosts [{hosts}] have not confirmed that their acknowledged writes are \
+             archived; check `pindb recovery list`, the cluster secret and the access to the nodes' peer ports, or add \
+             --archived-only to omit unarchived writes"
+        );
+    }
+    Ok(false)
 }
 
 /// A damaged or incomplete bucket must not prevent an export, but any other error could hide a running host.
@@ -83,9 +107,26 @@ struct PendingLogs<'a> {
     start_time: Instant,
     /// The age of each log's oldest unarchived commit, once its host has answered.
     ages: BTreeMap<LogId, Option<Duration>>,
+    /// Whether a node with the cluster's secret has answered a handshake.
+    has_reached_node: bool,
 }
 
 impl PendingLogs<'_> {
+    /// Omits the logs whose manifest `remove_closed_logs` could not read.
+    fn list_manifests(&self) -> Vec<Arc<LogManifest>> {
+        self.ages.keys().filter_map(|&log_id| self.archive.get_known_log_manifest(log_id)).collect()
+    }
+
+    /// The writers that do not answer `query_archive_lag`.
+    async fn find_outdated_writers(&self) -> Result<Vec<(LogId, NodeInstance)>, ArchiveError> {
+        let reads = stream::iter(self.list_manifests()).map(async |log| {
+            let version = read_boot_version(self.archive, &log.writer).await?;
+            Ok((version < Some(ProtocolVersion::V3)).then(|| (log.log_id, log.writer.clone())))
+        });
+        let writers = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
+        Ok(writers.into_iter().flatten().collect())
+    }
+
     /// Calls `poll_cluster` until no log is pending, since an election changes the coordinators. Stops after
     /// `reply_timeout` without any reply, and otherwise `upload_timeout` after the start of the first call that got one.
     async fn repeat_polls(
@@ -120,23 +161,38 @@ impl PendingLogs<'_> {
         let Some((network, node_ids)) = connect_to_coordinators(self.archive, config, tasks).await? else {
             return Ok(false);
         };
+        let (archive, outdated_writers) = (self.archive, self.find_outdated_writers().await?);
+        let has_reached_node = Cell::new(false);
         let selected_ids = RefCell::new(BTreeSet::new());
         let is_selected = |node_id: &NodeId| selected_ids.borrow().contains(node_id);
         let has_capacity = || selected_ids.borrow().len() < MAX_COORDINATOR_COUNT;
         let query_lags = async |node_id: &NodeId| {
             if !is_selected(node_id) {
-                if !(has_capacity() && network.request_acceptance(node_id).await?.is_ok() && has_capacity()) {
+                if !has_capacity() {
+                    return None;
+                }
+                let acceptance = network.request_acceptance(node_id).await?;
+                if !matches!(acceptance, Err(Refusal::UnknownBootId)) {
+                    has_reached_node.set(true);
+                }
+                if acceptance.is_err() || !has_capacity() {
                     return None;
                 }
                 selected_ids.borrow_mut().insert(node_id.clone());
             }
-            let lags = query_archive_lag(&*network, node_id).await.ok();
+            let (lags, sampled_lags) = tokio::join!(
+                query_archive_lag(&*network, node_id),
+                query_outdated_writers(archive, &network, node_id, &outdated_writers)
+            );
+            let lags = lags.into_iter().chain(sampled_lags).reduce(|left, right| [left, right].concat());
             if lags.is_none() {
                 selected_ids.borrow_mut().remove(node_id);
             }
             lags
         };
-        Ok(self.poll_coordinators(&node_ids, query_lags, timeout).await)
+        let has_reply = self.poll_coordinators(&node_ids, query_lags, timeout).await;
+        self.has_reached_node |= has_reached_node.get();
+        Ok(has_reply)
     }
 
     /// Ends once no log is pending, the latest query of every coordinator has failed, or `timeout` has passed. Returns
@@ -175,7 +231,7 @@ impl PendingLogs<'_> {
     }
 
     /// Returns whether no log is pending. Fails if one is known to have unarchived commits.
-    async fn check_completion(mut self) -> anyhow::Result<bool> {
+    async fn check_completion(&mut self) -> anyhow::Result<bool> {
         self.remove_closed_logs(&[]).await;
         let max_age = self.ages.values().flatten().max();
         ensure!(
@@ -209,6 +265,28 @@ impl PendingLogs<'_> {
     }
 }
 
+/// Has `node_id` ask `writers` for their sampled lags. Returns `None` if there is no writer or no reply.
+async fn query_outdated_writers(
+    archive: &Archive,
+    network: &TcpNetwork,
+    node_id: &NodeId,
+    writers: &[(LogId, NodeInstance)],
+) -> Option<Vec<ArchiveLag>> {
+    if writers.is_empty() {
+        return None;
+    }
+    let hosts = writers.iter().map(|(_, writer)| writer.node_id.clone()).collect();
+    let lags =
+        query_sampled_archive_lags(network, &SystemEnvironment::default(), node_id, hosts).await.ok()?;
+    let checks = writers.iter().map(async |(log_id, writer)| {
+        let lag = *lags.get(&writer.node_id)?;
+        // A sample names no log, and a later process of the node has another one.
+        let boot_id = read_registered_boot_id(archive, &writer.node_id).await.ok()??;
+        (boot_id == writer.boot_id).then_some((*log_id, lag))
+    });
+    Some(join_all(checks).await.into_iter().flatten().collect())
+}
+
 async fn connect_to_coordinators(
     archive: &Archive,
     config: &NodeConfig,
@@ -233,7 +311,7 @@ async fn find_recorded_boot_id(
 ) -> Result<Option<BootId>, ArchiveError> {
     let reads = stream::iter(node_ids).map(async |node_id| {
         let Some(boot_id) = read_registered_boot_id(archive, node_id).await? else { return Ok(None) };
-        let instance = NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id };
+        let instance = NodeInstance { node_id: node_id.clone(), boot_id };
         Ok(read_boot_version(archive, &instance).await?.map(|version| (version, boot_id)))
     });
     let records = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
@@ -243,7 +321,6 @@ async fn find_recorded_boot_id(
 #[cfg(test)]
 mod tests {
     use pindb_archive::ArchiveConfig;
-    use pindb_executor::SystemEnvironment;
 
     use super::*;
 
@@ -259,7 +336,12 @@ mod tests {
         let archive =
             Archive::new(Arc::new(store), ArchiveConfig::default(), Arc::new(environment), TaskScope::new());
         let start_time = Instant::now();
-        let mut logs = PendingLogs { archive: &archive, start_time, ages: [(LOG_ID, None)].into() };
+        let mut logs = PendingLogs {
+            archive: &archive,
+            start_time,
+            ages: [(LOG_ID, None)].into(),
+            has_reached_node: false,
+        };
         let query_lags = async |node_id: &NodeId| get_reply(node_id, start_time.elapsed());
         logs.repeat_polls(Duration::ZERO, UPLOAD_TIMEOUT, async |logs, timeout| {
             let node_id = if start_time.elapsed() < ELECTION_DELAY { "b" } else { "successor" };

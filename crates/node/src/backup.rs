@@ -51,13 +51,19 @@ pub async fn ignore_unordered_records(archive: &Archive) -> bool {
     is_unordered
 }
 
-/// Relaxes the records of `archive` if another tool has copied it to the location in `config`, and returns whether one has.
-/// Such a tool may copy a record after its manifest.
-pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> bool {
+/// Whether another tool has copied `archive` to the location in `config`, as its identity shows or the user has declared.
+pub(crate) async fn is_copied_bucket(archive: &Archive, config: &NodeConfig) -> bool {
     let identity =
         read_identity(archive).await.ok().flatten().filter(|identity| identity.copy_state.is_none());
     let location = identity.and_then(|identity| identity.location);
-    let is_copy = location.is_some_and(|location| location != config.object_store.format_location());
+    archive.has_relaxed_records()
+        || location.is_some_and(|location| location != config.object_store.format_location())
+}
+
+/// Relaxes the records of `archive` if another tool has copied it to the location in `config`, and returns whether one has.
+/// Such a tool may copy a record after its manifest.
+pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> bool {
+    let is_copy = is_copied_bucket(archive, config).await;
     if is_copy {
         archive.relax_records();
     }
@@ -65,11 +71,12 @@ pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> boo
 }
 
 /// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
-/// complete if the returned report has no problem.
+/// complete if the returned report is acceptable with `accepts_damaged_history`.
 pub async fn back_up_bucket(
     source: &Archive,
     config: &NodeConfig,
     target: &Archive,
+    accepts_damaged_history: bool,
     progress: &impl CopyProgress,
 ) -> anyhow::Result<VerificationReport> {
     let identity =
@@ -105,7 +112,7 @@ pub async fn back_up_bucket(
     update_identity(target, |identity| *identity = incomplete.clone()).await?;
     target.set_write_fence(IDENTITY_PATH, Some(&incomplete));
     let mut report = VerificationReport::default();
-    for _ in 0..MAX_COPY_PASSES {
+    for pass_number in 1..=MAX_COPY_PASSES {
         source.replace_damaged_copies(target, &report.problems).await?;
         source
             .copy_objects(target, IDENTITY_PATH, |byte_count| progress.add_copied_bytes(byte_count))
@@ -118,7 +125,8 @@ pub async fn back_up_bucket(
         }
         let problems = target.reconcile_copy(is_ordered).await?;
         report = verify_copy(target, problems, progress).await?;
-        if report.problems.is_empty() {
+        // Until the last pass, the damage may be only in the copy.
+        if report.is_acceptable(accepts_damaged_history && pass_number == MAX_COPY_PASSES) {
             update_identity(target, |identity| *identity = complete.clone()).await?;
             break;
         }

@@ -39,5 +39,6 @@ pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,
     Scope, Secret, SecurityConfig, create_application_log_layer,
 };
+pub use pindb_replication::find_relay_progress_problems;
 pub use process::{limit_exit_time, run_node};
 pub use supersession::SupersededError;

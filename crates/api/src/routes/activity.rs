@@ -53,8 +53,8 @@ pub struct ClusterActivity {
 }
 
 #[derive(Serialize, Deserialize)]
-struct HistoryQuery {
-    sample_count: usize,
+pub(crate) struct HistoryQuery {
+    pub sample_count: usize,
 }
 
 impl NodeQuery for HistoryQuery {
