@@ -177,7 +177,11 @@ impl StreamRunner<'_, '_> {
             SqlCommand::Describe(sql) if parse_transaction_control(sql).is_none() => {
                 let size = self.response_size;
                 return self.run_in_transaction(|session, _| {
-                    let (prepared, size) = (session.prepare(sql)?, &mut *size.borrow_mut());
+                    // A pragma takes effect when it is prepared, but a description must have no effect.
+                    let connection_state = session.get_connection_state();
+                    let prepared = session.prepare(sql);
+                    session.set_connection_state(connection_state);
+                    let (prepared, size) = (prepared?, &mut *size.borrow_mut());
                     size.reserve_bytes(prepared.parameter_count() * size_of::<Option<String>>())?;
                     let names = (1..=prepared.parameter_count())
                         .map(|index| prepared.parameter_name(index).map(String::from));

@@ -396,20 +396,24 @@ async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
         ("PRAGMA foreign_keys = OFF; SELECT 1", true),
         ("PRAGMA foreign_keys = ON", true),
     ] {
-        for is_first_request in [true, false] {
-            let mut stream = Stream::new("a");
-            if !is_first_request {
-                stream.execute_sql(&host, "SELECT 1").await.unwrap().unwrap();
+        for is_described in [false, true] {
+            let stream_id = rand::random();
+            let send_commands = async |checkpoint, commands: Vec<SqlCommand>| {
+                let mut steps = vec![SqlStep::resume_stream(checkpoint)];
+                steps.extend(commands.into_iter().map(|command| SqlStep { condition: None, command }));
+                let request =
+                    SqlStreamRequest { stream_id, is_in_transaction: false, read_only: false, steps };
+                let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
+                SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap()
+            };
+            let mut checkpoint = String::new();
+            if is_described {
+                let commands = vec![SqlCommand::Describe("PRAGMA foreign_keys = OFF".into())];
+                checkpoint = send_commands(checkpoint, commands).await.take_checkpoint().unwrap();
             }
-            let Stream { stream_id, checkpoint, .. } = stream;
-            let mut steps = vec![SqlStep::resume_stream(checkpoint)];
-            let commands = [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
-            steps.extend(commands.map(|command| SqlStep { condition: None, command }));
-            let request = SqlStreamRequest { stream_id, is_in_transaction: false, read_only: false, steps };
-            let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
-            let response = SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap();
-            let result = response.results[1].as_ref().unwrap();
-            assert_eq!(result.is_ok(), is_accepted, "{script}, is_first_request = {is_first_request}");
+            let commands = vec![SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
+            let result = send_commands(checkpoint, commands).await.results.remove(1).unwrap();
+            assert_eq!(result.is_ok(), is_accepted, "{script}, is_described = {is_described}");
         }
     }
 }
