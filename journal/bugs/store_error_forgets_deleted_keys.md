@@ -6,4 +6,4 @@
 - **Fix:** After a transient error, the waiting requests other than deletions get `unavailable`, and the next one reads again. The read has the timeout of
   any restore. A deletion that cannot read the keys also falls back to the history. Cost: for 10 minutes, a deleted name whose keys are
   not in memory needs the object store.
-- **Test:** `only_a_permanent_read_error_discards_the_keys_of_a_deleted_entity`; the case `store_error_forgets_deleted_keys`.
+- **Test:** `no_read_error_admits_a_retry_after_a_deletion`; the case `store_error_forgets_deleted_keys`.

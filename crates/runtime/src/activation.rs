@@ -309,8 +309,7 @@ impl EntityState {
                 if let Err(error) = self.install_deleted_keys(slot.get_host(), result) {
                     tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys of a deleted entity");
                     match error.code {
-                        _ if has_expired => {}
-                        ErrorCode::Unavailable | ErrorCode::Overloaded => {
+                        ErrorCode::Unavailable | ErrorCode::Overloaded if !has_expired => {
                             self.refuse_jobs_without_keys(&error)
                         }
                         _ => self.get_stored().record_lost_keys(slot.get_host()),
@@ -318,7 +317,8 @@ impl EntityState {
                 }
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
-            Restore::Requested(result) if self.is_restoring => {
+            // The prefetch may have overtaken this restore, and `is_restoring` may now stand for a read of deleted keys.
+            Restore::Requested(result) if self.is_restoring && self.stored.is_none() => {
                 if let Err(error) = self.install_restored(slot, result) {
                     tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
                     slot.get_host().metrics.restore_failures.increment(1);

@@ -3,7 +3,7 @@
 //! A row with the key `LOST_KEYS` holds the time of the deletion. Like the keys that it replaces, it is in memory until
 //! the name's next commit.
 
-use super::{Fingerprint, Progress, ResultRow};
+use super::{Fingerprint, Progress, ResultRow, UnstoredResults};
 use crate::host::Host;
 use crate::store::{Store, StoredEntity};
 use crate::{CallError, ErrorCode};
@@ -14,7 +14,8 @@ impl StoredEntity {
     /// The latest commit must be the deletion, or follow it.
     pub fn record_lost_keys(&mut self, host: &Host) {
         let (sequence, time_ms) = (self.metadata.sequence, self.metadata.commit_time_ms);
-        self.keep_results(host, vec![ResultRow::new(LOST_KEYS, Progress::Started, sequence, time_ms)]);
+        let row = ResultRow::new(LOST_KEYS, Progress::Started, sequence, time_ms);
+        self.keep_rows(host, vec![row], UnstoredResults::insert_deleted_row);
         self.may_have_lost_keys = true;
     }
 }
@@ -31,8 +32,9 @@ pub(super) fn has_lost_keys(store: &mut Store<'_>) -> Result<bool, CallError> {
 
 pub(super) fn create_lost_keys_error(host: &Host) -> CallError {
     let message = format!(
-        "the idempotency keys of this deleted entity are damaged, so the request may be a retry; send it without a key, \
-         or wait until host.idempotency_min_lifetime_seconds ({} s) have passed since the deletion",
+        "the idempotency keys of this deleted entity are damaged or older than archive.retention_seconds, so the request may \
+         be a retry; send it without a key, or wait until host.idempotency_min_lifetime_seconds ({} s) have \
+         passed since the deletion",
         host.config.idempotency_min_lifetime_seconds
     );
     CallError::unknown(ErrorCode::Unavailable, message)

@@ -95,15 +95,24 @@ impl StoredEntity {
                 Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
             });
         rows.reverse();
-        self.keep_results(host, rows);
+        self.keep_rows(host, rows, UnstoredResults::insert_deleted_row);
         result
     }
 
     pub fn keep_results(&mut self, host: &Host, rows: Vec<ResultRow>) {
+        self.keep_rows(host, rows, UnstoredResults::insert_row);
+    }
+
+    pub(super) fn keep_rows(
+        &mut self,
+        host: &Host,
+        rows: Vec<ResultRow>,
+        insert_row: fn(&mut UnstoredResults, ResultRow),
+    ) {
         if !rows.is_empty() {
             let results = self.unstored_results.get_or_insert_default();
             results.update_time_ms = host.environment.get_wall_time_ms();
-            rows.into_iter().for_each(|row| results.insert_row(row));
+            rows.into_iter().for_each(|row| insert_row(results, row));
         }
     }
 }

@@ -14,7 +14,10 @@ const ROW_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct UnstoredResults {
+    /// The keys of a deleted database. They have no bodies, and no result evicts them.
+    deleted_rows: LinkedHashMap<u128, ResultRow>,
     rows: LinkedHashMap<u128, ResultRow>,
+    /// The memory of `rows`.
     byte_count: usize,
     /// When the latest rows were added.
     pub update_time_ms: u64,
@@ -37,13 +40,20 @@ impl UnstoredResults {
         }
     }
 
+    pub fn insert_deleted_row(&mut self, row: ResultRow) {
+        if let Some(replaced) = self.rows.remove(&row.fingerprint.key_hash) {
+            self.byte_count -= ROW_OVERHEAD_BYTES + replaced.body.len();
+        }
+        self.deleted_rows.insert(row.fingerprint.key_hash, row);
+    }
+
     pub fn find_row(&self, key_hash: u128) -> Option<&ResultRow> {
-        self.rows.get(&key_hash)
+        self.deleted_rows.get(&key_hash).or_else(|| self.rows.get(&key_hash))
     }
 
     /// Returns the oldest row first.
     pub fn list_rows(&self) -> impl Iterator<Item = &ResultRow> {
-        self.rows.values()
+        self.deleted_rows.values().chain(self.rows.values())
     }
 
     pub fn is_full(&self) -> bool {
@@ -51,6 +61,6 @@ impl UnstoredResults {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.byte_count + self.deleted_rows.len() * ROW_OVERHEAD_BYTES
     }
 }

@@ -25,6 +25,7 @@ struct SourceState {
     restore_count: usize,
     has_disk_cache: bool,
     prefetch_delay: Duration,
+    restore_delay: Option<Duration>,
     has_pages_on_demand: bool,
     page_read_hook: Arc<Mutex<Option<PageReadHook>>>,
 }
@@ -45,6 +46,13 @@ impl PageSource for ImagePages {
 }
 
 impl SourceState {
+    fn delay_result<T: Send + 'static>(&self, result: T) -> BoxFuture<'static, T> {
+        match self.restore_delay {
+            Some(delay) => tokio::time::sleep(delay).map(|()| result).boxed(),
+            None => ready(result).boxed(),
+        }
+    }
+
     fn restore(&self, key: &EntityKey) -> Result<RestoredEntity, RestoreError> {
         self.error.clone().map_or(Ok(()), Err)?;
         let (metadata, image) = self.entities.get(key).cloned().unwrap_or_default();
@@ -104,6 +112,11 @@ impl MemorySource {
         self.0.lock().prefetch_delay = delay;
     }
 
+    /// Delays the result of each later restore of a single entity by `delay`.
+    pub fn set_restore_delay(&self, delay: Duration) {
+        self.0.lock().restore_delay = Some(delay);
+    }
+
     /// The number of single entities that were requested.
     pub fn get_restore_count(&self) -> usize {
         self.0.lock().restore_count
@@ -137,7 +150,7 @@ impl PartitionSource for MemorySource {
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let mut state = self.0.lock();
         state.restore_count += 1;
-        ready(state.restore(key)).boxed()
+        state.delay_result(state.restore(key))
     }
 
     fn restore_entity_at(
@@ -152,7 +165,7 @@ impl PartitionSource for MemorySource {
                 .then_some(entity)
                 .ok_or_else(|| RestoreError::Invalid(format!("sequence {sequence} is not retained")))
         });
-        ready(result).boxed()
+        state.delay_result(result)
     }
 
     fn get_prefetch_delay(&self) -> Duration {

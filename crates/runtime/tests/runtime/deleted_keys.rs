@@ -9,7 +9,7 @@ use pindb_runtime::testing::TestHost;
 use crate::fixtures::*;
 
 #[tokio::test]
-async fn only_a_permanent_read_error_discards_the_keys_of_a_deleted_entity() {
+async fn no_read_error_admits_a_retry_after_a_deletion() {
     for create_error in [RestoreError::Unavailable, RestoreError::Corrupt, RestoreError::Invalid] {
         let (mut host, error) = (start_host(), create_error("injected".into()));
         let request = with_key(create_call("add", json!([1])), "key");
@@ -25,10 +25,8 @@ async fn only_a_permanent_read_error_discards_the_keys_of_a_deleted_entity() {
             assert_error(result, ErrorCode::Unavailable, Outcome::NotApplied);
             host.source.set_error(None);
             assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
-        } else if matches!(error, RestoreError::Corrupt(_)) {
-            assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
         } else {
-            result.unwrap();
+            assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
         }
     }
 }
@@ -142,4 +140,39 @@ async fn damaged_history_does_not_admit_a_retry_after_a_deletion() {
     assert_retry_is_refused(&host).await;
     host.environment.set_wall_clock_offset_ms(602_000);
     host.runtime.execute(create_keyed_write(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_the_prefetch_has_overtaken_does_not_undo_a_deletion() {
+    let mut host = start_simulated_host(Default::default());
+    for index in 0..500 {
+        host.runtime.execute(create_keyed_write(index)).await.unwrap();
+    }
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(1));
+    host.source.set_restore_delay(Duration::from_secs(2));
+    host.fail_over();
+    host.runtime.execute(create_call("get", json!([]))).await.unwrap();
+    host.source.set_page_read_hook(|| Err(RestoreError::Unavailable("injected".into())));
+    delete_entity(&host).await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    host.source.set_page_read_hook(|| Ok(()));
+    assert_oldest_key_is_kept(&host).await;
+    assert_eq!(get_value(&host, "Counter", "a").await, 0);
+}
+
+#[tokio::test]
+async fn keyed_reads_do_not_evict_the_keys_of_a_deleted_entity() {
+    let mut host = start_host();
+    host.runtime.execute(create_keyed_write(0)).await.unwrap();
+    delete_entity(&host).await;
+    let statements = json!([{ "sql": "SELECT hex(zeroblob(400000))" }]);
+    for index in 0..20 {
+        let read = pindb_runtime::testing::create_sql_request("Counter", "a", &statements);
+        host.runtime.execute(with_key(read, &format!("read-{index}"))).await.unwrap();
+    }
+    assert_oldest_key_is_kept(&host).await;
+    host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
+    host.fail_over();
+    assert_oldest_key_is_kept(&host).await;
 }
